@@ -13,3 +13,6 @@ Sending `Resync` after 5 s was tried first, since 0.4.0 knows that. But it made 
 **Test.** `a_device_that_is_cut_off_from_a_chats_shard_is_not_current`.
 
 **Cost.** One small frame for each device when the list changes. The word can be wrong for those 3 s and the time that the node takes to miss its leader. A device of 0.4.0 passes over the notice.
+
+**The first seconds.** No notice can close that gap, since a device that is cut off hears what an idle one does. So `status --no-sync` now asks the cluster before it says `current`, and still prints what the device held before. That works with nodes of 0.4.0 too, and costs up to the time of a plain `status`.
+The test is `status_without_a_sync_is_current_only_if_the_cluster_says_so`. The page's indicator, the library's local status and `watch`'s `offline` still follow the notice.

@@ -9,3 +9,5 @@
 | An invitation's link was refused with a direction mark, a zero-width space or German quotation marks. | The list of marks was short, and held only at the ends. | Unseen characters go anywhere, and at the ends so does every sign outside ASCII. | `a_link_is_read_back_as_mail_and_people_pass_it_on` |
 
 At first two dashes ended a name too. A model that tested the fix showed that `@bo--bot` then mentioned Bo, so `@bo--look` still does not.
+
+That model also found that a link swallowed a name which followed it without a space. A link now ends at a closing bracket or quotation mark, and at a mark that ends a sentence just before an `@`.

@@ -72,3 +72,4 @@ The recovery key now has a burst of its own, and all 24 take 105 to 180 ms. Exem
  The leader decodes every command that is no entry once more, which was not measured.
 
 **What is left.** A sender needs its few round trips to fit in 2 s. The first 16 changes meet no lull, nor does an account that changes once in 2 s, so many accounts together can still outrun a sender.
+That was [fixed later](bug-0.4-many-members-outrun-a-sender.md).

@@ -67,10 +67,16 @@ impl App {
 
     pub(crate) async fn status(&self, out: &Out) -> Result<Outcome, Error> {
         let ask = |query| ask!(self.device, query, Reply::Status(status) => status);
-        let status = match ask(if self.syncs { Ask::Status } else { Ask::LocalStatus }).await {
+        let mut status = match ask(if self.syncs { Ask::Status } else { Ask::LocalStatus }).await {
             Err(Error::NotCurrent) if !self.syncs => ask(Ask::Status).await,
             status => status,
         }?;
+        // A device that is cut off hears just as little as one to which no one writes.
+        if !self.syncs && !out.follows && status.current && !status.removed {
+            let asked = ask(Ask::Status).await?;
+            status.account_current = asked.account_current && asked.root == status.root;
+            status.current = asked.current && status.account_current;
+        }
         let protection = self.home.protection()?;
         let line = Status {
             account: status.account,
@@ -286,4 +292,27 @@ pub(crate) fn progress(status: ChangeStatus) -> (Progress, Option<ProposalId>, O
 pub(crate) fn bare(name: &str) -> String {
     let name = name.trim();
     name.strip_prefix('@').unwrap_or(name).to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model;
+
+    #[tokio::test]
+    async fn status_without_a_sync_is_current_only_if_the_cluster_says_so() {
+        for is_confirmed in [false, true] {
+            let app = model::app(std::path::Path::new("unused"), move |command| match command {
+                Ask::LocalStatus => Ok(Reply::Status(model::status(true))),
+                Ask::Status => Ok(Reply::Status(model::status(is_confirmed))),
+                _ => Err(Error::Unreachable),
+            });
+            let (out, mut lines) = Out::channel();
+            let line = tokio::select! {
+                line = lines.recv() => serde_json::to_value(line).unwrap(),
+                Err(error) = app.status(&out) => panic!("{error}"),
+            };
+            assert_eq!(line["current"], is_confirmed);
+        }
+    }
 }

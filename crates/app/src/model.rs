@@ -78,3 +78,23 @@ pub(crate) fn app(
     let (me, (index, warned, is_aside)) = (Arc::new(OnceCell::from(me)), Default::default());
     App { device, home: crate::native::Folder::at(home), me, index, warned, is_aside, syncs: false }
 }
+
+pub(crate) fn status(account_current: bool) -> lanternpost_client::Status {
+    lanternpost_client::Status {
+        account: Default::default(),
+        device: Default::default(),
+        name: "ada".into(),
+        epoch: 0,
+        root: Default::default(),
+        members: Vec::new(),
+        key_check: None,
+        grant: 2,
+        revoke: 1,
+        current: account_current,
+        account_current,
+        removed: false,
+        removed_by: Vec::new(),
+        barred_by: None,
+        removing: false,
+    }
+}

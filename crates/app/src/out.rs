@@ -30,6 +30,8 @@ pub struct Out {
     stop: CancellationToken,
     /// Whether the reader may pass warnings over, so that they don't count as shown.
     pub(crate) may_drop_warnings: bool,
+    /// Whether the reader follows the device's changes, and so takes no answer as final.
+    pub(crate) follows: bool,
 }
 
 /// A command's lines. Asking for the next one says that the earlier ones have been shown.
@@ -46,7 +48,15 @@ impl Out {
     pub fn channel() -> (Self, Lines) {
         let (sender, lines) = mpsc::channel(QUEUED_LINES);
         let lines = Lines { lines, owed: None, claim: None };
-        (Self { lines: sender, stop: CancellationToken::new(), may_drop_warnings: false }, lines)
+        (
+            Self {
+                lines: sender,
+                stop: CancellationToken::new(),
+                may_drop_warnings: false,
+                follows: false,
+            },
+            lines,
+        )
     }
 
     /// Cancelling this ends a `watch` at a point where it has shown all that it took.

@@ -266,7 +266,8 @@ impl App {
         let (me, unsaved) = (self.me().await?.account, self.unsaved_marks().await?);
         let settings = &*self.settings().await?;
         let infos = self.selected(only).await?;
-        let circle = Circle::new(me, settings, &infos);
+        let all = if only.is_some() { &self.chat_infos().await? } else { &infos };
+        let circle = Circle::new(me, settings, all);
         let mut chats = Vec::new();
         for info in infos {
             let welcome = circle.welcome(self, &info).await?;

@@ -661,6 +661,14 @@ impl<'a> Reader<'a> {
         ask_chat!(self.app.device, ChatCommand::Inbox { after, limit } => Messages).await
     }
 
+    /// Whether the inbox has the message at `seq` of the same conversation after `message`. An account's
+    /// devices can overtake each other there.
+    async fn is_yet_to_come(&self, message: &Message, seq: u64) -> Result<bool, Error> {
+        let read = ChatCommand::History { chat: message.chat.into(), after: seq - 1, limit: 1 };
+        let later = ask_chat!(self.app.device, read => Messages).await?;
+        Ok(later.first().is_some_and(|it| it.position > message.position))
+    }
+
     /// A message shows as it now stands, so a mark that came before its target needs no line,
     /// and nor does an edit that a later one has replaced.
     async fn line(
@@ -687,7 +695,10 @@ impl<'a> Reader<'a> {
                 MarkKind::Reaction if message.is_repair => {
                     post.latest_reaction(message.account) == Some(message.seq)
                 }
-                MarkKind::Reaction => post.text().is_ok(),
+                MarkKind::Reaction => match post.latest_reaction(message.account) {
+                    Some(seq) if seq > message.seq => self.is_yet_to_come(message, seq).await?,
+                    _ => post.text().is_ok(),
+                },
             };
             let event = match kind {
                 _ if message.is_repair => Event::Revised { change: kind.event(), it },

@@ -22,8 +22,16 @@ fn bare(word: &str) -> &str {
 /// What follows each `@` that begins a word. Scripts without spaces may stand right beside it.
 fn words(text: &str) -> impl Iterator<Item = &str> {
     let ends_link =
-        |it: char| it.is_whitespace() || ",)>".contains(it) || it >= '\u{2000}' && it != '＠';
-    text.split(ends_link).filter_map(|run| run.split("://").next()).flat_map(words_of_run)
+        |it: char| it.is_whitespace() || ",)]}>\"«»".contains(it) || it >= '\u{2000}' && it != '＠';
+    text.split(ends_link).flat_map(around_link).flat_map(words_of_run)
+}
+
+/// What comes before a link, and from the first `@` that follows the end of a sentence in it.
+fn around_link(run: &str) -> [&str; 2] {
+    let (before, link) = run.split_once("://").unwrap_or((run, ""));
+    let mut signs = link.match_indices(['@', '＠']).map(|(at, _)| link.split_at(at));
+    let end = signs.find(|(link, _)| link.ends_with(['.', '!', '?', ';', '\'']));
+    [before, end.map_or("", |(_, after)| after)]
 }
 
 fn words_of_run(text: &str) -> impl Iterator<Item = &str> {
@@ -65,6 +73,13 @@ mod tests {
             "@jos...are you there?",
             "(https://a.example)@jos",
             "@al/@jos",
+            "\"https://a.example\"@jos",
+            "[https://a.example]@jos",
+            "«https://a.example»@jos",
+            "https://a.example;@jos",
+            "seen https://a.example/x?@jos",
+            "https://a.example!@jos",
+            "https://a.example...@jos",
             "https://a.example。@jos",
         ] {
             assert!(mentions(text, "jos") && mentions_anyone(text), "{text}");

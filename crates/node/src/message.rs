@@ -104,6 +104,9 @@ pub(crate) enum PeerMessage {
     Receipt(#[n(0)] ShardId, #[n(1)] KeptReceipt),
     #[n(135)]
     Detour(#[n(0)] DetourPacket),
+    /// These accounts' changes are outrunning a sender, and are to leave lulls for a while.
+    #[n(141)]
+    Lulls(#[n(0)] Vec<AccountId>),
 }
 
 /// What travels between two nodes by way of a third.

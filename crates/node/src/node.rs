@@ -650,6 +650,10 @@ impl Node {
             PeerMessage::Receipt(shard, receipt) => {
                 self.tell_shard(shard, move |it, _| it.keep_receipt(shard, receipt))
             }
+            PeerMessage::Lulls(accounts) => {
+                let accounts = Arc::new(accounts);
+                self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.leave_lulls(cx, &accounts)))
+            }
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }

@@ -160,6 +160,11 @@ impl Shard {
         self.chats.redact(offered, kv).unwrap_or_else(|| offered.bytes.clone())
     }
 
+    /// The present members of one of its conversations.
+    pub fn members(&self, chat: &lanternpost_wire::ChatId, kv: &Kv) -> Vec<AccountId> {
+        self.chats.member_accounts(chat, kv)
+    }
+
     /// The recovery key that is in force for one of its accounts.
     pub fn recovery_key(
         &mut self,

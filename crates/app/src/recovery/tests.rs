@@ -1,6 +1,5 @@
 use std::sync::{Arc, Mutex};
 
-use lanternpost_client::Status;
 use lanternpost_crypto::ShareError;
 
 use super::*;
@@ -76,23 +75,7 @@ async fn shares_whose_confirmation_was_overtaken_by_a_third_set_can_be_dropped()
         match command {
             Ask::CheckShare(_) => Ok(Reply::ShareChecked(true)),
             Ask::Shares => Ok(Reply::SharesInfo(SharesInfo { quorum: None, key, unshown: vec![] })),
-            Ask::Status => Ok(Reply::Status(Status {
-                account: Default::default(),
-                device: Default::default(),
-                name: "ada".into(),
-                epoch: 0,
-                root: Default::default(),
-                members: Vec::new(),
-                key_check: None,
-                grant: 2,
-                revoke: 1,
-                current: account_current,
-                account_current,
-                removed: false,
-                removed_by: Vec::new(),
-                barred_by: None,
-                removing: false,
-            })),
+            Ask::Status => Ok(Reply::Status(model::status(account_current))),
             _ => Err(Error::Unconfirmed),
         }
     });

@@ -160,3 +160,30 @@ fn new_keys_do_not_change_the_order_of_chats() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn export_of_one_group_knows_that_a_friend_made_it() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "hello")?;
+    bob.run(&["group", "create", "club", "alice"])?.done()?;
+    assert_eq!(alice.run(&["export", "club"])?.done()?.lines[0]["request"], false);
+    Ok(())
+}
+
+#[test]
+fn a_replaced_reaction_is_never_printed_after_the_one_that_stands() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    alice.run(&["group", "create", "club", "bob"])?.done()?;
+    for _ in 0..3 {
+        let poll = alice.run(&["send", "club", "lunch?"])?.done()?.field("id")?.to_owned();
+        bob.run(&["sync"])?.done()?;
+        alice.send("@bob", "the next reaction waits for this")?;
+        alice.run(&["react", "club", &poll, "👍"])?.done()?;
+        laptop.run(&["react", "club", &poll, "👎"])?.done()?;
+        let lines = bob.run(&["sync"])?.done()?.lines;
+        let last = lines.iter().rfind(|line| line["event"] == "reaction");
+        assert_eq!(last.and_then(|line| line["value"].as_str()), Some("👎"));
+    }
+    Ok(())
+}

@@ -4,16 +4,26 @@
 //! a sender's round trip would keep all its groups from sending. So an account that keeps changing
 //! takes none for two seconds in every three. There is no turn for a thief to take: between lulls
 //! all changes pass, and a bar never waits.
+//!
+//! Many accounts can do the same harm together, so a conversation whose senders are being outrun asks
+//! for lulls in all its members' changes.
 
 use std::collections::BTreeMap;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
+use lanternpost_wire::{ChatId, Stale, StaleReason, to_bytes};
 
 /// So many changes in a row meet no lull, nor does one in each lull's length after them.
 const BURST: u64 = 16;
 const LULL_MS: u64 = 2_000;
 /// It is the same for all accounts, so that several in one group leave a common lull.
 const PERIOD_MS: u64 = 3_000;
+/// A conversation asks for lulls once one entry has been outdated so often, with no more than
+/// [`ASKED_MS`] between two times.
+const OUTRUN: u32 = 3;
+/// How long such a request holds.
+const ASKED_MS: u64 = 2 * PERIOD_MS;
 
 /// Whose burst a change counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,14 +46,52 @@ pub(super) struct Admitted {
 pub(super) struct Lulls {
     rested_ms: BTreeMap<(AccountId, Author), u64>,
     swept_ms: u64,
+    /// The accounts for which lulls have been asked, until which steady time.
+    asked_until_ms: BTreeMap<AccountId, u64>,
+    /// By conversation, and the end of the sender's chain there.
+    outdated: BTreeMap<(ChatId, Hash), Outdated>,
+}
+
+#[derive(Debug, Default)]
+struct Outdated {
+    /// Of the generation and the seats that its sender was last told of.
+    digest: Hash,
+    times: u32,
+    until_ms: u64,
 }
 
 impl Lulls {
     /// Lets a change of `account` pass at this running time of the cluster, unless it must wait.
     pub fn admit(&self, account: AccountId, by: Author, now_ms: u64) -> Option<Admitted> {
         let owed_ms = self.rested_ms.get(&(account, by)).map_or(0, |it| it.saturating_sub(now_ms));
-        let must_wait = owed_ms >= BURST * LULL_MS && now_ms % PERIOD_MS < LULL_MS;
+        let has_lulls = owed_ms >= BURST * LULL_MS
+            || by == Author::Any && self.asked_until_ms.contains_key(&account);
+        let must_wait = has_lulls && now_ms % PERIOD_MS < LULL_MS;
         (!must_wait).then_some(Admitted { account, by, now_ms })
+    }
+
+    /// Takes an answer to a sender in `chat`, and says whether that sender is being outrun.
+    pub fn note_refusal(&mut self, chat: ChatId, stale: &Stale, steady_ms: u64) -> bool {
+        if !matches!(stale.reason, StaleReason::Generation | StaleReason::Roster(_)) {
+            return false;
+        }
+        let digest =
+            Hash::of("lanternpost 5 outdated", &[&to_bytes(&(stale.generation, &stale.reason))]);
+        let it = self.outdated.entry((chat, stale.tip.hash)).or_default();
+        if it.digest == digest {
+            return false;
+        }
+        *it = Outdated { digest, times: it.times + 1, until_ms: steady_ms + ASKED_MS };
+        it.times.is_multiple_of(OUTRUN)
+    }
+
+    pub fn ask_for(&mut self, accounts: &[AccountId], steady_ms: u64) {
+        self.asked_until_ms.extend(accounts.iter().map(|it| (*it, steady_ms + ASKED_MS)));
+    }
+
+    pub fn sweep(&mut self, steady_ms: u64) {
+        self.asked_until_ms.retain(|_, until_ms| *until_ms > steady_ms);
+        self.outdated.retain(|_, it| it.until_ms > steady_ms);
     }
 
     /// Counts a change that the shard has made. Anyone can offer one that it refuses or already has.

@@ -126,6 +126,10 @@ impl Shards {
         self.feed.follow(follower, shard, (since.map(|it| it.1), heard), cx.host, cx.links);
     }
 
+    pub fn leave_lulls(&mut self, cx: &Context, accounts: &[lanternpost_identity::AccountId]) {
+        self.server.lulls.ask_for(accounts, cx.now_ms);
+    }
+
     pub fn keep_receipt(&mut self, shard: ShardId, receipt: KeptReceipt) {
         self.server.signals.keep(shard, receipt);
     }
@@ -163,7 +167,8 @@ impl Shards {
         token: Option<Token>,
     ) {
         let is_of_account = matches!(change, Some(Change::Account(_)));
-        let gateway = token.and_then(|token| self.server.applied(token, work, is_of_account, cx));
+        let gateway =
+            token.and_then(|token| self.server.applied((at.0, token), work, is_of_account, cx));
         if is_of_account {
             self.outbox.may_owe(at.0);
         }
@@ -226,6 +231,7 @@ impl Shards {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
+        self.server.lulls.sweep(cx.now_ms);
         self.feed.sweep(cx.now_ms, cx.host.patience(), self.limits.ring_bytes, cx.links);
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();

@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
-use lanternpost_wire::{Answer, ChatId, NodeId};
+use lanternpost_wire::{Answer, ChatId, NodeId, Stale};
 
 use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
@@ -14,16 +14,26 @@ use super::{Common, Context};
 use crate::{
     Output,
     links::Links,
-    message::{Asker, Barrier, Ended, Work},
+    message::{Asker, Barrier, Ended, PeerMessage, Work},
     read::{Done, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting, isolate},
 };
 
 /// How many entries may wait for the disk before they are proposed.
 const MAX_QUEUED: usize = 8_192;
+/// The first version whose nodes know [`PeerMessage::Lulls`].
+const ASKS_FOR_LULLS: lanternpost_wire::Version = 5;
+
+/// What a proposed command is, as far as lulls care.
+#[derive(Clone, Copy, Debug)]
+enum Subject {
+    Change(Admitted),
+    Entry(ChatId),
+    Other,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Server {
-    proposed: BTreeMap<Token, (Asker, Option<Admitted>)>,
+    proposed: BTreeMap<Token, (Asker, Subject)>,
     /// Entries that wait for a read before they are proposed, in order.
     queues: BTreeMap<(ShardId, ChatId), Vec<(Asker, Offered)>>,
     queued: usize,
@@ -33,7 +43,7 @@ pub(super) struct Server {
     common: Arc<Common>,
     share: usize,
     most_reads: usize,
-    lulls: Lulls,
+    pub lulls: Lulls,
     pub signals: Signals,
 }
 
@@ -75,7 +85,7 @@ impl Server {
         cx: &mut Context,
     ) {
         let Some((account, author, times)) = store::Command::new_change(&command) else {
-            return self.propose((asker, None), shard, command, cx);
+            return self.propose((asker, Subject::Other), shard, command, cx);
         };
         let admit = |by| self.lulls.admit(account, by, times.now_ms);
         let is_recovery_key = |author| {
@@ -87,7 +97,7 @@ impl Server {
             || admit(Author::RecoveryKey).filter(|_| author.is_some_and(is_recovery_key));
         match admit(Author::Any).or_else(as_recovery) {
             None => cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull))),
-            admitted => self.propose((asker, admitted), shard, command, cx),
+            Some(it) => self.propose((asker, Subject::Change(it)), shard, command, cx),
         }
     }
 
@@ -107,7 +117,7 @@ impl Server {
 
     fn propose_redacted(
         &mut self,
-        at @ (shard, _): (ShardId, ChatId),
+        at @ (shard, chat): (ShardId, ChatId),
         queue: Vec<(Asker, Offered)>,
         loaded: Loaded,
         cx: &mut Context,
@@ -118,7 +128,7 @@ impl Server {
         let refusal = match redacted {
             Some(Ok(commands)) => {
                 for (asker, command) in commands {
-                    self.propose((asker, None), shard, command, cx);
+                    self.propose((asker, Subject::Entry(chat)), shard, command, cx);
                 }
                 return;
             }
@@ -138,7 +148,7 @@ impl Server {
 
     fn propose(
         &mut self,
-        proposer @ (asker, _): (Asker, Option<Admitted>),
+        proposer @ (asker, _): (Asker, Subject),
         shard: ShardId,
         command: Bytes,
         cx: &mut Context,
@@ -157,17 +167,31 @@ impl Server {
     /// Answers a command, and says which node brought it.
     pub fn applied(
         &mut self,
-        token: Token,
+        (shard, token): (ShardId, Token),
         work: store::Work,
         has_changed_account: bool,
         cx: &mut Context,
     ) -> Option<NodeId> {
-        let (asker, admitted) = self.proposed.remove(&token)?;
-        if let Some(change) = admitted.filter(|_| has_changed_account) {
-            self.lulls.count(change);
+        let (asker, subject) = self.proposed.remove(&token)?;
+        match (subject, &work) {
+            (Subject::Change(change), _) if has_changed_account => self.lulls.count(change),
+            (Subject::Entry(chat), store::Work::Ready(Ok(Outcome::Answer(Answer::Stale(it))))) => {
+                self.note_refusal((shard, chat), it, cx)
+            }
+            _ => {}
         }
         self.answer(Recipient { asker, call: None, committed: true }, work, Urgency::Live, cx);
         Some(asker.node)
+    }
+
+    fn note_refusal(&mut self, (shard, chat): (ShardId, ChatId), stale: &Stale, cx: &mut Context) {
+        if cx.host.active_version() >= ASKS_FOR_LULLS
+            && self.lulls.note_refusal(chat, stale, cx.now_ms)
+            && let Some(Ok(members)) =
+                cx.host.try_read(shard, Loaded::default(), |it, kv| it.members(&chat, kv))
+        {
+            cx.links.broadcast(PeerMessage::Lulls(members));
+        }
     }
 
     pub fn readable(&mut self, shard: ShardId, token: Token, cx: &mut Context) {

@@ -274,8 +274,7 @@ fn a_member_that_replaces_devices_without_pause_holds_back_no_message() {
 
 /// Each of ada's entries is on its way for 400 ms, in which the next member rotates.
 #[test]
-#[should_panic(expected = "the send has been outrun")]
-fn known_issue_many_members_who_rotate_in_turn_hold_back_no_message() {
+fn many_members_who_rotate_in_turn_hold_back_no_message() {
     let (mut world, [ada]) = people(8);
     let names = Vec::from_iter((0..8).map(|nth| format!("member{nth}")));
     let members = Vec::from_iter(names.iter().map(|name| world.sign_up(name).0));

@@ -9,6 +9,10 @@ use super::state::Access;
 use crate::Listeners;
 
 impl Chats {
+    pub(crate) fn member_accounts(&self, chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
+        self.circles.peek(chat, kv).map(|circle| circle.sorted.to_vec()).unwrap_or_default()
+    }
+
     pub(crate) fn listeners(&self, author: &AccountId, chat: &ChatId, kv: &Kv) -> Listeners {
         let accounts = self.others(author, chat, kv);
         let (seq, index) = self.logs.peek(chat, kv).map_or((0, 0), |log| (log.seq, log.index));
