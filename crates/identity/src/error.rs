@@ -91,12 +91,12 @@ pub enum Refusal {
     Recovering,
     /// A restore may have lost its author's removal (S10).
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this account's devices; connect another of its devices or recover with your shares, and try again; this wait ends three days after the restore"
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; connect or remove its other devices, or recover with your shares, and try again; this wait ends three days after the restore"
     )]
     InQuarantine,
     /// A restore may have lost another replacement of the same shares (S10).
     #[error(
-        "the cluster has been restored, and may have lost an earlier replacement of these shares; they stay in force until the devices that the account had before have connected, of which two are enough; this wait ends three days after the restore"
+        "the cluster has been restored, and may have lost an earlier replacement of these shares; they stay in force until the devices that the account had before have connected; this wait ends three days after the restore"
     )]
     SharesInQuarantine,
     /// Its author would leave, and so drop its votes and lift its bars (S7).

@@ -49,5 +49,5 @@ pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;
 pub use read::{ReadDone, ReadJob, Urgency};
-pub use shard::{ShardShare, Turn};
+pub use shard::{Briefing, ShardShare, Turn};
 pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};

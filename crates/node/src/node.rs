@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_replica::{BackupFolder, Done, Event, Export, ShardId};
-use lanternpost_store::{AccountLimits, Applied, Closure, Outcome};
+use lanternpost_store::{AccountLimits, Applied, Outcome};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
@@ -330,12 +330,9 @@ impl Node {
         self.post.progress().all(|core| core.usage_reports >= mark)
     }
 
-    /// Has each shard that this node leads in `era` apply `closures` before it serves. To be called
-    /// on every node before [`Node::trust_disk`] on any.
-    pub fn hold_closures(&mut self, era: u64, closures: Vec<Closure>) {
-        let closures = Arc::<[_]>::from(closures);
-        self.host.gather();
-        self.shards(|set, cx| set.each(cx, |it, cx| it.hold_closures(cx, era, closures.clone())));
+    /// To be called on every node before [`Node::trust_disk`] on any.
+    pub fn brief(&mut self, briefing: &crate::Briefing) {
+        self.host.keep_briefing(minicbor::to_vec(briefing).expect("a vector takes any length"));
     }
 
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.

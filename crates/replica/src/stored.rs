@@ -33,6 +33,7 @@ pub(crate) const ENDS_KEY: u8 = b'e';
 pub(crate) const MISSED_MEETINGS_KEY: u8 = b'M';
 pub(crate) const ACTIVE_VERSION_KEY: u8 = b'v';
 pub(crate) const ERA_KEY: u8 = b'E';
+pub(crate) const BRIEFING_KEY: u8 = b'Q';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
 pub(crate) const FOLLOWERS_KEY: u8 = b'W';
 pub(crate) const RUNNING_TIME_KEY: u8 = b't';

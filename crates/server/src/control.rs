@@ -6,7 +6,7 @@
 use lanternpost_node::backup::{Ask, Lag, Point, Reader};
 use lanternpost_node::{AccountLimits, Inquiry};
 use lanternpost_replica::{Admin, BackupFolder, ClusterMap, NodeId, ShardId, Status, Version};
-use lanternpost_store::{Closure, Outcome};
+use lanternpost_store::Outcome;
 use lanternpost_wire::Failure;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,8 @@ pub enum Order {
     Change(Admin),
     /// Found the cluster, on this [`Report::founding_disk`].
     Found(u32),
-    /// Apply these decisions, with the earlier ones of this connection, before serving in this era. From version 5.
-    HoldClosures(u64, Vec<Closure>),
+    /// Keep this for the coming `TrustDisk`. Its closures add to this connection's earlier ones. From version 5.
+    Brief(lanternpost_node::Briefing),
     /// The disks within reach will do, these nodes are gone for good, and this era begins.
     TrustDisk(Vec<NodeId>, u64),
     /// The answer follows the reply, as one chunk.

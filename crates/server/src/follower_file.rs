@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::{Mutex, mpsc};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lanternpost_replica::{FollowerNote, Followers};
 
 use crate::files;
@@ -20,7 +20,10 @@ impl FollowerFile {
     pub fn open(dir: &Path) -> Result<Self> {
         let (path, (unwritten, lists)) = (dir.join(FOLLOWERS), mpsc::channel::<Followers>());
         let found = path.exists().then(|| files::read_json(&path)).transpose();
-        let found = found.context("delete this file, which the node then writes again")?;
+        let found = found.unwrap_or_else(|error| {
+            tracing::warn!("{error:#}; going on with the data folder's list of followers");
+            None
+        });
         std::thread::Builder::new().name("followers".into()).spawn(move || {
             for list in lists {
                 if let Err(error) = files::write_json(&path, &Vec::from_iter(list.counts())) {
@@ -40,5 +43,17 @@ impl FollowerNote for FollowerFile {
     fn write(&self, followers: &Followers) {
         self.latest.write(followers);
         self.unwritten.send(followers.clone()).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_file_stops_no_node() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join(FOLLOWERS), "").unwrap();
+        assert_eq!(FollowerFile::open(dir.path()).unwrap().read(), Followers::default());
     }
 }

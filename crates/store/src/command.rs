@@ -296,6 +296,9 @@ pub enum Command {
         shard: ShardId,
         #[n(1)]
         recovery_id: u64,
+        /// `Some(true)` if the shard had a majority just before, and so needed no trust.
+        #[n(2)]
+        was_serving: Option<bool>,
     },
     /// Has the logs of `shard` skip places, since it went on after `term` from disks that no one could
     /// vouch for. Safe to repeat.
@@ -426,7 +429,7 @@ pub enum Command {
         #[n(2)]
         may_lack_changes: bool,
     },
-    /// Checks a device in at `shard`. One that `is_silent` has only signed in, and is given time.
+    /// Checks a device in at `shard`. One that `is_silent` is of 0.4.0, and is given time.
     #[n(141)]
     CheckIn {
         #[n(0)]

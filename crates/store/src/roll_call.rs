@@ -13,21 +13,35 @@ use minicbor::{Decode, Encode};
 use crate::keys::Space;
 use crate::{Outcome, ReadJob, Times};
 
-/// A device of 0.4.0 never checks in. It is taken to have done so this long after its sign-in,
+/// A device of 0.4.0 never checks in. It is taken to have done so this long after it has synced,
 /// less up to a minute by which the shard's time lags.
 const SILENT_CHECK_IN_MS: u64 = 120_000;
 
 /// A shard's roll call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct RollCall {
-    /// The era that began it. Rows of another era's roll call count for nothing.
+    /// The era that began it.
     #[n(0)]
     pub era: u64,
     #[n(1)]
     pub quarantine: Option<Quarantine>,
+    /// The era of the first roll call whose quarantine it continues. Older rows count for nothing.
+    #[n(2)]
+    first_era: u64,
+    /// Whether groups may be in quarantine, in this shard or another.
+    #[n(3)]
+    pub asks_for_groups: bool,
     /// The shard's time.
     #[cbor(skip)]
     now_ms: u64,
+}
+
+/// Where confirmed changes may have been lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Loss {
+    Nowhere,
+    Elsewhere,
+    Here,
 }
 
 /// A group's part in a roll call.
@@ -48,11 +62,17 @@ impl RollCall {
     }
 
     /// Begins that of `era`. What an `open` one has withheld stays withheld.
-    pub fn begin(open: Option<Self>, era: u64, may_lack_changes: bool, kv: &mut Kv) -> Self {
+    pub fn begin(open: Option<Self>, era: u64, loss: Loss, kv: &mut Kv) -> Self {
         let earlier = open.and_then(|it| it.quarantine);
-        let kept = open.filter(|it| it.era == era || earlier.is_some() && !may_lack_changes);
-        let new = may_lack_changes.then_some(Quarantine { restores: (era >> ERA_SHIFT) as u8 });
-        let call = kept.unwrap_or(Self { era, quarantine: earlier.or(new), now_ms: 0 });
+        let continued = open.filter(|it| it.era == era || earlier.is_some() && loss != Loss::Here);
+        let new = (loss == Loss::Here).then_some(Quarantine { restores: (era >> ERA_SHIFT) as u8 });
+        let call = Self {
+            era,
+            quarantine: earlier.or(new),
+            first_era: continued.map_or(era, |it| it.first_era),
+            asks_for_groups: loss != Loss::Nowhere || open.is_some_and(|it| it.asks_for_groups),
+            now_ms: 0,
+        };
         Space::RollCall.key().put(kv, &Tagged(call));
         call
     }
@@ -66,6 +86,16 @@ impl RollCall {
         times.is_soon_after_restore().then_some(Self { now_ms: times.now_ms, ..self })
     }
 
+    /// Whether nothing has been lost since the roll call of `era`, whose quarantine lasts.
+    pub fn continues(self, era: u64) -> bool {
+        (self.first_era..self.era).contains(&era)
+    }
+
+    /// The shard's time, which lags by up to a minute.
+    pub fn times(self) -> Times {
+        Times { now_ms: self.now_ms, restored_ms: restored_ms(self.era) }
+    }
+
     /// From when a check-in counts that is made now.
     pub fn counts_from_ms(self, is_silent: bool) -> u64 {
         if is_silent { self.now_ms + SILENT_CHECK_IN_MS } else { 0 }
@@ -75,9 +105,9 @@ impl RollCall {
         from_ms <= self.now_ms
     }
 
-    /// From when the account counts as checked in for this shard's groups.
+    /// From when the account counts as checked in for this shard's groups, in this roll call.
     pub fn groups_from_ms(self, account: &AccountId, kv: &Kv) -> Option<u64> {
-        let Tagged((era, from_ms)): Tagged<(u64, u64)> = Space::CheckedIn.of(account).get(kv)?;
+        let (era, from_ms) = groups_check_in(account, kv)?;
         (era == self.era).then_some(from_ms)
     }
 
@@ -97,7 +127,7 @@ impl RollCall {
         writer: AccountId,
         kv: &mut Kv,
     ) -> bool {
-        let (key, era) = (Space::GroupRoll.of(chat), self.era);
+        let (key, era) = (Space::GroupRoll.of(chat), self.first_era);
         let stored = key.get(kv).map(|Tagged::<GroupRoll>(it)| it).filter(|it| it.era == era);
         let mut roll = stored.unwrap_or(GroupRoll { era, ..GroupRoll::default() });
         if roll.is_released {
@@ -107,7 +137,8 @@ impl RollCall {
         roll.writers.extend(is_new_writer.then_some(writer));
         let is_present = |it: &Member| {
             roll.writers.contains(&it.account)
-                || self.groups_from_ms(&it.account, kv).is_some_and(|ms| self.counts(ms))
+                || groups_check_in(&it.account, kv)
+                    .is_some_and(|(its_era, ms)| its_era >= era && self.counts(ms))
         };
         if are_enough(&members(kv), is_present) {
             roll = GroupRoll { era, writers: Vec::new(), is_released: true };
@@ -117,6 +148,11 @@ impl RollCall {
         }
         roll.is_released
     }
+}
+
+/// The era of an account's latest, and from when it counts.
+fn groups_check_in(account: &AccountId, kv: &Kv) -> Option<(u64, u64)> {
+    Space::CheckedIn.of(account).get(kv).map(|Tagged(it)| it)
 }
 
 /// Ends a page before the first message that `quarantine` covers.

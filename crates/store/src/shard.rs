@@ -10,7 +10,7 @@ use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::log_hash::Trail;
-use crate::roll_call::{self, RollCall};
+use crate::roll_call::{self, Loss, RollCall};
 use crate::rules::Rules;
 use crate::served::{Served, Watch};
 use crate::{
@@ -221,8 +221,8 @@ impl Shard {
         }
     }
 
-    fn begin_roll_call(&mut self, era: u64, may_lack_changes: bool, kv: &mut Kv) {
-        let call = RollCall::begin(self.roll_call, era, may_lack_changes, kv);
+    fn begin_roll_call(&mut self, era: u64, loss: Loss, kv: &mut Kv) {
+        let call = RollCall::begin(self.roll_call, era, loss, kv);
         self.roll_call = call.at(self.watch.seen());
     }
 
@@ -396,7 +396,8 @@ impl Shard {
                 done(accounts.hold_facts(&caller, own(times), kv)?)
             }
             Command::BeginRollCall { era, may_lack_changes, .. } => {
-                self.begin_roll_call(era, may_lack_changes, kv);
+                let loss = if may_lack_changes { Loss::Here } else { Loss::Nowhere };
+                self.begin_roll_call(era, loss, kv);
                 (Answer::Done, None)
             }
             Command::CheckIn { caller, subject, is_silent, .. } => {
@@ -459,10 +460,16 @@ impl Shard {
                 chats.skip(term, (index, restores), at_ms, kv);
                 (Answer::Done, None)
             }
-            Command::IndexJump { recovery_id, .. } => {
+            Command::IndexJump { recovery_id, was_serving, .. } => {
                 let is_new = rules >= Rules::V5 && recovery_id > self.index_jump.recovery_id;
                 if let Some(era) = IndexJump::era_of(recovery_id).filter(|_| is_new) {
-                    self.begin_roll_call(era, true, kv);
+                    // One that has skipped places may have been rolled back unnoticed.
+                    let is_whole = was_serving == Some(true) && !chats.has_skipped(restores);
+                    self.begin_roll_call(
+                        era,
+                        if is_whole { Loss::Elsewhere } else { Loss::Here },
+                        kv,
+                    );
                 }
                 self.index_jump.obey(recovery_id, kv);
                 (Answer::Done, None)

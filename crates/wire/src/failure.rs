@@ -81,13 +81,13 @@ pub enum Outage {
     BackupBehind,
     /// The caller's account is in [quarantine](crate::Quarantine).
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this account's devices; new messages wait until another of its devices has connected or you have recovered with your shares, and for three days at most"
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; new messages wait until each of its devices has connected or been removed, or you have recovered with your shares, and for three days at most"
     )]
     #[n(65)]
     AccountInQuarantine,
     /// So is the group.
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this group's members; new messages wait until its admins or most of its members have connected, and for three days at most"
+        "the cluster has been restored, and may have lost the removal of one of this group's members; new messages wait until its admins or most of its members have connected with all their devices, and for three days at most"
     )]
     #[n(66)]
     GroupInQuarantine,

@@ -286,9 +286,9 @@ impl ClusterArgs {
                 operator.ensure_gone_are_off(&status, off)?;
                 if !json {
                     eprintln!(
-                        "From protocol version 5 this begins a quarantine, even if no shard waits: groups and \
-                         accounts with several devices get no messages until enough of their devices have \
-                         connected, for three days at most."
+                        "From protocol version 5 this begins a quarantine in shards that wait, or that have been \
+                         through a power cut: their groups, and their accounts with several devices, get no \
+                         messages until enough devices have connected, for three days at most."
                     );
                 }
                 if !yes && !json {

@@ -44,13 +44,14 @@ impl Operator {
     }
 
     /// Gives every decision to the nodes that answer, so that no shard serves in `era` without them.
-    pub(super) fn hand_out_closures(&self, status: &ClusterStatus, era: u64) -> Result<()> {
+    pub(super) fn brief(&self, status: &ClusterStatus, era: u64, serving: &[u16]) -> Result<()> {
         let all = self.closures()?;
-        let takes_them = |report: &Report| !all.is_empty() && report.status.version >= 5;
-        for node in status.nodes.iter().filter(|it| it.report.as_ref().is_some_and(takes_them)) {
+        let takes_it = |report: &Report| report.status.version >= 5;
+        for node in status.nodes.iter().filter(|it| it.report.as_ref().is_some_and(takes_it)) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
-            for some in all.chunks(AT_ONCE) {
-                line.ask(&Order::HoldClosures(era, some.into()))?;
+            for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
+                let (closures, serving) = (some.into(), serving.into());
+                line.ask(&Order::Brief(lanternpost_node::Briefing { era, closures, serving }))?;
             }
         }
         Ok(())

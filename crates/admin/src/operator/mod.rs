@@ -257,7 +257,7 @@ impl Operator {
         }
         // That can take hours, in which nodes may have come back.
         self.ensure_stopped(&roster, sites)?;
-        roster.spend_missed(missed.unwrap_or(0), backup.latest_era());
+        roster.spend_missed(missed.unwrap_or(0), backup.latest_era())?;
         roster.place = Some(self.place()?);
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
         let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;

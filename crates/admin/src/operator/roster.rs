@@ -169,9 +169,15 @@ impl Roster {
     }
 
     /// Spends the eras of so many restores that neither this folder nor a backup of `backup_era` has seen.
-    pub fn spend_missed(&mut self, missed: u8, backup_era: u64) {
+    pub fn spend_missed(&mut self, missed: u8, backup_era: u64) -> Result<()> {
         [self.era, backup_era].into_iter().for_each(|era| self.spend(era));
+        let most = (MAX_ERAS - 1).saturating_sub(halves(self.spent_era).0) / ERAS_PER_MISSED;
+        ensure!(
+            u64::from(missed) <= most,
+            "--missed can be at most {most} here, since each spends {ERAS_PER_MISSED} of the cluster's {MAX_ERAS} eras"
+        );
         self.spent_era += (u64::from(missed) * ERAS_PER_MISSED) << ERA_SHIFT;
+        Ok(())
     }
 
     /// Returns the new era and its founders.

@@ -18,6 +18,9 @@ pub struct ClusterStatus {
     pub shards: usize,
     /// Shards that refuse sends: no leader hears a majority whose disks take writes.
     pub unavailable: usize,
+    /// The shards that serve, and most of whose voters have answered.
+    #[serde(skip)]
+    pub serving: Vec<ShardId>,
     /// Shards that serve, with fewer healthy replicas than the cluster was founded with.
     pub degraded: usize,
     /// Shards that serve, and are not yet on the nodes that the map names.
@@ -250,6 +253,7 @@ impl ClusterStatus {
         let mut status = Self {
             shards,
             unavailable: shards,
+            serving: Vec::new(),
             degraded: 0,
             moving: 0,
             too_few_nodes: 0,
@@ -289,6 +293,7 @@ impl ClusterStatus {
             // A leader's count is as old as the heartbeats behind it, so each voter must answer too.
             let held = || voters().filter(|node| votes.contains(&(node.info.id, shard.shard)));
             let healthy = writing.min(held().count());
+            status.serving.extend(is_majority(healthy).then_some(shard.shard));
             let homes = map.and_then(|map| map.placement.get(usize::from(shard.shard)));
             let possible = homes.map_or(0, Vec::len).max(shard.voters.len());
             let is_home = |node: &NodeStatus| homes.is_some_and(|it| it.contains(&node.info.id));

@@ -134,6 +134,10 @@ impl Operator {
         }
         let is_founded = status.nodes.iter().any(NodeStatus::is_in_cluster);
         ensure!(is_founded, "no node that answers has any data, so there is no disk to trust");
+        // The operator may have taken long over the evidence.
+        let mut serving =
+            if status.serving.is_empty() { Vec::new() } else { self.status()?.serving };
+        serving.retain(|shard| status.serving.contains(shard));
         let lines = nodes.into_iter().map(|node| self.call(&node.info.addr, ORDER_TIMEOUT));
         let lines: Vec<_> = lines.collect::<Result<_>>()?;
         let _lock = lock(&self.dir)?;
@@ -141,7 +145,7 @@ impl Operator {
         roster.see_era(status.present_era());
         let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
         self.save(&roster)?;
-        self.hand_out_closures(status, era)?;
+        self.brief(status, era, &serving)?;
         let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
         lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
     }

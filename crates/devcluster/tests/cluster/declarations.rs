@@ -54,6 +54,7 @@ fn a_copy_of_the_folder_restores_only_once_it_is_told_what_it_has_missed() {
     let addr = &cluster.nodes()[0].addr;
     let first = proven.restore(&shell.path("kept"), &[site("a", addr)]).unwrap().tokens.remove(0);
     shell.fails(&format!("cluster restore another a={addr}"), "--missed");
+    shell.fails(&format!("cluster restore another a={addr} --missed 100"), "at most 63");
     shell.run(&format!("cluster restore another a={addr} --missed 1"));
     let count = |token: Token| token.restore.unwrap().era >> ERA_SHIFT;
     assert!(count(token(&shell, "operator/a.token")) > count(first));

@@ -51,7 +51,7 @@ pub(crate) struct User {
     pub quarantine: Option<lanternpost_wire::Quarantine>,
     /// As of its last check. A roll call can begin while it is connected.
     pub owes_check_in: bool,
-    /// Whether the device is of 0.4.0, so that its sign-in has to stand for its check-in.
+    /// Whether the device is of 0.4.0, and the gateway has yet to check it in for its account.
     pub is_silent: bool,
     /// Whether the account changed while the sign-in awaited its answer, which may be older.
     pub is_overtaken: bool,

@@ -25,10 +25,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use lanternpost_replica::{Event, Refusal, ShardId, Token, share_of};
-use lanternpost_store::{Applied, Change, Closure, Command, Commit, Times};
+use lanternpost_store::{Applied, Change, Command, Commit, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
+pub use self::reconcile::Briefing;
 pub(crate) use self::set::ShardSet;
 pub use self::share::{ShardShare, Turn};
 use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconciling, serve::Server};
@@ -198,10 +199,6 @@ impl Shards {
 
     pub fn reuse_places(&mut self) {
         self.reconciling.reuses_places = true;
-    }
-
-    pub fn hold_closures(&mut self, cx: &Context, era: u64, closures: Arc<[Closure]>) {
-        self.reconciling.hold_closures(cx, era, closures);
     }
 
     fn own(&self, cx: &Context) -> impl Iterator<Item = ShardId> + use<> {

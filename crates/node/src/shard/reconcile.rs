@@ -3,10 +3,11 @@
 //! other shards to do the same. See [`IndexJump`]. A leader also tells its shard the time, if that asks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Closure, Command, IndexJump, Placed};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::errand::{Errand, ErrandId};
@@ -14,14 +15,29 @@ use crate::errand::{Errand, ErrandId};
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
 
+/// What an operator tells every node just before it trusts the disks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Encode, Decode)]
+pub struct Briefing {
+    /// The era that is about to begin.
+    #[n(0)]
+    pub era: u64,
+    /// The decisions that each shard is to apply before it serves in that era.
+    #[n(1)]
+    pub closures: Vec<Closure>,
+    /// The shards that serve, and so lose nothing by the trust.
+    #[n(2)]
+    pub serving: Vec<ShardId>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Reconciling {
     /// The shards that this node may have yet to make jump, if it leads them.
     to_jump: BTreeSet<ShardId>,
     /// As in [`Command::IndexJump`], for the latest era that the node has acted on.
     recovery_id: u64,
-    /// The decisions that came with the operator's word for an era, and the shards that have yet to be given them.
-    closures: (u64, Arc<[Closure]>),
+    /// For that era.
+    briefing: Briefing,
+    /// The shards that may have yet to be given its closures.
     to_close: BTreeSet<ShardId>,
     /// Only in tests.
     pub reuses_places: bool,
@@ -38,11 +54,10 @@ impl Reconciling {
         }
         self.recovery_id = recovery_id;
         self.to_jump.extend(0..cx.shards());
+        let briefing = minicbor::decode::<Briefing>(cx.host.briefing()).ok();
+        self.briefing = briefing.filter(|it| it.era == era).unwrap_or_default();
+        self.to_close.extend(0..cx.shards());
         Some(recovery_id)
-    }
-
-    pub fn hold_closures(&mut self, cx: &Context, era: u64, closures: Arc<[Closure]>) {
-        (self.closures, self.to_close) = ((era, closures), (0..cx.shards()).collect());
     }
 
     /// This node has just come to lead `shard`.
@@ -57,11 +72,13 @@ impl Reconciling {
             return;
         }
         let (must_jump, shards) = (self.must_jump(cx, shard), cx.shards());
-        let jump = must_jump.then_some(Command::IndexJump { shard, recovery_id: self.recovery_id });
-        let (era, closures) = &self.closures;
-        // An earlier leader may have saved the jump alone.
-        let must_close = IndexJump::recovery_id_of(*era) == self.recovery_id
-            && (self.to_close.remove(&shard) || must_jump);
+        let (recovery_id, Briefing { era, closures, serving }) = (self.recovery_id, &self.briefing);
+        let was_serving = serving.contains(&shard).then_some(true);
+        let jump = must_jump.then_some(Command::IndexJump { shard, recovery_id, was_serving });
+        // An earlier leader may have saved the jump alone, and then the shard is still in doubt.
+        let must_close = self.to_close.remove(&shard)
+            && cx.host.read(shard, |machine, _| machine.index_jump().is_in_doubt) != Some(false)
+            || must_jump;
         let closures = Closure::commands(if must_close { closures } else { &[] }, shards, *era);
         let closures = closures.filter(|it| it.shard(shards) == shard);
         let skip = due_skip(cx, shard).filter(|_| !self.reuses_places);

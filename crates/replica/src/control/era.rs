@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Context, NodeControl, Trust};
 use crate::disk::LogOp;
 use crate::era::date_of_recovery;
-use crate::stored::{self, ERA_KEY, NODE_SLOT};
+use crate::stored::{self, BRIEFING_KEY, ERA_KEY, NODE_SLOT};
 use crate::{DiskError, Machine, NodeId};
 
 /// How long an operator's word waits for the answers of the nodes that are there.
@@ -23,7 +23,14 @@ impl NodeControl {
     pub(super) fn load_era(&mut self, cx: &mut Context<impl Machine>) -> Result<(), DiskError> {
         let era = cx.shared.disk.log.get(NODE_SLOT, ERA_KEY).map(|bytes| stored::decode(&bytes));
         self.era = era.transpose()?.unwrap_or(0);
+        let briefing = cx.shared.disk.log.get(NODE_SLOT, BRIEFING_KEY);
+        self.briefing = briefing.map(|it| stored::decode(&it)).transpose()?.unwrap_or_default();
         Ok(())
+    }
+
+    pub fn keep_briefing(&mut self, cx: &mut Context<impl Machine>, briefing: Vec<u8>) {
+        cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, BRIEFING_KEY, stored::encode(&briefing)));
+        self.briefing = briefing;
     }
 
     pub fn learn_era(&mut self, cx: &mut Context<impl Machine>, era: u64) {

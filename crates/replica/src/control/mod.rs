@@ -39,6 +39,8 @@ pub(crate) struct NodeControl {
     pub trust: Option<Trust>,
     /// The era of the latest such word that any node is known to have had, or 0.
     pub era: u64,
+    /// See [`Host::keep_briefing`](crate::Host::keep_briefing).
+    pub briefing: Vec<u8>,
     pub active_version: crate::Version,
     /// The newest claim to each shard among the nodes that are up.
     pub directory: BTreeMap<ShardId, (NodeId, Claim)>,
@@ -155,6 +157,7 @@ impl NodeControl {
             round,
             trust: None,
             era: 0,
+            briefing: Vec::new(),
             active_version: 0,
             directory: BTreeMap::new(),
             patience: Patience::default(),

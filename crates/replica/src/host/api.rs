@@ -348,6 +348,16 @@ impl<M: Machine> Host<M> {
         self.routine(|it, cx| it.time_link(cx, peer))
     }
 
+    /// Saves what the operator has said ahead of a [`Host::trust_disk`], so that no restart loses it.
+    pub fn keep_briefing(&mut self, briefing: Vec<u8>) {
+        self.control(|it, cx| it.keep_briefing(cx, briefing));
+    }
+
+    /// The latest of those. It is empty if there was none.
+    pub fn briefing(&self) -> &[u8] {
+        &self.control.briefing
+    }
+
     /// The present era: that of the latest [`Host::trust_disk`] on any node, or else the map's.
     pub fn era(&self) -> u64 {
         self.control.era()

@@ -103,10 +103,10 @@ async fn obey(
             visit(shared, move |node| node.host_mut().found(disk)).await?;
             probe_disk(shared).await?;
         }
-        Order::HoldClosures(era, more) => {
-            closures.extend(more);
-            let all = closures.clone();
-            visit(shared, move |node| node.hold_closures(era, all)).await?;
+        Order::Brief(mut briefing) => {
+            closures.append(&mut briefing.closures);
+            briefing.closures.clone_from(closures);
+            visit(shared, move |node| node.brief(&briefing)).await?;
         }
         Order::TrustDisk(gone, era) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");

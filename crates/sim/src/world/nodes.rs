@@ -248,20 +248,32 @@ impl World {
 
     /// Gives every node an operator's word that the disks will do, and that these nodes are `gone`.
     pub fn trust_disks(&mut self, gone: &[NodeId]) {
-        let next = self.present_era + (1 << lanternpost_wire::ERA_SHIFT | 1);
-        let era = next + (self.unix_ms() / 1000).saturating_sub((next as u32).into());
-        self.present_era = era;
-        self.note(format_args!("an operator trusts the disks"));
-        if !self.closures.is_empty() {
-            for id in self.node_ids() {
-                let closures = self.closures.clone();
-                self.operate(id, move |node| node.hold_closures(era, closures));
-            }
-        }
+        let era = self.brief_nodes();
         for id in self.node_ids() {
             let gone = gone.to_vec();
             self.operate(id, move |node| node.trust_disk(&gone, era));
         }
+    }
+
+    /// The first step of [`World::trust_disks`]. Returns the era.
+    pub fn brief_nodes(&mut self) -> u64 {
+        let next = self.present_era + (1 << lanternpost_wire::ERA_SHIFT | 1);
+        let era = next + (self.unix_ms() / 1000).saturating_sub((next as u32).into());
+        self.present_era = era;
+        self.note(format_args!("an operator trusts the disks"));
+        let nodes = self.node_ids().into_iter().filter_map(|id| self.node(id));
+        let serving = nodes.flat_map(|it| it.host().status().shards).filter(|it| {
+            let running = it.voters.iter().filter(|id| self.node(**id).is_some()).count();
+            it.role == lanternpost_replica::Role::Leader
+                && it.healthy_voters.min(running) * 2 > it.voters.len()
+        });
+        let serving = serving.map(|it| it.shard).collect();
+        let briefing = lanternpost_node::Briefing { era, closures: self.closures.clone(), serving };
+        for id in self.node_ids() {
+            let briefing = briefing.clone();
+            self.operate(id, move |node| node.brief(&briefing));
+        }
+        era
     }
 
     /// Ends a node's process. Its connections are reset, and all that it wrote stays.

@@ -63,8 +63,7 @@ fn a_revived_device_gets_nothing_before_or_after_its_remover_connects() {
 }
 
 #[test]
-#[should_panic = "the thief is let in"]
-fn known_issue_a_device_that_missed_a_lost_removal_vouches_for_its_target() {
+fn a_device_that_missed_a_lost_removal_does_not_vouch_for_its_target() {
     assert!(!thief_gets_in::<3>(false, &[1, 0]), "the thief is let in");
 }
 
@@ -168,7 +167,7 @@ fn limit_a_group_goes_on_without_the_only_member_who_knows_of_a_lost_removal() {
 }
 
 #[test]
-fn devices_of_0_4_0_end_a_quarantine_by_signing_in() {
+fn devices_of_0_4_0_end_a_quarantine_by_syncing() {
     let age = |world: &mut World| {
         world.filter(|_, frame| {
             match frame {
@@ -267,8 +266,7 @@ fn known_issue_a_stranger_loses_a_name_that_its_owner_has_taken_back() {
 }
 
 #[test]
-#[should_panic = "the thief is let in"]
-fn known_issue_status_of_0_4_0_vouches_and_gives_no_removal_back() {
+fn status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch() {
     let (mut world, [phone, stolen], _) = ada_with(8);
     let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
     world.crash(stolen);
@@ -297,12 +295,81 @@ fn known_issue_status_of_0_4_0_vouches_and_gives_no_removal_back() {
 }
 
 #[test]
-#[should_panic = "her account waits"]
-fn known_issue_trust_disk_holds_accounts_whose_shards_lost_nothing() {
+fn trust_disk_holds_no_account_whose_shard_lost_nothing() {
     let (mut world, [phone, laptop], _) = ada_with(9);
     world.sign_up("bob");
     world.crash(laptop);
     world.trust_disks(&[]);
     world.run_for(20_000);
     assert!(is_saved(&mut world, phone, "@bob", "hello"), "her account waits");
+}
+
+fn restore_from_a_follower(world: &mut World) {
+    world.follow();
+    let backup = world.stop_following().unwrap();
+    restore(world, &backup);
+}
+
+#[test]
+fn check_ins_after_an_earlier_restore_give_no_accomplice_a_vote() {
+    for is_first_single in [true, false] {
+        let (mut world, [phone, stolen], _) = ada_with(11);
+        let remove = removal(&mut world, phone);
+        world.crash(phone);
+        if is_first_single {
+            let backup = world.back_up();
+            restore(&mut world, &backup);
+            connect_once(&mut world, phone);
+        }
+        restore_from_a_follower(&mut world);
+        let accomplice = world.link(&[stolen]);
+        if !is_first_single {
+            restore_from_a_follower(&mut world);
+        }
+        [stolen, accomplice].into_iter().for_each(|who| _ = world.sync(who));
+        [stolen, accomplice].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
+        world.restart(phone);
+        world.run_for(5_000);
+        assert!(!world.status(phone).removed, "the first was a single backup: {is_first_single}");
+    }
+}
+
+#[test]
+fn a_device_that_was_linked_early_gets_its_vote_once_the_second_voter_connects() {
+    let (mut world, [phone, stolen], _) = ada_with(12);
+    world.crash(stolen);
+    restore_from_a_follower(&mut world);
+    let laptop = world.link(&[phone]);
+    world.restart(stolen);
+    world.sync(stolen);
+    crate::thieves::outvote(&mut world, stolen, [phone, laptop]);
+}
+
+#[test]
+fn two_devices_end_a_quarantine_by_removing_a_lost_one() {
+    let (mut world, [phone, laptop, lost], _) = ada_with(13);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, lost));
+    world.crash(lost);
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "after");
+    assert!(!has_read(&mut world, phone, "after"));
+    [phone, laptop].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
+    world.run_for(10_000);
+    assert_eq!([phone, laptop].map(|who| world.shown(who)), [["after"]; 2]);
+}
+
+#[test]
+fn a_device_in_quarantine_gives_no_group_away() {
+    let (mut world, [phone, stolen], _) = ada_with(14);
+    let bob = world.sign_up("bob").0;
+    let chat = world.create_group(phone, "club", &["bob"]);
+    [bob, stolen].into_iter().for_each(|who| _ = world.say(who, "club", "before"));
+    world.crash(phone);
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    world.call(stolen, Command::Chat(ChatCommand::LeaveGroup(chat.into()))).ok();
+    world.crash(stolen);
+    world.restart(phone);
+    assert!(is_saved(&mut world, phone, "club", "after"));
 }

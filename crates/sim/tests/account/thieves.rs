@@ -661,7 +661,7 @@ fn a_barred_device_is_told_why_it_cannot_change_a_group() {
     }
 }
 
-fn outvote(world: &mut World, stolen: Who, hers: [Who; 2]) {
+pub(crate) fn outvote(world: &mut World, stolen: Who, hers: [Who; 2]) {
     pending(world, stolen, &hers);
     let remove = removal(world, stolen);
     hers.into_iter().for_each(|who| _ = world.call(who, remove.clone()));

@@ -84,8 +84,7 @@ fn a_trusted_disk_that_missed_a_closing_never_serves_without_it() {
 }
 
 #[test]
-#[should_panic = "the closed account is served"]
-fn known_issue_a_node_that_restarts_during_trust_disk_keeps_its_closings() {
+fn a_node_that_restarts_during_trust_disk_keeps_its_closings() {
     let world = &mut World::new(4, 3);
     let ada = world.sign_up("ada").0;
     let (account, keys) = world.keys(ada);
@@ -96,8 +95,11 @@ fn known_issue_a_node_that_restarts_during_trust_disk_keeps_its_closings() {
     [1, 2].into_iter().for_each(|node| world.kill_node(node));
     world.start_node(3);
     world.run_for(3_000);
-    // It has restarted since it was handed the closings, so only the order itself is left.
-    let era = 1 << lanternpost_wire::ERA_SHIFT | 1;
+    let era = world.brief_nodes();
+    world.run_for(1_000);
+    world.kill_node(3);
+    world.start_node(3);
+    world.run_for(3_000);
     world.operate(3, move |node| node.trust_disk(&[1, 2], era));
     world.run_for(10_000);
     assert!(world.ask(3, account, &keys, Request::Ping).is_err(), "the closed account is served");

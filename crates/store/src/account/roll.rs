@@ -10,6 +10,7 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{Answer, Attendance, Denial, Quarantine};
 use minicbor::{Decode, Encode};
 
+use super::dispute::Dispute;
 use super::{Accounts, Terms};
 use crate::keys::Space;
 use crate::roll_call::RollCall;
@@ -28,6 +29,9 @@ struct Row {
     /// Whether the shares have made a change since the restore.
     #[n(3)]
     has_used_shares: bool,
+    /// Whether it was vouched for in an earlier roll call, whose quarantine this one continues.
+    #[n(4)]
+    was_vouched_for: bool,
 }
 
 pub(super) struct Roll {
@@ -38,12 +42,21 @@ pub(super) struct Roll {
 impl Roll {
     pub fn load(call: RollCall, journal: &Journal, kv: &Kv) -> Self {
         let stored = Space::AccountRoll.of(journal.account()).get(kv).map(|Tagged::<Row>(it)| it);
-        let row = stored.filter(|it| it.era == call.era).unwrap_or_else(|| Row {
+        let new = Row {
             era: call.era,
             witnesses: journal.members(),
             present: Vec::new(),
             has_used_shares: false,
-        });
+            was_vouched_for: false,
+        };
+        let row = match stored.map(|row| Self { call, row }) {
+            Some(it) if it.row.era == call.era => it.row,
+            Some(it) if call.continues(it.row.era) => match it.is_vouched_for(journal) {
+                true => Row { was_vouched_for: true, ..new },
+                false => Row { era: call.era, present: Vec::new(), ..it.row },
+            },
+            _ => new,
+        };
         Self { call, row }
     }
 
@@ -51,26 +64,54 @@ impl Roll {
         Space::AccountRoll.of(account).put(kv, &Tagged(&self.row));
     }
 
-    /// Whether two witnesses have checked in, or the only one has.
-    pub fn is_vouched_for(&self) -> bool {
-        let Row { witnesses, present, .. } = &self.row;
-        let counted =
-            present.iter().filter(|(it, ms)| witnesses.contains(it) && self.call.counts(*ms));
-        counted.count() >= witnesses.len().min(2)
+    fn is_present(&self, device: DeviceId) -> bool {
+        self.row.present.iter().any(|&(it, ms)| it == device && self.call.counts(ms))
+    }
+
+    /// Whether two of the witnesses that `count` have checked in, or the only one has.
+    fn has_two(&self, count: impl Fn(DeviceId) -> bool) -> bool {
+        let counted = || self.row.witnesses.iter().copied().filter(|it| count(*it));
+        counted().filter(|it| self.is_present(*it)).count() >= counted().count().min(2)
+    }
+
+    /// Any witness that stays away may be the only one that knows of a lost change.
+    fn is_vouched_for(&self, journal: &Journal) -> bool {
+        let is_awaited = |&it: &DeviceId| journal.is_member(it) && !self.is_present(it);
+        self.row.was_vouched_for
+            || self.has_two(|_| true) && !self.row.witnesses.iter().any(is_awaited)
+    }
+
+    /// Whether a device that one voter links alone has a vote. A witness with none may be an accomplice.
+    fn gives_votes(&self, journal: &Journal, kv: &Kv) -> bool {
+        let dispute = Dispute::at(self.call.times(), journal, kv);
+        self.has_two(|_| true) && self.has_two(|it| dispute.has_voter(it))
+    }
+
+    /// Gives a vote to the members that were linked too early for one, as if they were linked now.
+    fn enfranchise(&self, journal: &Journal, kv: &mut Kv) {
+        let (account, holders) = (journal.account(), journal.holders_today());
+        let mut dispute = Dispute::load(&account, kv);
+        let mut early = holders.members.clone();
+        early.retain(|it| dispute.is_open() && !dispute.has_voter(*it));
+        let is_quiet = !dispute.guards_grants() && dispute.is_spent(&holders, 0);
+        if !early.is_empty() && is_quiet && self.gives_votes(journal, kv) {
+            dispute.add_voters(early.into_iter());
+            dispute.save(&account, kv);
+        }
     }
 
     fn quarantine(&self, journal: &Journal) -> Option<Quarantine> {
         let is_alone = journal.members().len() == 1;
         self.call
             .quarantine
-            .filter(|_| !(is_alone || self.row.has_used_shares || self.is_vouched_for()))
+            .filter(|_| !(is_alone || self.row.has_used_shares || self.is_vouched_for(journal)))
     }
 
     pub fn attendance(&self, device: DeviceId, journal: &Journal, kv: &Kv) -> Attendance {
         let (Self { call, row }, quarantine) = (self, self.quarantine(journal));
         Attendance {
             owes_account: journal.is_member(device) && !row.present.contains(&(device, 0)),
-            owes_groups: call.quarantine.is_some()
+            owes_groups: call.asks_for_groups
                 && quarantine.is_none()
                 && call.groups_from_ms(&journal.account(), kv) != Some(0),
             quarantine,
@@ -84,7 +125,7 @@ impl Roll {
         if self.call.quarantine.is_none() || !is_grant {
             return Ok(());
         }
-        if super::replaces_shares(fact, journal) && !self.is_vouched_for() {
+        if super::replaces_shares(fact, journal) && !self.is_vouched_for(journal) {
             return Err(Refusal::SharesInQuarantine);
         }
         match self.quarantine(journal) {
@@ -125,7 +166,7 @@ impl Accounts {
             by_shares |= journal.recovery_key() == Some(fact.author());
         }
         let (before, terms) =
-            (journal.len(), Terms { is_vouched_for: roll.is_vouched_for(), ..terms });
+            (journal.len(), Terms { is_vouched_for: roll.gives_votes(journal, kv), ..terms });
         let result = self.submit(id, facts, Some(terms), index, kv)?;
         let journal = self.journals.open(id, kv);
         if journal.len() > before {
@@ -161,6 +202,7 @@ impl Accounts {
             });
             present.push((device, from_ms));
             roll.save(&account, kv);
+            roll.enfranchise(journal, kv);
         }
         Ok((roll.quarantine(journal) != before).then_some(Change::Registered(account)))
     }

@@ -78,6 +78,10 @@ impl Chats {
         self.skips.is_due(term, index)
     }
 
+    pub(crate) fn has_skipped(&self, restores: u64) -> bool {
+        self.skips.has_any(restores)
+    }
+
     /// Has every log skip places before its next entry. `place` is the shard's index and its restores.
     pub(crate) fn skip(&mut self, term: u64, place: (u64, u64), at_ms: u64, kv: &mut Kv) {
         if self.must_skip(term, place.0) {

@@ -39,6 +39,11 @@ impl Skips {
         term > 0 && self.cause < (index >> INDEX_ERA_SHIFT, term)
     }
 
+    /// Whether one was made in the era that so many `restores` have begun.
+    pub fn has_any(&self, restores: u64) -> bool {
+        self.restores == restores && !self.totals.is_empty()
+    }
+
     /// Adds one at the time `now_ms`, in a shard whose last entry is of `written_ms`.
     pub fn add(
         &mut self,

@@ -80,7 +80,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (_, 22) => read!(Consent: chat, is_direct, account, consent),
         (_, 23) => read!(Reregister: account, at),
         (_, 24) => read!(Revive: account),
-        (_, 25) => read!(IndexJump: shard, recovery_id),
+        (_, 25) => read!(IndexJump: shard, recovery_id; was_serving: None),
         (_, 26) => read!(Reconcile: account, at, held),
         (_, 27) => read!(Reconciled: shard, by),
         (_, 28) => read!(Invited: account, code),

@@ -259,6 +259,6 @@ fn a_proposal_of_0_3_0_is_not_listed_after_a_loss_that_may_have_undone_its_decli
     assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(vec![proposal])));
     let shard = store::Placed::shard(&account, crate::world::SHARDS);
     let recovery_id = store::IndexJump::recovery_id_of(1 << 32 | 1);
-    w.run(Command::IndexJump { shard, recovery_id }).unwrap();
+    w.run(Command::IndexJump { shard, recovery_id, was_serving: None }).unwrap();
     assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(Vec::new())));
 }

@@ -68,7 +68,8 @@ fn a_restore_mends_the_name_of_an_account_although_its_shard_is_in_doubt() {
     let FullFact { fact, secrets } =
         create_account("ann", Policy::default(), &device, &recovery, &[], &mut w.rng).unwrap();
     let (account, name) = (fact.account(), Claim::Name("ann".into()));
-    w.run(Command::IndexJump { shard: name.shard(SHARDS), recovery_id: 1 }).unwrap();
+    w.run(Command::IndexJump { shard: name.shard(SHARDS), recovery_id: 1, was_serving: None })
+        .unwrap();
     assert_eq!(w.query(Query::Find(name.clone())), Ok(Outcome::InDoubt));
     let create = Command::Create { account, fact: fact.into(), secrets: secrets.into() };
     Mend::of(&create.encode(), &[]).causes.into_iter().for_each(|cause| _ = w.apply(cause));

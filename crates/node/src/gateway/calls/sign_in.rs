@@ -4,7 +4,7 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{
-    Answer, Attendance, CheckIn, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome,
+    Answer, CheckIn, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome,
 };
 
 use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, Whose, kind};
@@ -88,9 +88,11 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
-                let attendance = welcome.attendance;
+                let owes_groups = welcome.attendance.is_some_and(|it| it.owes_groups);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
-                attendance.into_iter().for_each(|it| self.check_in_if_silent(cx, conn, it));
+                if owes_groups {
+                    self.check_in_if_silent(cx, conn, CheckIn::Groups);
+                }
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);
                 self.charge_waiting_guest(cx, conn);
@@ -160,13 +162,16 @@ impl Gateway {
         })
     }
 
-    fn check_in_if_silent(&mut self, cx: &mut Context, conn: ConnId, attendance: Attendance) {
+    /// Checks a device of 0.4.0 in, which for its account is done once for each sign-in.
+    pub(super) fn check_in_if_silent(&mut self, cx: &mut Context, conn: ConnId, subject: CheckIn) {
         let user = self.sessions.user(conn).filter(|it| it.is_silent && it.is_holder());
         let (Some(user), Ok(shards)) = (user, cx.cluster.shards()) else { return };
         let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
-        let account = attendance.owes_account.then_some(CheckIn::Account);
-        let groups = (attendance.owes_groups && user.takes_pushes()).then_some(CheckIn::Groups);
-        for subject in account.into_iter().chain(groups) {
+        let is_due = match subject {
+            CheckIn::Account => user.owes_check_in && std::mem::take(&mut user.is_silent),
+            CheckIn::Groups => user.takes_pushes(),
+        };
+        if is_due {
             self.run_plan(cx, Owner::Nobody, plan::check_in(who, subject, true, shards));
         }
     }

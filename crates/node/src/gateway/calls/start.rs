@@ -24,13 +24,20 @@ enum Start {
     Journal(AccountId),
 }
 
-/// Whether an account in quarantine may not make this call.
+/// Whether a device of 0.4.0 that makes this call has offered the facts that a restore lost. It then
+/// asks for their secrets, back to the first. One that sends keeps running for long enough.
+fn stands_for_check_in(request: &Request, account: AccountId) -> bool {
+    request.append().is_some()
+        || matches!(request, Request::Secrets(all) if matches!(all[..], [_, .., last] if last.0 == account.0))
+}
+
+/// Whether an account in quarantine may not make this call. A leaving could give a group away for good.
 fn waits_out_quarantine(request: &Request) -> bool {
     *request == Request::CheckIn(CheckIn::Groups)
         || request
             .append()
             .is_some_and(|it| Quarantine::stops(&it.entry, it.is_quiet == Some(true)))
-        || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure()))
+        || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure() || matches!(it.change(), lanternpost_group::Change::Leave)))
 }
 
 impl Gateway {
@@ -175,6 +182,10 @@ impl Gateway {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
+        let silent = self.sessions.user(caller.conn).filter(|it| it.is_silent);
+        if silent.is_some_and(|it| stands_for_check_in(&request, it.account)) {
+            self.check_in_if_silent(cx, caller.conn, CheckIn::Account);
+        }
         let times = cx.cluster.times();
         let at_ms = cx.cluster.date()?;
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;

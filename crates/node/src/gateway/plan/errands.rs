@@ -32,7 +32,8 @@ fn assure(shard: ShardId, index_jump: IndexJump, mut others: Range<ShardId>) -> 
     };
     Step::current(Query::IndexJump { shard: other }).then(move |outcome| match outcome {
         Outcome::IndexJump(its) if its.recovery_id < index_jump.recovery_id => {
-            Step::Do(Command::IndexJump { shard: other, recovery_id: index_jump.recovery_id })
+            let recovery_id = index_jump.recovery_id;
+            Step::Do(Command::IndexJump { shard: other, recovery_id, was_serving: None })
                 .then(move |_| assure(shard, index_jump, other..others.end))
         }
         Outcome::IndexJump(its) if its.is_unreconciled => Err(Failure::Unknown),
