@@ -9,4 +9,6 @@ which would take `seq`s of the lost history.
 
 **Test.** `a_trusted_disk_that_missed_a_closing_never_serves_without_it`. **Cost.** One more entry for each 32 decisions, in each shard and at each node that comes to lead it.
 
-**Left open.** Nodes hold the closings in memory. One that restarts within the command, or that peers reach but the operator doesn't, can lead without them until the command's last step, which still repeats them.
+Nodes at first held the closings in memory, and now save them in their logs (`a_node_that_restarts_during_trust_disk_keeps_its_closings`).
+
+**Left open.** A node that peers reach but the operator doesn't can lead without them until the command's last step, which still repeats them.

@@ -8,4 +8,6 @@
 
 **Test.** `a_third_device_that_is_linked_soon_after_a_restore_has_a_vote`. **Cost.** None.
 
-**Left open.** The device still gets no vote if it is linked before the second one has connected, or if the backup is of version 4.
+A device that was linked earlier gets its vote at that second check-in (`a_device_that_was_linked_early_gets_its_vote_once_the_second_voter_connects`).
+
+**Left open.** It gets none if a vote is open by then, since that is just how a thief and an accomplice look. Nor does it if the backup is of version 4.

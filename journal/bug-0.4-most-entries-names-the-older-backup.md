@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** A follower notes an era when it hears of it. So `before-fork-TIME`, or a folder whose follower ended just then, can show the new era with a cut from before.
+**A second form.** A follower notes an era when it hears of it, so `before-fork-TIME` showed the new era with a cut from before. The era is now read from the terms at which the cut ends (`a_cut_that_the_cluster_has_gone_on_from_begins_a_quarantine_and_keeps_its_era`).

@@ -9,7 +9,7 @@ But waiting is right in both cases. The rule is [S10](../crates/identity/README.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Who vouches for an account? | Two of the backup's members | One device: the thief's looks like any other. All devices: a lost one never reports. Any two members: a thief could give back a lost link of its accomplice. |
+| Who vouches for an account? | Two of the backup's members, and all that are still members | One device: the thief's looks like any other. Two alone, which we had at first: [the second may have missed the removal](bug-0.4-quarantine-ends-too-early.md). Any two members: a thief could give back a lost link of its accomplice. |
 | What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
 | What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
 | Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |
@@ -30,16 +30,15 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 
 ## What it leaves open
 
-- A removed device can change the account's settings, such as blocks. It can also leave groups and remove their members, and it sees new groups' titles and members.
-- A second device that missed the removal vouches for the removed one, and so do two removed devices for each other.
+- A removed device can change the account's settings, such as blocks. It can also remove groups' members, and it sees new groups' titles and members.
+- No one waits for a device whose own link was lost, although it may be the only one that knows of a removal.
 - A group goes on once most members have connected, although only sleepers know of a removal.
 - The backup's only device is trusted, even if a lost recovery had removed it.
 - Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
 - An owner who has only leaked shares can't replace them in the three days.
 - Whoever stays away for three days is not protected.
-- A follower's folder begins no quarantine even if the follower had stopped without being retired there, or the folder is a `before-fork` backup or an old copy by another tool.
-- A device of 0.4.0 vouches by signing in, although its `status` gives no removal back. Not counting such devices would hold all their accounts for three days.
-- `trust-disk` holds every shard, even if none waits. A shard that serves may have been rolled back unnoticed.
+- A follower's folder that is under a day old begins no quarantine if no command of the operator's saw that follower silent.
+- A device of 0.4.0 checks in for its account's groups by signing in.
 - In the moment of `trust-disk`, a replica that has not heard of it can still answer a sign-in.
 - A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.
 

@@ -7,12 +7,38 @@ use lanternpost_wire::Outage;
 
 use crate::device::ask_chat;
 use crate::{App, Event, HeldLine, Out};
+use lanternpost_platform::sleep;
+
+/// Time for the messages that a quarantine does not cover.
+const WITHHELD_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// What one `sync` or `watch` has said is held.
 #[derive(Default)]
 pub(crate) struct ToldHeld(BTreeSet<Held>);
 
 impl App {
+    /// Gives up `syncing` soon if a quarantine holds it, since that can take days.
+    pub(crate) async fn unless_withheld<T>(
+        &self,
+        syncing: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut pulse = self.device.pulse();
+        let withheld = async {
+            while pulse.wait_for(|it| it.is_withheld).await.is_ok() {
+                sleep(WITHHELD_PATIENCE).await;
+                if pulse.borrow().is_withheld {
+                    return Some(quarantine());
+                }
+            }
+            None
+        };
+        tokio::select! {
+            biased;
+            synced = syncing => synced,
+            Some(why) = withheld => Err(why),
+        }
+    }
+
     pub(crate) async fn held(&self) -> Result<Vec<Held>, Error> {
         ask_chat!(self.device, ChatCommand::Held => Held).await
     }
@@ -51,5 +77,9 @@ pub(crate) fn despite_held<T>(synced: Result<T, Error>) -> Result<(), Error> {
 
 /// Whether a sync failed since the account is in quarantine. That stands in for `NotCurrent`.
 pub(crate) fn is_quarantine(error: &Error) -> bool {
-    *error == Error::Unavailable(Outage::AccountInQuarantine.to_string())
+    *error == quarantine()
+}
+
+fn quarantine() -> Error {
+    Error::Unavailable(Outage::AccountInQuarantine.to_string())
 }

@@ -1,6 +1,6 @@
 //! The device's news.
 
-use lanternpost_client::{ChatEvent, Event};
+use lanternpost_client::{ChatEvent, Event, Warning};
 use serde::{Deserialize, Serialize};
 
 /// The device repeats at its next start any that are crowded out before they are shown.
@@ -29,6 +29,8 @@ pub(crate) struct Pulse {
     pub caught_up: bool,
     /// Whether it is, and holds nothing back.
     pub current: bool,
+    /// Whether a quarantine keeps it from catching up.
+    pub is_withheld: bool,
     /// The latest warnings, oldest first, each with a number that tells it from a repetition.
     pub warnings: Vec<(u64, String)>,
 }
@@ -56,17 +58,20 @@ impl Pulse {
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
             Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
             Event::Current | Event::Holding => {
-                (self.has_synced, self.caught_up) = (true, true);
+                (self.has_synced, self.caught_up, self.is_withheld) = (true, true, false);
                 self.current = matches!(event, Event::Current);
                 self.chats = self.chats.wrapping_add(1);
             }
             Event::Behind => (self.caught_up, self.current) = (false, false),
             Event::Online { .. } | Event::Offline => {
+                self.is_withheld = false;
                 self.is_connected = matches!(event, Event::Online { .. });
                 (self.has_synced, self.caught_up, self.current) = (false, false, false)
             }
             Event::Warning(warning) => {
                 self.has_synced &= !warning.is_suspension();
+                self.is_withheld |=
+                    matches!(warning, Warning::Failed(it) if crate::held::is_quarantine(it));
                 let text = warning.to_string();
                 self.warnings.retain(|(_, earlier)| *earlier != text);
                 self.warnings.push((rand::random(), text));

@@ -188,7 +188,7 @@ impl App {
     /// Syncs, unless told not to. A failure is only a warning, and the outcome says which it was.
     pub(crate) async fn try_to_catch_up(&self, out: &Out) -> Result<Outcome, Error> {
         if self.syncs
-            && let Err(error) = self.catch_up(out).await
+            && let Err(error) = self.unless_withheld(Box::pin(self.catch_up(out))).await
         {
             let message = format!("using only what this device holds: {error}");
             out.emit(Event::Warning { message }).await?;

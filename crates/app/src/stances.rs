@@ -237,7 +237,7 @@ impl App {
     }
 
     async fn sync_after_telling(&self) -> Result<(), Error> {
-        match self.device.call(Command::Sync).await {
+        match self.unless_withheld(self.device.call(Command::Sync)).await {
             // The cluster has been told. That some conversation is out of reach changes nothing.
             Ok(_) | Err(Error::Held | Error::NotCurrent) => Ok(()),
             Err(error) if is_quarantine(&error) => Ok(()),

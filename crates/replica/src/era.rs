@@ -9,3 +9,8 @@ pub(crate) const CHANGE_BITS: u32 = 14;
 pub(crate) fn date_of_recovery(era: u64) -> u64 {
     FIRST_OF_ERAS | u64::from(era as u32) << CHANGE_BITS
 }
+
+/// The time of the era that `date` is in, if it is in any.
+pub(crate) fn time_of_era(date: u64) -> Option<u32> {
+    (date >= FIRST_OF_ERAS).then_some((date >> CHANGE_BITS) as u32)
+}

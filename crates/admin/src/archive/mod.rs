@@ -46,6 +46,8 @@ const VERSION: u32 = 2;
 const MANIFEST: &str = "backup.json";
 /// How many restores a folder's notes can add to the count. Rehearsals must not use the count up.
 const MOST_NOTED: u64 = 16;
+/// A follower's cut that is older is more likely to have been left behind than to mark the outage.
+const FRESH_S: u64 = 24 * 3600;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Manifest {
@@ -154,7 +156,7 @@ pub struct BackupSummary {
     pub bytes: u64,
     /// When its cut was saved, in Unix time by the clock of the machine that took it.
     pub taken_at_s: u64,
-    /// The latest era that it holds. Each restore and each `trust-disk` begins a higher one.
+    /// The latest era that all its shards have reached. Each restore and each `trust-disk` begins a higher one.
     pub era: u64,
     /// How many entries of the shards' logs its cut covers. This orders two backups of one era.
     pub entries: u64,
@@ -231,6 +233,19 @@ impl Backup {
         Ok(folder.unlock()?)
     }
 
+    /// Takes it for a single backup if the cluster may have gone on without it: it is old at `now_s`,
+    /// or the cluster was seen to serve later, at `left_s`.
+    pub fn doubt_if_left_behind(&mut self, now_s: u64, left_s: Option<u64>) {
+        if self.manifest.taken_at_s < left_s.unwrap_or(0).max(now_s.saturating_sub(FRESH_S)) {
+            self.set_followed(false);
+        }
+    }
+
+    /// The number that its folder shares with that folder's copies.
+    pub fn folder(&self) -> u64 {
+        self.manifest.catalog.folder
+    }
+
     fn set_followed(&mut self, is_followed: bool) {
         if self.cut.is_followed != is_followed {
             self.cut.is_followed = is_followed;
@@ -251,13 +266,9 @@ impl Backup {
         self.manifest.catalog.era
     }
 
-    fn held_era(&self) -> u64 {
-        self.manifest.catalog.trusted_era.unwrap_or(self.era())
-    }
-
     /// The latest era that it holds, with the count of the last restore that has been noted in its folder.
     pub fn latest_era(&self) -> u64 {
-        let held = self.held_era();
+        let held = self.manifest.catalog.trusted_era.unwrap_or(self.era());
         let eras = (1..=MOST_NOTED).map(|later| held.saturating_add(later << ERA_SHIFT));
         eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(held)
     }
@@ -276,7 +287,7 @@ impl Backup {
         BackupSummary {
             bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
             taken_at_s: self.manifest.taken_at_s,
-            era: self.held_era(),
+            era: self.manifest.catalog.era_of_cut(),
             entries: self.cut.points.iter().map(|point| point.until).sum(),
             shards_behind: self.cut.behind.clone(),
             files_behind_s: (self.manifest.files.behind_since_s)

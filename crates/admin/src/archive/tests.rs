@@ -343,3 +343,28 @@ fn a_folder_from_after_trust_disk_has_the_higher_era_although_it_has_fewer_entri
     let [old, new] = [old, new].map(|dir| verify_backup(dir.path()).unwrap());
     assert!(new.entries < old.entries && new.era > old.era);
 }
+
+#[test]
+fn a_cut_that_the_cluster_has_gone_on_from_begins_a_quarantine_and_keeps_its_era() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = written(dir.path());
+    let mut catalog = writer.catalog().clone();
+    let cut = catalog.cut.as_mut().unwrap();
+    (cut.is_followed, cut.points[0].term) = (true, Some(1));
+    catalog.trusted_era = Some(1 << ERA_SHIFT | 7);
+    writer.save(catalog, true).unwrap();
+    let kept = Backup::open(&writer.set_aside().unwrap().unwrap()).unwrap();
+    assert_eq!((kept.cut.is_followed, kept.summary().era), (false, kept.era()));
+    assert_eq!(kept.latest_era() >> ERA_SHIFT, 1);
+    let at_s = kept.summary().taken_at_s;
+    for (age_s, left_s, is_followed) in [
+        (60, None, true),
+        (60, Some(at_s - 9), true),
+        (60, Some(at_s + 9), false),
+        (FRESH_S + 1, None, false),
+    ] {
+        let mut backup = Backup::open(dir.path()).unwrap();
+        backup.doubt_if_left_behind(at_s + age_s, left_s);
+        assert_eq!(Backup::open_as(dir.path(), &backup.id).unwrap().cut.is_followed, is_followed);
+    }
+}

@@ -266,10 +266,16 @@ impl ClusterArgs {
                 backup::verify(to, json)?
             }
             Command::Restore { backup, nodes, options } => {
-                let Restoring { tokens, is_noted } =
+                let Restoring { tokens, is_noted, begins_quarantine } =
                     open()?.restore_with(backup, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
+                if begins_quarantine {
+                    remark(
+                        "This backup may lack removals, so the restore begins a quarantine of up to three \
+                         days. Ask everyone to connect all their devices.",
+                    );
+                }
                 if !is_noted {
                     remark(format!(
                         "This restore could not be noted in {}. Use no older copy of the operator's \

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use lanternpost_replica::BackupFolder;
 use lanternpost_server::control::{Order, Report};
+use lanternpost_server::files;
 use serde::Serialize;
 
 use super::{ORDER_TIMEOUT, Operator};
@@ -45,7 +46,26 @@ impl fmt::Display for FollowerStatus {
     }
 }
 
+fn note_of(folder: u64) -> String {
+    format!("silent-follower-{folder:016x}.json")
+}
+
 impl Operator {
+    /// Notes that the cluster confirms changes without some followers. No command fails for want of a note.
+    pub(super) fn note_silent_followers(&self, followers: &[FollowerStatus]) {
+        let runs = |number| followers.iter().any(|it| it.running && it.folder.number == number);
+        let numbers = followers.iter().map(|it| it.folder.number);
+        for number in numbers.filter(|it| !runs(*it)) {
+            let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            files::write_json(&self.dir.join(note_of(number)), &now_s).ok();
+        }
+    }
+
+    /// When the cluster was last seen to serve without the follower of this folder.
+    pub(super) fn left_behind_s(&self, folder: u64) -> Option<u64> {
+        files::read_json(&self.dir.join(note_of(folder))).ok()
+    }
+
     /// Has the nodes wait for no silent follower whose folder is or was at `path`.
     pub fn retire_backup(&self, path: &Path) -> Result<()> {
         let status = self.status()?;

@@ -56,6 +56,8 @@ pub struct Restoring {
     pub tokens: Vec<Token>,
     /// Whether the backup's folder now has a note of this restore, as the operator's has.
     pub is_noted: bool,
+    /// Whether the backup may lack confirmed changes, so that accounts and groups will wait for devices.
+    pub begins_quarantine: bool,
 }
 
 /// Where a node is to run. Written `NAME=HOST[:PORT][/ZONE]`.
@@ -234,7 +236,9 @@ impl Operator {
         sites: &[Site],
         RestoreOptions { give_up_files, off, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
-        let backup = Backup::open(backup)?;
+        let mut backup = Backup::open(backup)?;
+        let left_s = self.left_behind_s(backup.folder());
+        backup.doubt_if_left_behind(std::time::UNIX_EPOCH.elapsed()?.as_secs(), left_s);
         ensure!(
             backup.authority() == self.credentials.authority,
             "that is a backup of another cluster"
@@ -264,12 +268,18 @@ impl Operator {
         self.save(&roster)?;
         // A backup that can't be written must still restore.
         let is_noted = backup.note_restore(era).is_ok();
-        let restore = Some(Restore { backup: backup.id, era, closures: self.closures()? });
+        let restore = Some(Restore { backup: backup.id.clone(), era, closures: self.closures()? });
         let issue = |node| {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ..token })
         };
-        Ok(Restoring { tokens: founders.iter().map(issue).collect::<Result<_>>()?, is_noted })
+        let begins_quarantine = !backup.cut.is_followed
+            && backup.active_version() >= Some(lanternpost_store::ROLL_CALL_VERSION);
+        Ok(Restoring {
+            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
+            is_noted,
+            begins_quarantine,
+        })
     }
 
     fn issue(

@@ -246,3 +246,17 @@ fn the_warning_of_a_restore_outlasts_a_failed_write_and_a_silent_owner() -> Resu
     assert!(alice.run(&["sync"])?.stderr.contains("has lost recent data"));
     Ok(())
 }
+
+#[test]
+fn commands_that_need_no_new_message_do_not_wait_out_a_quarantine() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    stage.link("alice", "laptop", &[&alice])?;
+    let _nodes = restore_after(&mut stage, || Ok(()))?;
+    bob.send("@alice", "withheld")?;
+    let began = Instant::now();
+    let said = alice.run(&["chats", "--timeout", "90"])?.column("message");
+    assert!(said.iter().any(|it| it.starts_with("the cluster has been restored")), "{said:?}");
+    alice.run(&["block", "bob", "--timeout", "90"])?.done()?;
+    assert!(began.elapsed() < Duration::from_secs(90));
+    Ok(())
+}

@@ -505,6 +505,8 @@ impl Own {
         });
         self.welcomed = welcome.facts;
         self.attendance = welcome.attendance.unwrap_or_default();
+        cx.session.owes_quarantine_warning =
+            self.attendance.quarantine.is_some() && !self.attendance.owes_account;
         let may_wait = welcome.proposals > 0 || is_stale;
         self.reviews_ballots = may_wait || differ(cx, welcome.ballots);
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();

@@ -323,6 +323,12 @@ impl Chats {
     }
 
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+        if let Err(Lost::Failed(Failure::Unavailable { why, .. })) = &answer
+            && *why == lanternpost_wire::Outage::AccountInQuarantine
+            && std::mem::take(&mut cx.session.owes_quarantine_warning)
+        {
+            cx.emit(Event::Warning(Warning::Failed(Error::Unavailable(why.to_string()))));
+        }
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
         {

@@ -111,6 +111,8 @@ pub(crate) struct Session<T> {
     pub(crate) hurried: bool,
     /// Whether a call has been denied, since this was last cleared, because the account is suspended.
     pub(crate) is_suspended: bool,
+    /// Whether the user has yet to hear of a quarantine that this device's check-in has not ended.
+    pub(crate) owes_quarantine_warning: bool,
     pub(crate) versions: Versions,
     failover: Failover,
     nodes: Nodes,
@@ -157,6 +159,7 @@ impl<T> Session<T> {
             happenings: VecDeque::new(),
             wanted: true,
             is_suspended: false,
+            owes_quarantine_warning: false,
             hurried: false,
             versions: Versions::default(),
             failover,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_replica::{Entries, Position, ShardId};
 use lanternpost_store::Moment;
-use lanternpost_wire::{LogHash, Version};
+use lanternpost_wire::{ERA_SHIFT, LogHash, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{ConsistentCut, Pin, Point, hash_commands};
@@ -82,6 +82,20 @@ impl Catalog {
             cut: None,
             active_version: None,
             trusted_era: None,
+        }
+    }
+
+    /// The era that the whole cut has reached. A backup hears of one before it has any of its entries.
+    pub fn era_of_cut(&self) -> u64 {
+        let Some(heard) = self.trusted_era else { return self.era };
+        let points = self.cut.iter().flat_map(|cut| &cut.points).filter(|it| it.term.is_some());
+        match points.map(|point| point.end().era_time_s()).min() {
+            Some(None) => self.era,
+            // Terms don't tell an era's count, so this is the highest that it can have.
+            Some(Some(time_s)) if time_s < heard as u32 => {
+                (heard >> ERA_SHIFT).saturating_sub(1) << ERA_SHIFT | u64::from(time_s)
+            }
+            _ => heard,
         }
     }
 

@@ -25,6 +25,11 @@ pub(super) fn term_bump_of(term: u64) -> u64 {
 }
 
 impl Position {
+    /// The low half of the latest era that an operator had begun before this entry, if there was one.
+    pub fn era_time_s(self) -> Option<u32> {
+        crate::era::time_of_era(term_bump_of(self.term))
+    }
+
     /// Whether an operator has accepted a loss between this entry and `term`.
     pub fn may_be_given_up_by(self, term: u64) -> bool {
         term_bump_of(term) > term_bump_of(self.term)

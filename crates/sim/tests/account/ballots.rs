@@ -34,9 +34,9 @@ fn a_declined_vote_completes_nothing_while_all_who_hold_the_decline_are_away() {
     // The backup has the vote, or else the thief brings it back.
     for is_in_backup in [true, false] {
         let (mut world, [phone, laptop, tablet, stolen], _) = ada_with(1);
-        let early = world.back_up();
+        let early = world.back_up_as_follower();
         let mistake = ask(&mut world, phone, &[laptop, tablet]);
-        let (late, vote) = (world.back_up(), ballot_of(&mut world, phone));
+        let (late, vote) = (world.back_up_as_follower(), ballot_of(&mut world, phone));
         world.call(phone, Command::Decline(mistake)).unwrap();
         let ((account, keys), target) = (world.keys(stolen), id(&mut world, laptop));
         [phone, laptop, tablet, stolen].into_iter().for_each(|who| world.stop(who));

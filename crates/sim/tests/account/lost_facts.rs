@@ -306,7 +306,7 @@ fn bring_back_past_a_policy(is_set_again: bool) {
 #[should_panic(expected = "the sleeper can't change its account")]
 fn limit_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two() {
     let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(25);
-    let (backup, remove) = (world.back_up(), removal(&mut world, old));
+    let (backup, remove) = (world.back_up_as_follower(), removal(&mut world, old));
     [old, tablet, laptop].into_iter().for_each(|who| world.crash(who));
     world.filter(|_, frame| {
         if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
@@ -658,7 +658,7 @@ fn lose_a_removal_that_voids_a_policy(has_receipt: bool, away_ms: u64) -> (World
     let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(26);
     world.change(&[phone, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
     world.sync(sleeper);
-    let (backup, remove) = (world.back_up(), removal(&mut world, old));
+    let (backup, remove) = (world.back_up_as_follower(), removal(&mut world, old));
     [old, tablet, laptop].into_iter().for_each(|who| world.crash(who));
     world.filter(move |_, frame| {
         if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame
@@ -723,7 +723,7 @@ fn lose_a_policy_under_a_grant_of(grant: u8, has_receipt: bool) -> (World, [Who;
     if grant == 1 {
         world.change(&[phone, sleeper], Command::SetPolicy { grant: Some(1), revoke: None });
     }
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [tablet, laptop].into_iter().for_each(|who| world.crash(who));
     world.filter(move |who, frame| {
         match frame {

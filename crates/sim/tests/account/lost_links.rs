@@ -16,7 +16,7 @@ fn set_grant(grant: u8) -> Command {
 /// `has_connected`, the signer has done so between the upgrade and the restore.
 fn lose_a_link_and_raise_the_grant(has_connected: bool) -> (World, [Who; 5]) {
     let (mut world, [phone, signer, tablet, laptop], _) = ada_with(1);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [tablet, laptop].into_iter().for_each(|who| world.crash(who));
     world.filter(|_, frame| {
         match frame {

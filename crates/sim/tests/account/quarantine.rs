@@ -200,7 +200,7 @@ fn a_device_whose_removal_trusted_disks_lack_gets_nothing() {
     let disks = world.copy_disks();
     assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
     world.crash(phone);
-    world.roll_back(disks);
+    world.roll_back_and_skip(disks);
     world.restart(stolen);
     world.sync(stolen);
     world.trust_disks(&[]);

@@ -703,7 +703,7 @@ fn the_policy_in_force_is_not_done_while_this_devices_signature_of_another_may_a
 /// A restore loses a `grant` of 1, which only the first two devices know of. They are switched off.
 fn lose_a_policy(seed: u64) -> (World, [Who; 4]) {
     let (mut world, devices @ [a, b, c, d], _) = ada_with(seed);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [c, d].into_iter().for_each(|who| world.crash(who));
     assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
     [a, b].into_iter().for_each(|who| world.crash(who));
@@ -764,7 +764,7 @@ fn limit_a_policy_that_a_rollback_lost_undoes_no_later_one_although_its_clock_wa
 #[test]
 fn a_policy_from_a_clock_that_was_ahead_gives_way_to_the_next_and_to_one_after_a_restore() {
     let (mut world, devices @ [a, b, c, d], _) = ada_with(81);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [c, d].into_iter().for_each(|who| world.crash(who));
     world.skew_device_clock(b, 3_600_000);
     assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
@@ -823,7 +823,7 @@ fn a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost() {
 fn a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_copies() {
     for restores in [1, 2] {
         let (mut world, devices @ [a, b, c, d], _) = ada_with(74);
-        let backup = world.back_up();
+        let backup = world.back_up_as_follower();
         [c, d].into_iter().for_each(|who| world.crash(who));
         (0..restores).for_each(|_| crate::restores::restore(&mut world, &backup));
         (0..3).for_each(|_| _ = world.change(&[a], Command::Rotate));

@@ -292,7 +292,12 @@ fn a_link_that_a_device_without_a_vote_has_signed_says_so_and_a_voter_completes_
     world.restore(&backup);
     world.run_for(10_000);
     let linked_alone = world.link(&[a]);
+    // While a vote is open, no check-in gives it one.
+    let remove = removal(&mut world, linked_alone);
+    let ChangeStatus::Pending(vote) = world.change(&[a], remove) else { panic!("it is out") };
     world.restart(b);
+    world.sync(b);
+    world.call(a, Command::Decline(vote)).unwrap();
     let voter = world.link(&[a, b]);
     let (_, code) = world.offer("ada");
     let status = world.change(&[a, linked_alone], Command::Approve { code });

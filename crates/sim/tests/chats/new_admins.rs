@@ -559,7 +559,7 @@ fn an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind() {
 fn a_lost_joining_is_shown_as_void_if_the_admin_leaves_on_a_device_that_missed_it() {
     let (mut world, [ada, bob], chat) = club(25);
     let (laptop, eve) = (world.link(&[ada]), world.sign_up("eve").0);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     sync_and_sleep(&mut world, &[laptop]);
     world.chat(ada, add(chat, "eve"));
     sync_and_sleep(&mut world, &[ada, bob, eve]);

@@ -642,7 +642,7 @@ fn a_member_who_slept_through_the_admins_return_takes_its_successors_word() {
 fn a_lost_removal_is_put_back_and_confirmed_although_the_admins_other_device_has_left_the_group() {
     let (mut world, [ada, bob, _], chat) = club(37);
     let tablet = world.link(&[ada]);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [bob, tablet].into_iter().for_each(|who| world.crash(who));
     world.chat(ada, remove(chat, "cyd"));
     world.set_online(ada, false);

@@ -1,0 +1,11 @@
+# A quarantine ended before the lost removal was back
+
+**Found by** models that built and tested the [quarantine](roll-call-after-a-restore.md).
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A device that had missed a removal let its target in. | Any two witnesses vouched. | Every witness that is still a member is awaited. Two devices can remove a lost one at once. | `a_device_that_missed_a_lost_removal_does_not_vouch_for_its_target` |
+| `status` on 0.4.0 did so too. | A sign-in stood for that version's check-in. | The gateway waits for the call that follows its giving back, or for a send. | `status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch` |
+| A removed device left its account's groups, and so passed their admin posts on. | Every departure passed. | A leaving waits. Removing others still works, since an owner may need that. | `a_device_in_quarantine_gives_no_group_away` |
+
+**Cost.** An account of three or more devices now waits for its last sleeper, as one of two always did.
