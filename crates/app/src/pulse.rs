@@ -1,6 +1,7 @@
 //! The device's news.
 
-use lanternpost_client::{ChatEvent, Event, Warning};
+use lanternpost_client::{ChatEvent, Event};
+use lanternpost_wire::Outage;
 use serde::{Deserialize, Serialize};
 
 /// The device repeats at its next start any that are crowded out before they are shown.
@@ -70,9 +71,8 @@ impl Pulse {
             }
             Event::Warning(warning) => {
                 self.has_synced &= !warning.is_suspension();
-                self.is_withheld |=
-                    matches!(warning, Warning::Failed(it) if crate::held::is_quarantine(it));
                 let text = warning.to_string();
+                self.is_withheld |= text.ends_with(&Outage::AccountInQuarantine.to_string());
                 self.warnings.retain(|(_, earlier)| *earlier != text);
                 self.warnings.push((rand::random(), text));
                 self.warnings.drain(..self.warnings.len().saturating_sub(MOST_WARNINGS));

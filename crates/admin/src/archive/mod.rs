@@ -246,7 +246,7 @@ impl Backup {
         self.manifest.catalog.folder
     }
 
-    fn set_followed(&mut self, is_followed: bool) {
+    pub fn set_followed(&mut self, is_followed: bool) {
         if self.cut.is_followed != is_followed {
             self.cut.is_followed = is_followed;
             self.manifest.catalog.cut = Some(self.cut.clone());

@@ -117,7 +117,7 @@ impl Operator {
         }
         let first = contact.status(&roster);
         if !first.serving.is_empty() {
-            self.note_silent_followers(&first.followers);
+            self.note_serving(&first.followers);
         }
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
         // Replicas answer at different moments, so a busy cluster's never agree within one look.

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use lanternpost_replica::BackupFolder;
 use lanternpost_server::control::{Order, Report};
 use lanternpost_server::files;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{ORDER_TIMEOUT, Operator};
 
@@ -46,24 +46,33 @@ impl fmt::Display for FollowerStatus {
     }
 }
 
-fn note_of(folder: u64) -> String {
-    format!("silent-follower-{folder:016x}.json")
+const LAST_SERVED: &str = "last-served.json";
+/// A follower that runs is taken to have made a cut within this time.
+const MOST_LAG_S: u64 = 600;
+
+/// The last time that shards were seen to serve while any follower was listed.
+#[derive(Serialize, Deserialize)]
+struct LastServed {
+    at_s: u64,
+    /// The numbers of the folders whose followers ran.
+    running: Vec<u64>,
 }
 
 impl Operator {
-    /// Notes that the cluster confirms changes without some followers. No command fails for want of a note.
-    pub(super) fn note_silent_followers(&self, followers: &[FollowerStatus]) {
-        let runs = |number| followers.iter().any(|it| it.running && it.folder.number == number);
-        let numbers = followers.iter().map(|it| it.folder.number);
-        for number in numbers.filter(|it| !runs(*it)) {
-            let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            files::write_json(&self.dir.join(note_of(number)), &now_s).ok();
+    /// Notes that shards serve. No command fails for want of that note.
+    pub(super) fn note_serving(&self, followers: &[FollowerStatus]) {
+        if !followers.is_empty() {
+            let running = followers.iter().filter(|it| it.running).map(|it| it.folder.number);
+            let at_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let note = LastServed { at_s, running: running.collect() };
+            files::write_json(&self.dir.join(LAST_SERVED), &note).ok();
         }
     }
 
-    /// When the cluster was last seen to serve without the follower of this folder.
+    /// The cluster has gone on without any cut of this folder that is from before this time.
     pub(super) fn left_behind_s(&self, folder: u64) -> Option<u64> {
-        files::read_json(&self.dir.join(note_of(folder))).ok()
+        let LastServed { at_s, running } = files::read_json(&self.dir.join(LAST_SERVED)).ok()?;
+        Some(if running.contains(&folder) { at_s.saturating_sub(MOST_LAG_S) } else { at_s })
     }
 
     /// Has the nodes wait for no silent follower whose folder is or was at `path`.

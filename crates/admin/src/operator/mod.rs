@@ -245,6 +245,11 @@ impl Operator {
         );
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
+        if lanternpost_wire::era_rank(roster.present_era())
+            > lanternpost_wire::era_rank(backup.summary().era)
+        {
+            backup.set_followed(false);
+        }
         self.ensure_stopped(&roster, sites)?;
         let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
         declarations::ensure_off(roster.current().filter(is_left), off)?;

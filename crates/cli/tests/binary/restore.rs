@@ -254,8 +254,8 @@ fn commands_that_need_no_new_message_do_not_wait_out_a_quarantine() -> Result<()
     let _nodes = restore_after(&mut stage, || Ok(()))?;
     bob.send("@alice", "withheld")?;
     let began = Instant::now();
-    let said = alice.run(&["chats", "--timeout", "90"])?.column("message");
-    assert!(said.iter().any(|it| it.starts_with("the cluster has been restored")), "{said:?}");
+    let said = alice.run(&["chats", "--timeout", "90"])?.stderr;
+    assert!(said.contains("the cluster has been restored, and may have lost"), "{said}");
     alice.run(&["block", "bob", "--timeout", "90"])?.done()?;
     assert!(began.elapsed() < Duration::from_secs(90));
     Ok(())

@@ -118,7 +118,7 @@ fn a_backup_is_one_cut_and_removals_hold_on_both_sides_of_a_restore() {
         assert_eq!(author.remove(vec![early_id]).await.unwrap(), ChangeStatus::Confirmed);
         say(&bob, groups[0], "lost").await;
         ada.sync().await.unwrap();
-        author.close().await;
+        author.set_online(false);
     });
     [&early, &late].into_iter().for_each(|stolen| stolen.set_online(false));
 
@@ -147,6 +147,9 @@ fn a_backup_is_one_cut_and_removals_hold_on_both_sides_of_a_restore() {
         }
 
         let (reader, _) = link(&file, "bob", &[&bob]).await;
+        // The quarantine waits for every member.
+        author.set_online(true);
+        author.sync().await.unwrap();
         ada.sync().await.unwrap();
         let mut numbers: Vec<usize> = Vec::new();
         for chat in &groups {
