@@ -3,6 +3,7 @@
 from check.drive.bystander import Bystander
 from check.drive.cluster import Cluster
 from check.drive.device import Device, fresh_text
+from check.drive.follower import Follower
 from check.record import now
 
 
@@ -60,6 +61,24 @@ def shares_win(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:
     new.run("recover", *ann.cluster(), stdin=ann.shares[:2])
     able = [_works(ann, bob, device) for device in (new, thief)]
     ann.expect("the shares win against a thief", able, [(True, True), (False, False)])
+
+
+def voteless_accomplice(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:
+    """After a follower's restore, a thief with one of two devices links another, and both vote."""
+    thief = ann.live[0]
+    phone = ann.link(thief)
+    follower, began = Follower(cluster, cluster.folder / f"follower of {ann.name}"), now()
+    try:
+        follower.start()
+        cluster.lose()
+    finally:
+        follower.kill()
+    cluster.restore(follower.folder, began)
+    ann.live = [thief]
+    accomplice = ann.link(thief)
+    codes = [voter.run("device", "remove", phone.id).code for voter in (thief, accomplice)]
+    stays = phone.id in ann.insist(thief, "status")["members"]
+    ann.expect("a device that one other links alone has no vote", (codes, stays), ([5, 5], True))
 
 
 def second_voter(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:

@@ -53,6 +53,7 @@ FAULTS: list[tuple[quiet.Script, Fault, list[str]]] = [
         instead("history", lambda args: (*args, "--last", "1")),
         ["a further backup writes", "a further backup restores"],
     ),
+    (theft.voteless_accomplice, ignored("remove"), ["links alone has no vote"]),
     (theft.second_voter, ignored("remove"), ["a device that one other links"]),
 ]
 
