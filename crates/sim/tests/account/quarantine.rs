@@ -306,7 +306,7 @@ fn trust_disk_holds_no_account_whose_shard_lost_nothing() {
 
 fn restore_from_a_follower(world: &mut World) {
     world.follow();
-    let backup = world.stop_following().unwrap();
+    let backup = world.stop_following().expect("it follows");
     restore(world, &backup);
 }
 
@@ -326,7 +326,7 @@ fn check_ins_after_an_earlier_restore_give_no_accomplice_a_vote() {
         if !is_first_single {
             restore_from_a_follower(&mut world);
         }
-        [stolen, accomplice].into_iter().for_each(|who| _ = world.sync(who));
+        [stolen, accomplice].into_iter().for_each(|who| world.sync(who));
         [stolen, accomplice].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
         world.restart(phone);
         world.run_for(5_000);
