@@ -29,5 +29,23 @@ An admin with two devices can stage each of those, and still expel her honest he
 
 `an_expelled_founder_can_remove_no_one` guards against its return.
 
+## The fix
+Any undoing is a power that an expelled admin can claim too. So the new G9 gives no power, and holds the one final step back instead. A senior admin can mend all but her own resignation, and the store refuses that
+from one device of several if the heir is a newcomer whom she may have planted. [The manual](../docs/groups.md#stolen-devices) has the conditions.
+
+We had rejected a second device because a leaving must never wait. It need not: the admin can demote or remove the newcomer, and leave at once.
+
+| Narrower rule | Why not |
+|---|---|
+| Only an heir whom this device added | The accomplice adds a second one. |
+| Only an heir who passes an earlier member over | The thief removes the others, and adds them again behind the accomplice. |
+| Only accounts of three or more devices | The thief first removes one of the three. |
+
+A wider rule, for every resignation, would ask everyone who hands a group to an old friend for a second device.
+
+`a_stolen_device_cannot_give_a_group_to_a_newcomer` and the two tests after it failed before. The refusal is one that devices of 0.4.0 know. The rule begins with `cluster upgrade`.
+
+**Cost.** A change to a group reads and writes one more row, with about 45 bytes for each newcomer. An honest admin with several devices has to repeat a handing over to a newcomer on a second one.
+
 ## What is left
-The bug is open, and `limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away` shows it. Unless a more senior admin removes the accomplice, the members must start another group.
+A thief can still give the group to an accomplice who was a member already, which `limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away` shows. So can a thief who can link a second device alone, as with one device of two.

@@ -111,6 +111,8 @@ pub(crate) enum Space {
     GroupFact = 81,
     /// Group: whose change goes first.
     GroupTurns = 82,
+    /// Group: who has lately joined it.
+    Newcomers = 161,
     /// Account: the operator's latest closing or opening of it.
     Closure = 83,
     /// Account: the recovery key that has stopped its devices' facts, and when.

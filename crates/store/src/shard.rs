@@ -256,7 +256,7 @@ impl Shard {
         self.accounts.outbox.pending(self.id, limit)
     }
 
-    /// A command that is denied has changed nothing.
+    /// A command that is denied has changed nothing that a query shows.
     fn execute(
         &mut self,
         version: Version,

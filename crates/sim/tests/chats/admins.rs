@@ -541,9 +541,12 @@ fn a_cut_names_the_lost_changes_that_its_author_saw_although_they_are_not_back()
     let tablet = world.link(&[ada]);
     world.say(laptop, "club", "hello");
     let backup = world.back_up();
-    for change in [remove(chat, "bob"), add(chat, "eve"), leave(chat)] {
+    for change in [remove(chat, "bob"), add(chat, "eve")] {
         world.chat(laptop, change);
     }
+    world.sync(ada);
+    assert!(refusal(&mut world, ada, leave(chat)).contains("another of your devices"));
+    world.chat(laptop, leave(chat));
     [ada, tablet].into_iter().for_each(|who| world.sync(who));
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
     refuse_returns(&mut world);
@@ -707,4 +710,68 @@ fn an_expelled_founder_can_remove_no_one() {
     }
     assert_eq!(admins(&mut world, cyd, chat), "bob");
     assert_eq!(info(&mut world, bob, chat).members.len(), 2);
+}
+
+/// Ada has three devices, and the last has just added mal to her club and appointed him.
+fn with_a_new_admin() -> (World, [Who; 4], ChatId) {
+    let (mut world, [ada, bob], chat) = club(37);
+    let laptop = world.link(&[ada]);
+    let phone = world.link(&[ada, laptop]);
+    let mal = world.sign_up("mal").0;
+    world.chat(phone, add(chat, "mal"));
+    world.chat(phone, appoint(chat, "mal"));
+    [ada, mal].into_iter().for_each(|who| _ = world.sync(who));
+    (world, [ada, phone, bob, mal], chat)
+}
+
+fn assert_cannot_resign(world: &mut World, who: Who, chat: ChatId) {
+    for change in [demote(chat, "ada"), ChatCommand::LeaveGroup(chat.into()), demote(chat, "ada")] {
+        let why = refusal(world, who, change);
+        assert!(why.contains("another of your devices"), "{why}");
+    }
+}
+
+#[test]
+fn a_stolen_device_cannot_give_a_group_to_a_newcomer() {
+    let (mut world, [ada, stolen, bob, _], chat) = with_a_new_admin();
+    assert_cannot_resign(&mut world, stolen, chat);
+    world.remove(&[ada], stolen);
+    assert_cannot_resign(&mut world, ada, chat);
+    world.chat(ada, remove(chat, "mal"));
+    assert_eq!(members(&mut world, bob, chat), "ada bob");
+}
+
+#[test]
+fn a_stolen_device_cannot_pass_a_newcomer_off_as_the_longest_standing_member() {
+    let (mut world, [_, stolen, _, mal], chat) = with_a_new_admin();
+    world.sign_up("max");
+    for change in [add(chat, "max"), remove(chat, "bob"), add(chat, "bob")] {
+        world.chat(mal, change);
+    }
+    world.sync(stolen);
+    world.chat(stolen, appoint(chat, "max"));
+    world.chat(stolen, remove(chat, "mal"));
+    assert_cannot_resign(&mut world, stolen, chat);
+}
+
+#[test]
+fn a_newcomer_is_given_a_group_by_two_devices_or_after_three_days() {
+    for waits in [false, true] {
+        let (mut world, [ada, phone, bob, _], chat) = with_a_new_admin();
+        assert_cannot_resign(&mut world, phone, chat);
+        if waits {
+            world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+            world.run_for(5_000);
+        }
+        world.chat(if waits { phone } else { ada }, demote(chat, "ada"));
+        assert_eq!(admins(&mut world, bob, chat), "mal");
+    }
+}
+
+#[test]
+fn one_device_can_leave_a_group_to_an_earlier_member() {
+    let (mut world, [_, phone, bob, _], chat) = with_a_new_admin();
+    world.chat(phone, demote(chat, "mal"));
+    world.chat(phone, ChatCommand::LeaveGroup(chat.into()));
+    assert_eq!(admins(&mut world, bob, chat), "bob");
 }

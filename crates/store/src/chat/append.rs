@@ -14,7 +14,7 @@ use super::admit::Proposed;
 use super::authors::Authors;
 use super::device_set::{enrol, newcomer, seats, writer_key};
 use super::group::admission::{AdmissionContext, Effect, Objection};
-use super::group::{take_turn, with_admins};
+use super::group::{Newcomers, take_turn, with_admins};
 use super::reader::Reader;
 use super::record;
 use super::requests::keep_answer;
@@ -149,6 +149,10 @@ impl Chats {
         {
             return Ok((Outcome::Quarantined(Outage::GroupInQuarantine), None));
         }
+        let changed = step.as_deref().zip(circle);
+        let changed = changed.filter(|_| proposed.version >= 5 && !proposed.new.facts.is_empty());
+        let judge = |(step, circle)| Newcomers::after(step, circle, (who, proposed.at_ms), kv);
+        let newcomers = changed.map(judge).transpose()?;
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
         let mut after = grown(before, &proposed, &self.skips);
@@ -197,6 +201,7 @@ impl Chats {
         if let Some(step) = step {
             step.save(&after, kv);
         }
+        newcomers.into_iter().for_each(|it| it.save(&chat, kv));
         self.growth.push(Commit { index, hash }, chat);
 
         let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());

@@ -7,6 +7,7 @@ pub(super) mod admission;
 mod change;
 mod lost_chain_ends;
 mod marker;
+mod newcomers;
 mod repeated_chain_ends;
 mod turns;
 
@@ -25,6 +26,7 @@ pub use crate::command::NewFacts;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
+pub(super) use newcomers::Newcomers;
 pub(super) use repeated_chain_ends::{cuts_to_repeat, fact_to_repeat, note_chain_end};
 pub(super) use turns::take_turn;
 
@@ -69,6 +71,7 @@ pub(super) struct Step {
     credentials: BTreeMap<Signer, Vec<AccountFact>>,
     after: Summary,
     title_before: Option<lanternpost_crypto::Hash>,
+    senior_before: Option<AccountId>,
 }
 
 /// A group's `members`, among whom its facts say who the admins are.
@@ -89,7 +92,8 @@ impl Step {
     fn new(chat: ChatId, kv: &Kv) -> Self {
         let after = Summary::load(&chat, kv);
         let (facts, credentials) = Default::default();
-        Self { chat, facts, credentials, title_before: after.state.title(), after }
+        let senior_before = after.state.admins().first().copied();
+        Self { chat, facts, credentials, title_before: after.state.title(), senior_before, after }
     }
 
     /// The members after it. The facts say who is an admin, so none is marked.

@@ -1,0 +1,110 @@
+//! One device of several can't give a group to a newcomer (G9).
+//!
+//! A senior admin can undo whatever its stolen device has done, except a resignation. So that alone
+//! is held back, and only where the thief may have brought its heir in.
+
+use std::collections::BTreeMap;
+
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{ChatId, Denial};
+use minicbor::{Decode, Encode};
+
+use super::Step;
+use crate::Caller;
+use crate::chat::device_set::held;
+use crate::chat::state::Circle;
+use crate::keys::Space;
+
+const REFUSAL: &str = "this would give the group to someone who joined in the last three days, which \
+    one device can't do alone; repeat it on another of your devices, or first let an earlier \
+    member be next in line by demoting or removing the newcomer";
+
+/// What has happened to a group's members in the last three days.
+#[derive(Clone, Default, PartialEq, Encode, Decode)]
+pub(in crate::chat) struct Newcomers {
+    /// When each joined. Those with whom the group was founded are none.
+    #[n(0)]
+    joined_ms: BTreeMap<AccountId, u64>,
+    /// The last senior admin to add someone, and when.
+    #[n(1)]
+    host: Option<(AccountId, u64)>,
+    /// When someone was last put out.
+    #[n(2)]
+    removal_ms: Option<u64>,
+    /// The last resignation that was refused: its device, its heir, and its time.
+    #[n(3)]
+    refused: Option<(DeviceId, AccountId, u64)>,
+}
+
+impl Newcomers {
+    fn load(chat: &ChatId, at_ms: u64, kv: &Kv) -> Self {
+        let Tagged::<Self>(mut row) = Space::Newcomers.of(chat).get(kv).unwrap_or_default();
+        let is_old = |then_ms: u64| at_ms.saturating_sub(then_ms) >= REMOVAL_WAIT_MS;
+        row.joined_ms.retain(|_, it| !is_old(*it));
+        row.host.take_if(|it| is_old(it.1));
+        row.removal_ms.take_if(|it| is_old(*it));
+        row.refused.take_if(|it| is_old(it.2));
+        row
+    }
+
+    pub fn save(&self, chat: &ChatId, kv: &mut Kv) {
+        match *self == Self::default() {
+            true => Space::Newcomers.of(chat).delete(kv),
+            false => Space::Newcomers.of(chat).put(kv, &Tagged(self)),
+        }
+    }
+
+    /// What to save with `step`, unless that takes a second device. It then remembers the first.
+    pub fn after(
+        step: &Step,
+        before: &Circle,
+        (by, at_ms): (Caller, u64),
+        kv: &mut Kv,
+    ) -> Result<Self, Denial> {
+        let (earlier, state) = (Self::load(&step.chat, at_ms, kv), &step.after.state);
+        let imported = || Some(before.members.list.iter().find(|it| it.admin)?.account);
+        let is_senior = step.senior_before.or_else(imported) == Some(by.account);
+        let mut row = earlier.clone();
+        let stayers = Vec::from_iter(state.members().filter(|it| before.holds(it)));
+        let joined_ms = |it: &AccountId| Some((*it, *earlier.joined_ms.get(it)?));
+        row.joined_ms = stayers.iter().filter_map(joined_ms).collect();
+        for newcomer in state.members().filter(|it| !before.holds(it)) {
+            row.joined_ms.insert(newcomer, at_ms);
+            row.host = is_senior.then_some((by.account, at_ms)).or(row.host);
+        }
+        if step.facts.iter().any(|it| matches!(it.change(), lanternpost_group::Change::Remove(_))) {
+            row.removal_ms = Some(at_ms);
+        }
+
+        let heir = state.admins().first().copied().filter(|it| is_senior && *it != by.account);
+        let others = state.members().filter(|it| *it != by.account);
+        let Some(heir) = heir.filter(|it| row.may_be_planted(it, by.account, others)) else {
+            return Ok(row);
+        };
+        let devices = held(&by.account, kv).map(|it| it.devices).unwrap_or_default();
+        let is_seconded = row.refused.is_some_and(|(first, its_heir, _)| {
+            its_heir == heir && first != by.device && devices.contains(&first)
+        });
+        if is_seconded || devices == [by.device] {
+            return Ok(Self { refused: None, ..row });
+        }
+        Self { refused: Some((by.device, heir, at_ms)), ..earlier }.save(&step.chat, kv);
+        Err(Denial::Group(REFUSAL.into()))
+    }
+
+    /// Whether `admin` may have brought `heir` in, and past someone who was there before.
+    fn may_be_planted(
+        &self,
+        heir: &AccountId,
+        admin: AccountId,
+        mut members: impl Iterator<Item = AccountId>,
+    ) -> bool {
+        let joined_ms = self.joined_ms.get(heir);
+        joined_ms.is_some()
+            && self.host.is_some_and(|it| it.0 == admin)
+            && (self.removal_ms.is_some() || members.any(|it| self.joined_ms.get(&it) < joined_ms))
+    }
+}
