@@ -109,7 +109,9 @@ impl App {
             DeviceCommand::Approve { code } => {
                 self.change(Ask::Approve { code: code.join(" ") }, out).await
             }
-            DeviceCommand::Remove { devices, dry_run } => self.remove(&devices, dry_run, out).await,
+            DeviceCommand::Remove { devices, dry_run, undo_hours } => {
+                self.remove(&devices, dry_run, undo_hours, out).await
+            }
             DeviceCommand::Confirm => self.change(Ask::ConfirmRemovals, out).await,
             DeviceCommand::Rename { label } => self.rename(&label, out).await,
             DeviceCommand::UseCluster { file } => {

@@ -556,6 +556,10 @@ pub enum DeviceCommand {
         #[arg(long)]
         #[serde(default)]
         dry_run: bool,
+        /// After a theft: also undo the mutes, blocks and other settings that it made in the last N hours
+        #[arg(long, value_name = "N")]
+        #[serde(default)]
+        undo_hours: Option<u32>,
     },
     /// Give this device a new label
     Rename {

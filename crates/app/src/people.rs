@@ -174,14 +174,14 @@ impl App {
     }
 
     /// The index, and whether the cluster has just confirmed that it has every setting.
-    async fn current_settings(&self, out: &Out) -> Result<(Index, bool), Error> {
+    pub(crate) async fn current_settings(&self, out: &Out) -> Result<(Index, bool), Error> {
         self.current_index(out).await?;
         let is_current = self.read_settings().await?.is_current;
         Ok((self.index().await?, is_current))
     }
 
     /// The error for a command that needs current settings, and has none.
-    async fn why_settings_lag(&self) -> Result<Error, Error> {
+    pub(crate) async fn why_settings_lag(&self) -> Result<Error, Error> {
         let me = self.me().await?.account;
         let stop = (ChatId::direct(&me, &me), HeldFor::Update);
         Ok(match self.held().await?.into_iter().any(|it| (it.chat, it.waits_for) == stop) {

@@ -1,15 +1,16 @@
 //! Removing devices, by id or by label.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod undoing;
+
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use lanternpost_client::{ChangeInfo, ChatCommand, ChatId, Command as Ask, Error, Reply};
+use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
 use lanternpost_platform::{Instant, system_time, timeout};
 
-use crate::device::{ask, ask_chat};
-use crate::index::{BATCH, Row, settings_in};
-use crate::note::{Flag, Setting};
+use crate::device::ask;
+use crate::index::Row;
 use crate::unicode::fold;
 use crate::{App, Event, Line, Named, Out, Outcome, by_part};
 
@@ -17,7 +18,6 @@ use crate::{App, Event, Line, Named, Out, Outcome, by_part};
 const RESUMABLE_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 /// Someone with a stolen device can't wait long for the latest labels, which the thief can hold back.
 const LABELS_WAIT: Duration = Duration::from_secs(3);
-const MAX_NAMED: usize = 5;
 const ROW: &[u8] = b"removing";
 
 /// The removals that this home began by label and has not yet called confirmed: each device's
@@ -30,6 +30,7 @@ impl App {
         &self,
         typed: &[String],
         dry_run: bool,
+        undo_hours: Option<u32>,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let found = self.find_devices(typed).await?;
@@ -41,41 +42,28 @@ impl App {
             found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
         let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
+        if let Some(hours) = undo_hours {
+            let undone = match outcome {
+                Outcome::Done => {
+                    Box::pin(self.undo_settings(&ids, hours, out)).await.map(|()| outcome)
+                }
+                _ => Ok(outcome),
+            };
+            if undone != Ok(Outcome::Done) {
+                let message = "the device's settings are not undone yet; repeat this command once its removal is confirmed".into();
+                out.emit(Event::Warning { message }).await?;
+                return undone;
+            }
+        }
         if outcome == Outcome::Done {
             self.change_begun(|begun| begun.retain(|id, _| !ids.contains(id))).await?;
-            if let Ok(Ok(Some(message))) = timeout(LABELS_WAIT, self.name_mutes(&ids)).await {
+            if undo_hours.is_none()
+                && let Ok(Ok(Some(message))) = timeout(LABELS_WAIT, self.name_mutes(&ids)).await
+            {
                 out.emit(Event::Warning { message }).await?;
             }
         }
         Ok(outcome)
-    }
-
-    /// A thief's mute looks like its owner's, which must outlast a removal. So only she can judge.
-    async fn name_mutes(&self, removed: &[DeviceId]) -> Result<Option<String>, Error> {
-        let (me, settings) = (self.me().await?.account, self.settings().await?);
-        let flags = BTreeMap::from_iter(settings.flagged(Flag::Muted));
-        let (mut after, only) = (0, Some(ChatId::direct(&me, &me)));
-        let (mut has_more, mut chats) = (!flags.is_empty(), BTreeSet::new());
-        while has_more {
-            let read = ChatCommand::Recorded { after, limit: BATCH, only };
-            let batch = ask_chat!(self.device, read => Recorded).await?;
-            let theirs = batch.iter().filter(|(_, message)| removed.contains(&message.device));
-            for (version, setting) in theirs.flat_map(|(_, message)| settings_in(message)) {
-                if let Setting::Flag { flag: Flag::Muted, chat, .. } = setting
-                    && flags.get(&chat) == Some(&(version, true))
-                {
-                    chats.insert(chat);
-                }
-            }
-            (after, has_more) = (batch.last().map_or(after, |it| it.0), batch.len() == BATCH);
-        }
-        let ids = Vec::from_iter(chats.iter().take(MAX_NAMED).map(ChatId::to_string)).join(", ");
-        Ok((!chats.is_empty()).then(|| {
-            format!(
-                "a removed device muted {} of your chats, such as {ids}; read `chats`, and `unmute` any that you did not mute",
-                chats.len()
-            )
-        }))
     }
 
     async fn begun(&self) -> Result<(Row, Begun), Error> {

@@ -218,11 +218,14 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
 /// The removal itself reports any error.
 fn preview_removal(runtime: &Runtime, app: &App, command: &Command) {
     const PATIENCE: Duration = Duration::from_secs(2);
-    let Command::Device(DeviceCommand::Remove { devices, dry_run: false }) = command else {
+    let Command::Device(DeviceCommand::Remove { devices, dry_run: false, .. }) = command else {
         return;
     };
-    let preview =
-        Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
+    let preview = Command::Device(DeviceCommand::Remove {
+        devices: devices.clone(),
+        dry_run: true,
+        undo_hours: None,
+    });
     let (out, mut lines) = Out::channel();
     let noting = async {
         while let Some(line) = lines.recv().await {

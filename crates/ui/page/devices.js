@@ -158,10 +158,13 @@ export function devicesPane() {
     const patience = new Promise((resolve) => setTimeout(resolve, 2000));
     const preview = await Promise.race([previewing.catch(() => undefined), patience]);
     const approved = preview?.approved.map((it) => it.label).join(", ");
+    const hours = input({ type: "number", min: "1", max: "100000", required: false });
+    const removal = () => ({ devices: [device], undo_hours: hours.valueAsNumber || undefined });
+    const undoes = "Its mutes, blocks and other settings of that time are undone.";
     ask(
       `Remove ${label}?`,
       "Remove",
-      () => change(`Remove ${label}`, { device: { remove: { devices: [device] } } }, it),
+      () => change(`Remove ${label}`, { device: { remove: removal() } }, it),
       h("p", "", "It keeps what it already holds, but can read and send nothing new."),
       own &&
         h(
@@ -169,6 +172,7 @@ export function devicesPane() {
           "danger",
           "This is the device you are using. You will need another, or your shares.",
         ),
+      !own && field("If it was stolen, how many hours ago?", hours, undoes),
       !preview && h("p", "", "Afterwards, check that you know all your devices."),
       !!approved && h("p", "", "Check that you know the devices that it approved: ", approved),
     );

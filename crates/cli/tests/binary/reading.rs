@@ -313,3 +313,42 @@ fn a_removal_names_the_devices_mutes_and_no_others() -> Result<()> {
     assert!(said.contains("a removed device muted 1 of your chats"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_removal_undoes_the_thiefs_settings_and_no_others() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let stolen = stage.link("alice", "stolen", &[&alice])?;
+    alice.send("@bob", "hello")?;
+    for command in ["group create noise", "mute noise", "contact add @bob", "profile set --name Al"]
+    {
+        alice.run(&Vec::from_iter(command.split(' ')))?.done()?;
+    }
+    let settings = || {
+        let mut all = Vec::new();
+        for args in [&["chats"][..], &["contact", "list"], &["profile", "list"]] {
+            let fields = ["title", "muted", "pinned", "archived", "standing", "display_name"];
+            let lines = alice.run(args)?.done()?.lines;
+            all.extend(lines.iter().map(|line| fields.map(|it| line[it].to_string())));
+        }
+        all.retain(|fields| fields.iter().any(|it| it != "null"));
+        all.sort();
+        anyhow::Ok(all)
+    };
+    let before = settings()?;
+    for command in
+        ["mute @bob", "unmute noise", "archive noise", "block @bob", "profile set --name Mal"]
+    {
+        stolen.run(&Vec::from_iter(command.split(' ')))?.done()?;
+    }
+    let id = stolen
+        .run(&["status"])?
+        .done()?
+        .lines
+        .iter()
+        .find_map(|it| Some(it["device"].as_str()?.to_owned()));
+    for (hours, is_undone) in [("0", false), ("1", true)] {
+        alice.run(&["device", "remove", id.as_ref().unwrap(), "--undo-hours", hours])?.done()?;
+        assert_eq!(settings()? == before, is_undone, "{before:?}");
+    }
+    Ok(())
+}
