@@ -45,6 +45,8 @@ A wider rule, for every resignation, would ask everyone who hands a group to an 
 
 `a_stolen_device_cannot_give_a_group_to_a_newcomer` and the two tests after it failed before. The refusal is one that devices of 0.4.0 know. The rule begins with `cluster upgrade`.
 
+We wrongly assumed that a group's shard knows an account's devices. It heard only of removals and new epochs, so a stolen first device passed for the only one. An account's second device is now published too.
+
 **Cost.** A change to a group reads and writes one more row, with about 45 bytes for each newcomer. An honest admin with several devices has to repeat a handing over to a newcomer on a second one.
 
 ## What is left

@@ -720,7 +720,7 @@ fn with_a_new_admin() -> (World, [Who; 4], ChatId) {
     let mal = world.sign_up("mal").0;
     world.chat(phone, add(chat, "mal"));
     world.chat(phone, appoint(chat, "mal"));
-    [ada, mal].into_iter().for_each(|who| _ = world.sync(who));
+    [ada, mal].into_iter().for_each(|who| world.sync(who));
     (world, [ada, phone, bob, mal], chat)
 }
 
@@ -774,4 +774,22 @@ fn one_device_can_leave_a_group_to_an_earlier_member() {
     world.chat(phone, demote(chat, "mal"));
     world.chat(phone, ChatCommand::LeaveGroup(chat.into()));
     assert_eq!(admins(&mut world, bob, chat), "bob");
+}
+
+#[test]
+fn a_founders_first_device_needs_a_second_only_once_it_has_one() {
+    for has_second in [false, true] {
+        let (mut world, [mut ada, bob], chat) = club(37);
+        world.sign_up("mal");
+        world.chat(ada, add(chat, "mal"));
+        world.chat(ada, appoint(chat, "mal"));
+        if has_second {
+            let laptop = world.link(&[ada]);
+            world.run_for(500);
+            assert_cannot_resign(&mut world, ada, chat);
+            ada = laptop;
+        }
+        world.chat(ada, demote(chat, "ada"));
+        assert_eq!(admins(&mut world, bob, chat), "mal");
+    }
 }

@@ -196,6 +196,9 @@ impl Accounts {
         }
         let holders = journal.holders();
         let recovery = journal.recovery_key();
+        // Groups must know whether an account still has only one device (G9).
+        let was_alone =
+            journal.members().len() == 1 && terms.is_some_and(|it| it.rules >= Rules::V5);
         let mut ruling = terms.map(|it| {
             let is_held = it.rules.has_ballots() && recovering::is_held(journal, it.times, kv);
             Ruling::new(Dispute::under(it, journal, kv), it, is_held)
@@ -258,7 +261,7 @@ impl Accounts {
             account.removal_index = index;
         }
         let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
-        if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() {
+        if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() || was_alone {
             self.outbox.publish(*id, account.device_set(journal), &account.shards, kv);
             note_if_told(&self.outbox, id, kv);
         }

@@ -151,7 +151,9 @@ impl Chats {
         }
         let changed = step.as_deref().zip(circle);
         let changed = changed.filter(|_| proposed.version >= 5 && !proposed.new.facts.is_empty());
-        let judge = |(step, circle)| Newcomers::after(step, circle, (who, proposed.at_ms), kv);
+        let judge = |(step, circle)| {
+            Newcomers::after(step, circle, (who, proposed.voucher), proposed.at_ms, kv)
+        };
         let newcomers = changed.map(judge).transpose()?;
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 

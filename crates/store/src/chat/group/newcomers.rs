@@ -34,9 +34,9 @@ pub(in crate::chat) struct Newcomers {
     /// When someone was last put out.
     #[n(2)]
     removal_ms: Option<u64>,
-    /// The last resignation that was refused: its device, its heir, and its time.
+    /// The last resignation that was refused: its device and voucher, its heir, and its time.
     #[n(3)]
-    refused: Option<(DeviceId, AccountId, u64)>,
+    refused: Option<((DeviceId, u64), AccountId, u64)>,
 }
 
 impl Newcomers {
@@ -61,7 +61,8 @@ impl Newcomers {
     pub fn after(
         step: &Step,
         before: &Circle,
-        (by, at_ms): (Caller, u64),
+        (by, voucher): (Caller, u64),
+        at_ms: u64,
         kv: &mut Kv,
     ) -> Result<Self, Denial> {
         let (earlier, state) = (Self::load(&step.chat, at_ms, kv), &step.after.state);
@@ -84,14 +85,17 @@ impl Newcomers {
         let Some(heir) = heir.filter(|it| row.may_be_planted(it, by.account, others)) else {
             return Ok(row);
         };
-        let devices = held(&by.account, kv).map(|it| it.devices).unwrap_or_default();
-        let is_seconded = row.refused.is_some_and(|(first, its_heir, _)| {
-            its_heir == heir && first != by.device && devices.contains(&first)
+        let held = held(&by.account, kv);
+        let is_seconded = row.refused.is_some_and(|((first, its_voucher), its_heir, _)| {
+            let is_out = held.as_ref().is_some_and(|it| it.bars(&first, its_voucher));
+            its_heir == heir && first != by.device && !is_out
         });
-        if is_seconded || devices == [by.device] {
+        // A later change than this shard has heard of may be a link.
+        let is_alone = held.is_some_and(|it| it.devices == [by.device] && voucher <= it.index);
+        if is_seconded || is_alone {
             return Ok(Self { refused: None, ..row });
         }
-        Self { refused: Some((by.device, heir, at_ms)), ..earlier }.save(&step.chat, kv);
+        Self { refused: Some(((by.device, voucher), heir, at_ms)), ..earlier }.save(&step.chat, kv);
         Err(Denial::Group(REFUSAL.into()))
     }
 
