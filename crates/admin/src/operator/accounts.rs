@@ -115,15 +115,29 @@ impl Desk {
         Ok(accounts.into_iter().zip(profiles).filter_map(info).collect())
     }
 
-    pub fn named(&mut self, name: &str) -> Result<AccountInfo> {
-        let name = bare(name);
-        // After a restore, an account may have had to give its name back.
-        let owners = match name.parse() {
-            Ok(id) => vec![Some(id)],
-            Err(_) => self.owners([Claim::Name(name.clone())].into_iter())?,
-        };
-        let found = self.describe(owners.into_iter().flatten().collect())?.pop();
-        found.with_context(|| format!("no account is named {name}"))
+    /// The account of a name or an id. After a restore, an account may have had to give its name back.
+    pub fn named(&mut self, typed: &str) -> Result<AccountInfo> {
+        let name = bare(typed);
+        let id = name.parse().ok().filter(|_| !typed.trim().starts_with('@'));
+        let meant = self.owner_of(&name)?.into_iter().chain(id).collect();
+        let mut found = self.describe(meant)?;
+        if let [_, other] = &found[..] {
+            bail!(
+                "that is both the name of one account and the id of @{}; write @ and the name that you mean",
+                other.name
+            );
+        }
+        found.pop().with_context(|| format!("no account is named {name}"))
+    }
+
+    pub fn owner_of(&mut self, name: &str) -> Result<Option<AccountId>> {
+        Ok(self.owners([Claim::Name(name.to_owned())].into_iter())?.pop().flatten())
+    }
+
+    pub fn with_id(&mut self, account: AccountId) -> Result<AccountInfo> {
+        self.describe(vec![account])?
+            .pop()
+            .with_context(|| format!("no account has the id {account}"))
     }
 }
 
@@ -166,7 +180,7 @@ impl Operator {
             };
             let outcome = desk.ask(Inquiry::Restrict(account, restriction, quota.index))??;
             if !matches!(outcome, Outcome::Overtaken) {
-                return desk.named(name);
+                return desk.with_id(account);
             }
         }
     }

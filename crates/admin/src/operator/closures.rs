@@ -97,7 +97,7 @@ impl Operator {
         files::write_json(&self.dir.join(CLOSURES), &all)?;
         drop(lock);
         let backed_up = tell(desk, vec![closure])?;
-        Ok((desk.named(&account.to_string())?, backed_up))
+        Ok((desk.with_id(account)?, backed_up))
     }
 }
 

@@ -72,7 +72,8 @@ impl Operator {
                 "a name has up to 64 letters, digits, `.`, `_` and `-`, and starts with a letter or a digit"
             );
             // A cluster that can't say so now will still refuse the name.
-            let is_taken = self.desk().and_then(|mut desk| desk.named(name)).is_ok();
+            let is_taken =
+                self.desk().and_then(|mut desk| desk.owner_of(name)).is_ok_and(|it| it.is_some());
             ensure!(
                 !is_taken,
                 "an account is already named {name}, so no one could use this invitation"

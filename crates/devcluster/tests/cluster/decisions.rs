@@ -1,8 +1,10 @@
 //! What the operator has decided holds after `trust-disk`.
 
+use lanternpost_client::{Client, Options, SignUp};
+
 use crate::commands::{Shell, free_addr};
 use crate::founding::{copy_operator, site};
-use crate::world::{Cluster, PATIENCE, People};
+use crate::world::{Cluster, PATIENCE, People, read_cluster_file};
 
 #[test]
 fn a_repeated_closing_outranks_a_reopening_that_had_not_arrived() {
@@ -50,4 +52,20 @@ fn an_account_can_be_closed_by_its_id() {
     let info = cluster.operator().accounts(1).unwrap().0.remove(0);
     cluster.operator().close_account(&info.account.to_string()).unwrap();
     assert!(cluster.operator().account(&info.name).unwrap().closed);
+}
+
+#[test]
+fn a_name_that_spells_anothers_id_closes_only_its_own_account() {
+    let cluster = Cluster::new(1);
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let victim = cluster.operator().accounts(1).unwrap().0.remove(0);
+    let (name, file) = (victim.account.to_string(), read_cluster_file(&cluster.cluster_file()));
+    let abuser = Client::open(Options::memory(file), drop).unwrap().with_timeout(PATIENCE);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(abuser.sign_up(SignUp::new(&name, "phone"))).unwrap();
+    let doubt = cluster.operator().close_account(&name).err().unwrap().to_string();
+    assert!(doubt.contains("both"), "{doubt}");
+    cluster.operator().close_account(&format!("@{name}")).unwrap();
+    assert!(cluster.operator().account(&format!("@{name}")).unwrap().closed);
+    assert!(!cluster.operator().account(&victim.name).unwrap().closed);
 }
