@@ -211,3 +211,13 @@ fn mpeg_4_video(codec: u8, media: &[u8]) -> Vec<u8> {
 fn a_video_in_mpeg_4s_own_codec_is_sent() {
     remove_location(&mut mpeg_4_video(0x20, b"frames")).unwrap();
 }
+
+#[test]
+fn peoples_own_words_are_no_place() {
+    let title = boxed(b"\xa9nam", &boxed(b"data", b"\0\0\0\x01\0\0\0\0Changes in Latitudes"));
+    let tags = boxed(b"meta", &[vec![0; 4], boxed(b"ilst", &title)].concat());
+    let song = video(b"sound", &boxed(b"udta", &[tags, boxed(b"note", b"Gratitude")].concat()));
+    for file in [song, b"GIF89a format\n\nIt has no field for a latitude.\n".to_vec()] {
+        assert_eq!(cleaned(file.clone()), file);
+    }
+}

@@ -79,6 +79,11 @@ fn clean_box(
         (_, b"uuid") if body.starts_with(CANON) => {
             clean_inside(body.get_mut(16..).unwrap_or_default(), kind, depth)?;
         }
+        // A song's or film's title, album, artists, composer, genre and lyrics.
+        (
+            b"ilst",
+            b"\xa9nam" | b"\xa9alb" | b"\xa9ART" | b"aART" | b"\xa9wrt" | b"\xa9gen" | b"\xa9lyr",
+        ) => {}
         (_, b"sefd") => drop(clean_unknown(body, depth)?),
         (b"udta" | b"ilst", _) | (_, b"uuid" | b"xml " | b"free" | b"skip") => {
             return clean_unknown(body, depth);

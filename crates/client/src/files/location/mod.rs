@@ -48,6 +48,10 @@ pub fn is_video(start: &[u8]) -> bool {
 /// Removes the position of an image or a video, and the places that its records name. Any other
 /// file stays as it is. It fails if a place may be left.
 pub fn remove_location(file: &mut [u8]) -> Result<(), Error> {
+    // A text can begin with a format's name, but no picture or video lacks a zero byte.
+    if !file.contains(&0) {
+        return Ok(());
+    }
     let end = match image_type(file) {
         Some("image/jpeg") => jpeg::clean(file, 0)?,
         Some("image/png") => png::clean(file),

@@ -4,12 +4,13 @@
 use memchr::memmem;
 
 /// Each is long enough that compressed data does not spell it by chance.
-const SIGNS_OF_A_PLACE: [&[u8]; 21] = [
+const SIGNS_OF_A_PLACE: [&[u8]; 22] = [
     // The names of fields.
     b":GPSL",
     b":GPSCoord",
     b":GPSArea",
-    b"atitude",
+    b"Latitude",
+    b"latitude",
     b":Location",
     b":location",
     b":City",
