@@ -8,6 +8,8 @@
 
 **Fix.** The group's facts say who could read such a message, and the returned member takes only what amends a message of its own stays. Each account's last reaction is passed on like an edit. A first fix counted only those who were in at that joining. A change from before that joining is still passed on only by a member who has it.
 
-**Test.** The last three tests in `crates/sim/tests/chats/missed.rs`.
+The random stories of released programs found one more gap: a member who had itself been given a change on its return did not keep it for the next. It now does.
+
+**Test.** The tests in `crates/sim/tests/chats/missed.rs`.
 
 **Cost.** A return costs one entry for each reaction that was missed. A device of 0.4.0 ignores those.

@@ -296,3 +296,19 @@ fn an_edit_is_history_to_a_device_that_began_after_the_return_whenever_it_is_pas
     assert!(matches!(&inbox, ChatReply::Messages(all) if all.is_empty()), "{inbox:?}");
     assert!(held(&mut world, laptop, chat).contains(&last));
 }
+
+#[test]
+fn a_returned_member_passes_on_what_was_passed_to_it() {
+    let (mut world, [ada, bob, cyd], chat) = club(5);
+    world.say(ada, &chat.to_string(), "at 5");
+    [bob, cyd].into_iter().for_each(|who| world.sync(who));
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, remove(chat, "bob"));
+    let last = edit(&mut world, ada, chat, "at 7");
+    world.chat(ada, add(chat, "bob"));
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    world.sync(bob);
+    world.chat(bob, add(chat, "cyd"));
+    world.run_for(20_000);
+    assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last]);
+}

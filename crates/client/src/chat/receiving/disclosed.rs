@@ -153,6 +153,8 @@ impl Receiver<'_> {
         let readers = (&mut *self.members, generation);
         self.repair.missed.note_passed(&mut cx.db, readers, amendment, &disclosure);
         let Some(Signed { stored, .. }) = missed else { return };
+        let readers = (&mut *self.members, generation);
+        self.repair.missed.note_received(&mut cx.db, readers, amendment, disclosure);
         let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
         if next.is_none_or(|held| held.seq != stored.seq) {
             self.shared.history.record(

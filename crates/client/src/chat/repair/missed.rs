@@ -194,6 +194,17 @@ impl Missed {
         }
     }
 
+    /// Keeps an amendment that was passed to this account in `generation`, for those who are still out.
+    pub fn note_received(
+        &mut self,
+        db: &mut Db,
+        (members, generation): (&mut MemberState, u64),
+        amendment: Amendment,
+        disclosure: Disclosure,
+    ) {
+        self.judge(db, members, Unjudged { generation, amendment, disclosure });
+    }
+
     fn passed_key(&self, Disclosure { seq, entry, .. }: &Disclosure) -> Key {
         Table::PassedUnread.of(self.chat).u64(*seq).bytes(&entry.hash().0)
     }
