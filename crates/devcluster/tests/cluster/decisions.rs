@@ -60,8 +60,9 @@ fn a_name_that_spells_anothers_id_closes_only_its_own_account() {
     let _people = People::sign_up(&cluster.cluster_file(), 2);
     let victim = cluster.operator().accounts(1).unwrap().0.remove(0);
     let (name, file) = (victim.account.to_string(), read_cluster_file(&cluster.cluster_file()));
-    let abuser = Client::open(Options::memory(file), drop).unwrap().with_timeout(PATIENCE);
     let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let abuser = Client::open(Options::memory(file), drop).unwrap().with_timeout(PATIENCE);
     runtime.block_on(abuser.sign_up(SignUp::new(&name, "phone"))).unwrap();
     let doubt = cluster.operator().close_account(&name).err().unwrap().to_string();
     assert!(doubt.contains("both"), "{doubt}");
