@@ -20,9 +20,7 @@
 | A closed account's page gave the reason for 6 s, and then said that it was catching up. | Warnings were only passing notices. | The banner keeps the last warning until the device has caught up. |
 | One draft that could not be stored kept all others from being stored. | The loop ended at its first failure. | It goes on. |
 | A long unread message opened at its middle, and marks cut a name. | The message was centred, and the marks never gave way. | It opens at its start, and marks wrap. |
-
-Three things stay.
-
-- A muted, archived group returns to the archive once its mention is read and not answered. That is what muting and archiving it asked for.
-- "Typing" can last 15 s after it is turned off. From that moment the account sends no word of typing, and that includes its end.
-- Very big text can cut a chat's heading, which has one line so that the messages keep their room. **Details** has the whole name.
+| A muted group went back to the archive as its mention was read. | Only an unread mention counted. | Any mention since the archiving counts. See `cli/tests/binary/wakeups.rs`. |
+| "Typing" lasted 15 s after it was turned off. | The switch also stopped the word of its end. | An end goes if its beginning may still be shown. See `cli/tests/binary/receipts.rs`. |
+| Very big text cut a chat's heading. | It had one line, in a bar of fixed height. | The heading and the bar wrap. |
+| An open page went on without a word after the browser had wiped its files. If the service worker went too, it reloaded, and lost what was unsent. | Browsers tell a page nothing of it. | The page looks for its files every 3 s, stays, and says that they are gone. See `storage.test.js`. |

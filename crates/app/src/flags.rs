@@ -17,7 +17,7 @@ use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
 const TOLD: &[u8] = b"mutes told";
 
 impl Flags {
-    /// A new message brings a conversation out of the archive. If it is muted, only an unread mention
+    /// A new message brings a conversation out of the archive. If it is muted, only a mention
     /// or the user's own message does, the latest of which is from `heeded_ms`.
     pub(crate) fn of(chat: ChatId, last_at_ms: u64, heeded_ms: u64, settings: &Settings) -> Self {
         let since_ms = |flag| settings.flagged_ms(flag, chat);
@@ -28,15 +28,15 @@ impl Flags {
     }
 }
 
-/// When the account last wrote in a muted conversation, if that was since it archived that.
-pub(crate) async fn answered_ms(index: &Index, mut walk: Walk) -> Result<Option<u64>, Error> {
+/// When the account last wrote or was mentioned in a muted conversation, since it archived that.
+pub(crate) async fn heeded_ms(index: &Index, mut walk: Walk) -> Result<Option<u64>, Error> {
     let since_ms = |flag| index.settings().flagged_ms(flag, walk.chat);
     let Some(archived_ms) = since_ms(Flag::Muted).and(since_ms(Flag::Archived)) else {
         return Ok(None);
     };
     while let Some(page) = walk.next(index).await? {
-        if let Some(post) = page.posts().rfind(|it| index.is_own(*it) || it.at_ms() <= archived_ms)
-        {
+        let is_heeded = |it| index.is_own(it) || index.mentions_me(it) && !index.hides(it);
+        if let Some(post) = page.posts().rfind(|it| is_heeded(*it) || it.at_ms() <= archived_ms) {
             return Ok(Some(post.at_ms()).filter(|at_ms| *at_ms > archived_ms));
         }
     }

@@ -80,6 +80,7 @@ mod turn;
 mod unicode;
 mod unread;
 mod unsent;
+mod waiting_edits;
 mod wakeups;
 mod warnings;
 

@@ -9,7 +9,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
-use crate::flags::answered_ms;
+use crate::flags::heeded_ms;
 use crate::index::{Index, Seen, Walk};
 use crate::names::{Circle, Welcome};
 use crate::unread::{Unread, unread};
@@ -280,8 +280,7 @@ impl App {
             let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
             let walk = Walk::newest_first(info.chat).begun(index).await?;
             let unread = unread(index, walk.clone(), &marks).await?;
-            let mentioned_ms = unread.mention.as_ref().map_or(0, |(at_ms, _)| *at_ms);
-            let heeded_ms = mentioned_ms.max(answered_ms(index, walk.clone()).await?.unwrap_or(0));
+            let heeded_ms = heeded_ms(index, walk.clone()).await?.unwrap_or(0);
             let mut chat = summarise(index, walk, me, info, unread, request).await?;
             chat.flags = Flags::of(chat.chat, chat.last_at_ms, heeded_ms, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
@@ -322,7 +321,7 @@ async fn summarise(
         request,
         unread: count,
         first_unread: first,
-        mention: mention.map(|(_, quote)| quote),
+        mention,
         last: None,
         last_at_ms,
         flags: Flags::default(),

@@ -13,8 +13,8 @@ pub(crate) struct Unread {
     pub count: usize,
     /// The `seq` of the first.
     pub first: Option<u64>,
-    /// The latest that mentions this account, after its date.
-    pub mention: Option<(u64, Quote)>,
+    /// The latest that mentions this account.
+    pub mention: Option<Quote>,
 }
 
 /// `walk` goes over a whole conversation, newest first.
@@ -39,7 +39,7 @@ pub(crate) async fn unread(
                 (unread.count, unread.first) =
                     (MAX_UNREAD.min(unread.count + 1), Some(post.at().seq));
                 if unread.mention.is_none() && index.mentions_me(post) {
-                    unread.mention = Some((post.at_ms(), index.start_of(post)));
+                    unread.mention = Some(index.start_of(post));
                 }
             }
         }

@@ -32,6 +32,7 @@ impl App {
     /// Takes a message. A text comes in place of its chat's draft.
     pub(crate) async fn queue(&self, message: Queued) -> Result<Outcome, Error> {
         message.file.iter().try_for_each(|it| Attachment::check_limits(it.bytes, &message.text))?;
+        self.note_replaced(&message, &self.unsent().await?).await?;
         self.change_unsent(|all| match all.len() {
             _ if all.iter().any(|kept| kept.message.id == message.id) => Ok(()),
             MAX_UNSENT.. => {
@@ -92,6 +93,7 @@ impl App {
         let removed = self.between_tries(id, unless_in_doubt, Vec::remove).await;
         self.sweep_files(Some(id)).await.ok();
         let item = removed?;
+        self.forget_replaced(&item.message).await.ok();
         let message = "it will not be sent again, but may already have been saved".into();
         out.finish(item.tries.in_doubt.then(|| Event::Warning { message }.into())).await
     }
@@ -233,6 +235,7 @@ impl App {
                 Ok(())
             })
             .await?;
+            self.forget_replaced(&item.message).await.ok();
             if item.message.file.is_some() {
                 self.drop_pieces(id).await.ok();
             }
@@ -253,6 +256,9 @@ impl App {
             && !tries.in_doubt
         {
             self.check_not_blocked(name).await?;
+        }
+        if !tries.in_doubt {
+            self.check_not_edited(message).await?;
         }
         let mut index = self.index().await?;
         let content = match (&message.file, message.edit, message.reply_to) {

@@ -8,8 +8,36 @@ import { canWriteIn, closeWith, model, nameOf } from "./model.js";
 
 const MOST_NAMED = 3;
 
-/** @type {Map<string, string>} The key of each copy that may have been saved, so that another try makes no second. */
-const inDoubt = new Map();
+const IN_DOUBT = "forwards in doubt";
+const DOUBT_MS = 24 * 60 * 60 * 1000;
+
+/**
+ * The key of each copy that may have been saved, so that another try makes no second.
+ * @returns {{copy: string, key: string, until: number}[]}
+ */
+function inDoubt() {
+  const all = JSON.parse(localStorage.getItem(IN_DOUBT) ?? "[]");
+  return all.filter((/** @type {{until: number}} */ it) => Date.now() < it.until);
+}
+
+/**
+ * @param {string} copy
+ * @param {string} [key] Without it, the doubt has ended.
+ */
+function noteDoubt(copy, key) {
+  const all = inDoubt().filter((it) => it.copy !== copy);
+  if (key) all.push({ copy, key, until: Date.now() + DOUBT_MS });
+  localStorage.setItem(IN_DOUBT, JSON.stringify(all));
+}
+
+/**
+ * The browser stores this in the clear.
+ * @param {unknown} value
+ */
+async function digest(value) {
+  const bytes = new TextEncoder().encode(JSON.stringify(value));
+  return String(new Uint32Array(await crypto.subtle.digest("SHA-256", bytes)));
+}
 
 /**
  * Anyone can give a group any title, even a person's name.
@@ -39,14 +67,18 @@ export function forward(message) {
   );
   const send = async () => {
     const what = { message: { chat: message.chat, id: message.id }, to: to.value };
-    const copy = JSON.stringify([what, message.text]);
-    const key = inDoubt.get(copy) ?? crypto.randomUUID();
+    const copy = await digest([what, message.text]);
+    const earlier = inDoubt().find((it) => it.copy === copy);
+    const key = earlier?.key ?? crypto.randomUUID();
+    noteDoubt(copy, key);
     await save({ forward: { ...what, key } }).catch((error) => {
-      if (!hasFailed(error)) inDoubt.set(copy, key);
-      if (!inDoubt.has(copy)) throw error;
+      if (!earlier && hasFailed(error)) {
+        noteDoubt(copy);
+        throw error;
+      }
       throw new Error(`${NOT_CONFIRMED} Trying again makes no second copy.`);
     });
-    inDoubt.delete(copy);
+    noteDoubt(copy);
     toast("Forwarded.");
   };
   closeWith(message, ask("Forward this message", "Forward", send, field("To", to)));

@@ -1,12 +1,22 @@
 // A browser device's passphrase, and erasing the device.
 
 import { browser, inBrowser, Unreachable } from "./api.js";
-import { ask, button, field, fill, form, h, input, toast } from "./dom.js";
+import { ask, button, field, fill, form, h, input, notice, toast } from "./dom.js";
 import { loadStatus } from "./model.js";
 import { serviceWorker } from "./offline.js";
+import { isPoolGone } from "./pool.js";
 import { card } from "./welcome.js";
 
 const UNPROTECTED = "Without one, whoever can use this browser can read your chats.";
+const WIPED =
+  "The browser has deleted this device's storage, so nothing here will outlast this page. Copy any unsent messages. Then reload, and link the device again or use your recovery shares.";
+const WIPE_CHECK_MS = 3000;
+
+/** A browser can delete a site's storage under an open page, and tells it nothing. */
+async function watchForWipe() {
+  while (!(await isPoolGone())) await new Promise((later) => setTimeout(later, WIPE_CHECK_MS));
+  notice(WIPED);
+}
 
 function erase() {
   const what =
@@ -38,13 +48,14 @@ export async function unlock(root) {
       .catch(({ message }) => Promise.reject(new Unreachable(message)));
   if ((await phase()) === "lost") fill(root, lostKey());
   while ((await phase()) === "lost") await browser().changed();
-  if ((await phase()) === "open") return;
+  if ((await phase()) === "open") return void watchForWipe();
   const typed = presentInput();
   const act = () => browser().ask({ kind: "unlock", passphrase: typed.value });
   const forgotten = button("I have forgotten it", erase, "quiet");
   fill(root, card("Locked", form("Unlock", act, field("Passphrase", typed)), forgotten));
   typed.focus();
   while ((await phase()) !== "open") await browser().changed();
+  watchForWipe();
 }
 
 /**

@@ -20,8 +20,8 @@ export async function keepOffline() {
   if (!workers) return;
   let isControlled = workers.controller !== null;
   workers.oncontrollerchange = () => {
-    // What this tab has loaded is of the version that was just deleted.
-    if (isControlled) location.reload();
+    // What this tab has loaded is of the version that was just deleted. A wipe leaves no controller.
+    if (isControlled && workers.controller) location.reload();
     isControlled = true;
   };
   workers.onmessage = ({ data }) => {

@@ -68,3 +68,11 @@ export async function mendPool() {
 export async function removePool() {
   await (await navigator.storage.getDirectory()).removeEntry(FOLDER, { recursive: true });
 }
+
+export function isPoolGone() {
+  const folder = navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(FOLDER));
+  return folder.then(
+    () => false,
+    (error) => error.name === "NotFoundError",
+  );
+}

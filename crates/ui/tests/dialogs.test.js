@@ -79,6 +79,36 @@ test("Forward tells namesakes apart, and makes one copy if it is pressed again",
   assert.equal(new Set(labels).size, 2);
 });
 
+test("a forward that is tried again after a reload makes one copy, and a later one another", async () => {
+  const { page } = await chatWithBob("abe");
+  const forward = async () => {
+    await message(page, "hello").first().press("f");
+    await page.getByRole("combobox").selectOption("@bob");
+    await press(page.getByRole("dialog"), "Forward");
+  };
+  await answerOnce(page, "forward", { status: "unconfirmed" }, true);
+  await forward();
+  await page.getByText("Not confirmed yet").waitFor();
+  await page.reload();
+  for (const count of [2, 3]) {
+    await forward();
+    await closed(page);
+    assert.equal(stage.run("abe", ["history", "@bob"]).match(/"hello"/g)?.length, count);
+  }
+});
+
+test("big text cuts no chat's heading", async () => {
+  const { page } = await chatWithBob("ali");
+  stage.run("ali", ["group", "create", "Saturday hikers", "bob"]);
+  await page.locator(".back").click();
+  await entry(page, "Saturday hikers").click();
+  const cutPixels = await page.locator(".heading h2", { hasText: "Saturday" }).evaluate((it) => {
+    document.documentElement.style.fontSize = "200%";
+    return it.scrollWidth - it.clientWidth + it.scrollHeight - it.clientHeight;
+  });
+  assert.equal(cutPixels, 0);
+});
+
 test("a failure is told above an open sheet, with one outcome", async () => {
   const { page } = await chatWithBob("cal");
   await answerOnce(page, "mute", { exit: 4, cause: "unreached", error: "nothing was changed" });

@@ -107,8 +107,11 @@ export class Site extends Stage {
     await this.moveFront();
   }
 
-  /** Gives the fronts a new public address, closes any old one, and exports the app for it. */
-  async moveFront() {
+  /**
+   * Gives the fronts a new public address, closes any old one, and exports the app for it.
+   * @param {boolean} [keepsHeaders] Whether the host goes on giving the last export's headers.
+   */
+  async moveFront(keepsHeaders = false) {
     const files = join(this.folder, "site");
     this.#balancer?.close();
     this.cutOff(false);
@@ -122,6 +125,7 @@ export class Site extends Stage {
     ]);
     appendFileSync(join(files, "sw.js"), BYTES_FROM_TEXT);
     if (this.#module) this.useModule(this.#module);
+    if (keepsHeaders) return;
     const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);
     this.#headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
   }

@@ -74,6 +74,13 @@ test("a device that does not open can still be erased", async () => {
   await page.getByText("Create an account").waitFor();
 });
 
+test("an open page says so when the browser wipes its storage", async () => {
+  const { page } = await site.join("wiped");
+  const [debug, { origin }] = [await page.context().newCDPSession(page), new URL(site.url)];
+  await debug.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+  await page.getByText("The browser has deleted this device's storage").waitFor();
+});
+
 test("a file that does not fit gives its room back", async () => {
   const { page } = await site.pair("tight", "tim");
   await leaveRoom(page, 3 << 20);

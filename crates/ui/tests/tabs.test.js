@@ -247,3 +247,36 @@ test("a full disk is named, and loses nothing once there is room", async () => {
   );
   assert.equal(held.length, lines.length + 2);
 });
+
+test("an edit that waited in a closed page undoes no later one", async () => {
+  const { page, saved } = await site.pair("editor", "reader");
+  await say(page, "second");
+  const link = ["link", "editor", "--cluster", site.clusterFile, "--no-wait"];
+  const approve = JSON.stringify({
+    device: { approve: { code: [JSON.parse(site.run("editor", link)).code] } },
+  });
+  await page.evaluate(`import("/api.js").then((api) => api.all(${approve}))`);
+  site.run("editor", ["sync"]);
+  site.cutOff(true);
+  for (const [old, text] of [
+    ["hello", "at 6"],
+    ["second", "2nd"],
+    ["second", "two"],
+  ]) {
+    await message(page, String(old)).first().press("e");
+    await page.getByText("Editing", { exact: true }).waitFor();
+    await type(page, String(text));
+    await page.locator(".outgoing:not(.unkept)", { hasText: text }).waitFor();
+  }
+  await page.locator(".outgoing.waiting").nth(2).waitFor();
+  await page.context().close();
+  const lines = site.run("editor", ["history", "@reader"]).split("\n");
+  const { id } = JSON.parse(lines.find((it) => it.includes('"hello"')) ?? "");
+  site.run("editor", ["edit", "@reader", id, "at 7"]);
+  site.cutOff(false);
+  const again = await site.browse("editor");
+  await entry(again, "@reader").click();
+  await until(() => saved().includes("two"));
+  assert.deepEqual(saved(), ["at 7", "two"]);
+  await again.getByText("has edited that message meanwhile").waitFor();
+});

@@ -197,10 +197,12 @@ test("a browser follows its app to a front with a new address", async () => {
   await fillDialog(page, "New chat", { "Their name": "hob" });
   await say(page, "before the move");
   await until(() => page.evaluate(() => navigator.serviceWorker.controller !== null));
-  await site.moveFront();
-  await page.evaluate(async () => void (await (await navigator.serviceWorker.ready).update()));
-  await Promise.all([page.waitForEvent("load"), press(page, "Restart")]);
-  await say(page, "after the move");
+  for (const keepsHeaders of [true, false]) {
+    await site.moveFront(keepsHeaders);
+    await page.evaluate(async () => void (await (await navigator.serviceWorker.ready).update()));
+    await Promise.all([page.waitForEvent("load"), press(page, "Restart")]);
+    await say(page, keepsHeaders ? "under the host's old policy" : "after the move");
+  }
 });
 
 test("an app for no cluster takes a front's new link, opened or pasted, and no other cluster's", async (context) => {

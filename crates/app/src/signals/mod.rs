@@ -54,7 +54,8 @@ impl App {
         };
         let app = self.within(TYPING_PATIENCE);
         app.check_settings_known().await?;
-        if self.switch(Flag::NoTyping).await? == Switch::On
+        // An end goes only after a beginning that is still shown.
+        if (!is_typing || self.switch(Flag::NoTyping).await? == Switch::On)
             && self.welcomes_signals(chat).await? >= Welcome::Known
         {
             let shed =

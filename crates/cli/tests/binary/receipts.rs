@@ -170,3 +170,20 @@ fn a_send_marks_what_was_printed_after_a_message_that_a_block_has_hidden() -> Re
     assert_eq!(laptop.run(&["chats"])?.done()?.last()?["unread"], 2);
     Ok(())
 }
+
+#[test]
+fn typing_that_is_shown_can_be_ended_after_it_is_turned_off() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    say(&alice, "@bob")?;
+    let seq = say(&bob, "@alice")?;
+    let following = follow(&bob, "@alice")?;
+    alice.run(&["typing", "@bob"])?.done()?;
+    following.until(|line| line["typing"] == json!(["alice"]))?;
+    alice.run(&["privacy", "--typing", "off"])?.done()?;
+    alice.run(&["typing", "@bob", "--stop"])?.done()?;
+    // A receipt takes the way that the end took before it.
+    alice.run(&["read", "@bob"])?.done()?;
+    let heard = following.until(|line| line["receipts"][0]["read"] == seq)?.pop();
+    assert_eq!(heard.unwrap_or_default()["typing"], json!([]));
+    Ok(())
+}

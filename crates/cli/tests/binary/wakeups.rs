@@ -189,7 +189,7 @@ fn a_command_that_shows_no_messages_cancels_no_wakeup() -> Result<()> {
 }
 
 #[test]
-fn a_mention_gets_through_a_mute_and_out_of_the_archive_until_it_is_read() -> Result<()> {
+fn a_mention_gets_through_a_mute_and_out_of_the_archive() -> Result<()> {
     let service = Service::start()?;
     let (phone, _, bob) = service.friends(201)?;
     service.stage.sign_up("carol", "carol")?;
@@ -218,6 +218,8 @@ fn a_mention_gets_through_a_mute_and_out_of_the_archive_until_it_is_read() -> Re
     let texts = history.iter().filter(|it| it["text"].is_string());
     assert_eq!(Vec::from_iter(texts.map(|it| it["mentions_me"] == true)), [false, true]);
     phone.run(&["read", "hikers"])?.done()?;
+    assert_eq!(hikers()?, (false, Value::Null));
+    phone.run(&["archive", "hikers"])?.done()?;
     assert_eq!(hikers()?, (true, Value::Null));
     phone.send("hikers", "I have it")?;
     bob.send("hikers", "good")?;

@@ -135,7 +135,9 @@ fn compose(
             let said =
                 cx.db.get::<(u64, u64)>(&Table::Typing.of(chat)).filter(|(_, then)| *then == n);
             let is_news = match said {
-                Some((at_ms, _)) => !is_typing || cx.now_ms.abs_diff(at_ms) >= TYPING_GAP_MS,
+                Some((at_ms, _)) if is_typing => cx.now_ms.abs_diff(at_ms) >= TYPING_GAP_MS,
+                // By then the word has lapsed.
+                Some((at_ms, _)) => cx.now_ms.abs_diff(at_ms) < 2 * TYPING_GAP_MS,
                 None => is_typing,
             };
             is_news.then_some(Statement::Typing { after: it.log.head, is_typing })
