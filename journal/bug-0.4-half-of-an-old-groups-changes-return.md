@@ -6,6 +6,8 @@
 
 **Fix.** It repeats its own leaving. **Test.** `someone_whose_old_stay_was_lost_leaves_again_when_its_addition_is_repeated`.
 
+The random stories of released programs found at seed 51 that she still stayed if 0.3.0 had made the repeat, since any addition of her own ended her note. A repeat no longer does. The test is `a_lost_leaving_outlasts_an_old_programs_repeat_of_the_addition`.
+
 **Cost.** If she had been added once more without her device seeing it, she is now out until an admin adds her again.
 
 **Left open.** A lost removal and a lost return still end with the person out, if a device saw only the removal. Repeats carry no date, so the departure wins. An admin can add the person again. No fix was tried.

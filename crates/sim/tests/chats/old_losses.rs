@@ -148,3 +148,24 @@ fn a_second_reading_that_an_update_begins_hides_no_lost_removal() {
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
+
+#[test]
+fn a_lost_leaving_outlasts_an_old_programs_repeat_of_the_addition() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(10);
+    let cyd = world.sign_up("cyd").0;
+    let backup = world.back_up_as_follower();
+    old.add(&mut world, ada, cyd);
+    let added = last_seq(&mut world, cyd, chat);
+    [ada, bob].into_iter().for_each(|who| world.set_online(who, false));
+    old.leave(&mut world, cyd);
+    world.sync(cyd);
+    world.set_online(cyd, false);
+    restore(&mut world, &backup, &[]);
+    world.rebuild(ada);
+    world.set_online(ada, true);
+    world.sync(ada);
+    old.add_again(&mut world, ada, cyd, added);
+    world.set_online(cyd, true);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}

@@ -58,6 +58,9 @@ struct Known {
     /// Whether the log has forked below `seq`. Version 0.4.0 did not note that.
     #[n(8)]
     has_forked: Option<bool>,
+    /// Whether this account had gone, and a repeat of its addition has seated it again.
+    #[n(9)]
+    is_reseated: Option<bool>,
 }
 
 /// What an old key record or leaving does to the members.
@@ -253,7 +256,11 @@ impl MemberState {
     pub(super) fn see_old_change(&self, cx: &mut Ctx, change: OldChange) {
         let OldChange { seq, first_seq, came, went } = change;
         let Some(mut known) = self.known(&cx.db).filter(|known| seq >= known.seq) else { return };
-        let is_own = came.iter().chain(&went).any(|it| *it == cx.me().account);
+        let me = cx.me().account;
+        if came.contains(&me) && first_seq < known.seq && known.gone.contains(&me) {
+            return self.put_known(&mut cx.db, Known { is_reseated: Some(true), ..known });
+        }
+        let is_own = came.contains(&me) || went.contains(&me);
         if is_own || seq >> ERA_SHIFT == known.seq >> ERA_SHIFT {
             return cx.db.delete(Table::LostChanges.of(self.chat));
         }
@@ -289,7 +296,8 @@ impl MemberState {
     pub fn repeats(&mut self, db: &Db, me: &AccountId) -> Vec<Repeat> {
         let Some((known, present)) = self.loss(db) else { return Vec::new() };
         let mut changes = known.differences(&present, me);
-        if known.seq != IMPORTED && !known.members.contains(me) && !present.is_imported(me) {
+        let was_out = known.is_reseated == Some(true) || !present.is_imported(me);
+        if known.seq != IMPORTED && !known.members.contains(me) && was_out {
             // Anyone may have come or gone between this account's leaving and the import.
             changes.retain(|change| *change == Change::Leave);
         }
@@ -401,6 +409,17 @@ impl MemberState {
         };
         gone.retain(|it| !members.contains(it));
         let (doubted, has_forked) = (BTreeSet::new(), Some(false));
-        Some(Known { root, seq, members, admins, gone, demoted, title, doubted, has_forked })
+        Some(Known {
+            root,
+            seq,
+            members,
+            admins,
+            gone,
+            demoted,
+            title,
+            doubted,
+            has_forked,
+            is_reseated: None,
+        })
     }
 }
