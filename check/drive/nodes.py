@@ -226,5 +226,7 @@ class Node:
         self.signal(signal.SIGCONT)
 
     def put_disk_back(self) -> None:
+        """As when one disk holds the node's whole folder, no count of later writes is left."""
+        (self.data.parent / "writes").unlink(missing_ok=True)
         shutil.rmtree(self.data)
         self._old.rename(self.data)

@@ -17,6 +17,9 @@ const COUNTED_DISKS: usize = 8;
 pub struct Outside {
     /// Where the machine counts this node's writes.
     pub counter: Arc<dyn Counter>,
+    /// What the counter held at some time, as kept in the node's own folder. That outlives a reboot,
+    /// and may be behind. So it can show that a disk is old, but never that one is current.
+    pub earlier_count: Vec<u8>,
     /// The followers that the node has heard of, whichever disk it ran on.
     pub followers: Arc<dyn FollowerNote>,
     /// Tells this cluster's authority from any other.
@@ -32,12 +35,21 @@ pub struct Outside {
 }
 
 impl Outside {
-    /// The same node after a reboot, or on another machine, with its counter in memory.
+    /// The same node after a reboot, or on another machine, with its counter in memory and no earlier count.
     pub fn rebooted(&self) -> Self {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
         let counted = Count::read(&*self.counter).map_or(0, |count| count.meetings);
         let meetings = self.meetings.max(counted);
-        Self { has_joined, meetings, counter: Self::default().counter, ..self.clone() }
+        let Self { counter, earlier_count, .. } = Self::default();
+        Self { has_joined, meetings, counter, earlier_count, ..self.clone() }
+    }
+
+    /// An incarnation whose writes to this very disk were counted before a reboot, and are gone.
+    pub(crate) fn missed_by(&self, own: Incarnation, found: Mark) -> Option<Incarnation> {
+        let counts: Vec<Count> = stored::decode(&self.earlier_count).ok()?;
+        let count = counts.iter().find(|count| count.mark.disk == found.disk)?;
+        ((own.number, found.writes) < (count.incarnation.number, count.mark.writes))
+            .then_some(count.incarnation)
     }
 }
 
@@ -46,6 +58,7 @@ impl Default for Outside {
         Self {
             counter: Arc::new(Mutex::new(Vec::new())),
             followers: Arc::new(Mutex::new(Followers::default())),
+            earlier_count: Vec::new(),
             authority: 0,
             has_joined: false,
             meetings: 0,

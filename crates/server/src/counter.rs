@@ -15,6 +15,7 @@ use lanternpost_replica::{Counter, Outside};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::count_file::{self, CountFile};
 use crate::faults::Faults;
 use crate::files;
 use crate::follower_file::FollowerFile;
@@ -36,6 +37,7 @@ const COUNT_BYTES: usize = 512;
 struct SharedMemory {
     /// Locked. Without it, every start is like the first after a reboot.
     file: Option<File>,
+    copy: CountFile,
     joined: PathBuf,
     note_joining: Once,
     meetings: AtomicU32,
@@ -64,7 +66,8 @@ impl Counter for SharedMemory {
                 self.note(JOINED_TEXT);
             }
         });
-        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))
+        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))?;
+        self.copy.write(bytes)
     }
 
     fn note_meetings(&self, meetings: u32) {
@@ -102,7 +105,9 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
     let needs_backup = settings.first_number() > 1;
     // Version 0.2.0 wrote no `joined_at`, and no note of having been in a cluster.
     let may_have_joined = settings.joined_at.is_none() && !needs_backup;
+    let (copy, earlier_count) = CountFile::open(dir)?;
     Ok(Outside {
+        earlier_count,
         followers: Arc::new(FollowerFile::open(dir)?),
         authority: authority(dir)?,
         has_joined: joined.exists() || may_have_joined,
@@ -111,6 +116,7 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
         awaits_order: true,
         counter: Arc::new(SharedMemory {
             file: file.ok(),
+ copy,
             joined,
             note_joining: Once::new(),
             meetings: meetings.into(),
@@ -137,6 +143,11 @@ pub fn forget(dir: &Path) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => Ok(removed?),
     }
+}
+
+/// Deletes the count in the folder of a node that is not running, as if that had gone back with its data.
+pub fn forget_earlier_count(dir: &Path) {
+    fs::remove_file(count_file::path(dir)).ok();
 }
 
 /// Moves the counter of a node that is not running to a file beside its folder. A copy of the

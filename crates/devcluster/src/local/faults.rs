@@ -82,7 +82,15 @@ impl LocalCluster {
     }
 
     /// Kills a node and puts back its last [snapshot](Self::snapshot_disk). It stays down until restarted.
+    /// As when one disk holds its whole folder, no count of later writes is left there.
     pub fn roll_back_disk(&mut self, index: usize) -> Result<()> {
+        self.roll_back_data(index)?;
+        lanternpost_server::counter::forget_earlier_count(&self.node_dir(index));
+        Ok(())
+    }
+
+    /// The same for its data folder alone.
+    pub fn roll_back_data(&mut self, index: usize) -> Result<()> {
         let copy = self.snapshot_dir(index);
         ensure!(fs::exists(&copy)?, "node {} has no snapshot", name(index));
         self.wipe(index)?;

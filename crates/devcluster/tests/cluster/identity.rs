@@ -128,6 +128,30 @@ fn empty_folders_found_nothing_and_the_real_ones_still_work() {
 }
 
 #[test]
+fn old_data_folders_are_noticed_after_a_reboot() {
+    let mut cluster = Cluster::new(3);
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    let counts = Vec::from_iter(cluster.nodes().iter().map(|it| it.data.with_file_name("writes")));
+    for (index, count) in counts.iter().enumerate() {
+        cluster.reboot(index).unwrap();
+        cluster.snapshot_disk(index).unwrap();
+        std::fs::remove_file(count).ok();
+    }
+    cluster.restart_all().unwrap();
+    let began = std::time::Instant::now();
+    while counts.iter().any(|it| std::fs::read(it).unwrap_or_default().is_empty()) {
+        assert!(began.elapsed() < PATIENCE, "a node has counted no write");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    for index in 0..3 {
+        cluster.roll_back_data(index).unwrap();
+        cluster.reboot(index).unwrap();
+    }
+    cluster.restart_all().unwrap();
+    (0..3).for_each(|index| wait_for_trouble(&cluster, index, "old"));
+}
+
+#[test]
 fn after_kills_a_majority_serves_but_after_reboots_it_takes_one_command() {
     let mut cluster = Cluster::new(3);
     let people = People::sign_up(&cluster.cluster_file(), 3);

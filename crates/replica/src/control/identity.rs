@@ -81,6 +81,7 @@ impl NodeControl {
         self.identity.found = Some((own, cx.shared.log.found.writes));
         let ends = cx.shared.disk.log.get(NODE_SLOT, ENDS_KEY).map(|bytes| stored::decode(&bytes));
         self.identity.ends = ends.transpose()?.unwrap_or_default();
+        let missed = self.identity.outside.missed_by(own, cx.shared.log.found);
         match count {
             Some(count) if count.is_met_by(own, cx.shared.log.found) => {
                 Count { mark: cx.shared.log.found, run: cx.shared.log.mark.run, ..count }
@@ -93,6 +94,7 @@ impl NodeControl {
                 self.save_ends(cx);
                 self.supersede(cx, count.incarnation);
             }
+            _ if let Some(missed) = missed => self.supersede(cx, missed),
             // A disk of version 0.2.0 has no incarnation yet that names it.
             _ if has_missed_meetings && self.has_no_one_to_ask() => {
                 self.supersede(cx, own.next(cx.shared.log.mark.disk, 0));

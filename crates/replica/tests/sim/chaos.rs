@@ -17,7 +17,7 @@ fn disturb(world: &mut World, reboots: bool) {
     match world.rng.random_range(0..20) {
         0 if reboots => world.reboot(a),
         2 if reboots && world.rng.random() => {
-            world.running().into_iter().for_each(|id| world.reboot(id));
+            world.running().into_iter().for_each(|id| world.reboot_in_place(id));
         }
         0 | 1 => world.kill(a),
         2 => world.running().into_iter().for_each(|id| world.kill(id)),

@@ -191,6 +191,15 @@ impl World {
         self.node(id).outside = self.node(id).outside.rebooted();
     }
 
+    /// The same, but the last count stays in its folder.
+    pub fn reboot_in_place(&mut self, id: NodeId) {
+        self.kill(id);
+        let before = self.node(id).outside.clone();
+        let count = Some(before.counter.read()).filter(|it| !it.is_empty());
+        self.reboot(id);
+        self.node(id).outside.earlier_count = count.unwrap_or(before.earlier_count);
+    }
+
     /// Starts a second process as node `id`, on another machine.
     pub fn start_twin(&mut self, id: NodeId, disk: MemoryDisk) {
         self.node(TWIN + id).disk = disk;

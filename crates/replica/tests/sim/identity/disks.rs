@@ -99,6 +99,16 @@ fn limit_most_disks_that_are_put_back_across_a_reboot_lose_nothing() {
 }
 
 #[test]
+fn data_folders_that_are_put_back_alone_across_a_reboot_wait() {
+    save_and_go_back(|world, old| {
+        for (id, (_, disk)) in (1..).zip(old) {
+            world.reboot_in_place(id);
+            restart_on(world, id, disk);
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "lost commands")]
 fn limit_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing() {
     save_and_go_back(|world, [(machine, disk), _]| {
