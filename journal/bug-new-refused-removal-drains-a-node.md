@@ -11,4 +11,4 @@ The command first counts the nodes that would stay. `a_removal_of_too_many_nodes
 
 Another tester found that the count was skipped if only one of the named nodes was active, so a dead one was still left draining. It is now made whenever several are named.
 
-By reading, a node that is given up for dead between the count and the drains can still stop the command halfway. `cluster status` then shows which nodes are draining.
+A node's death between the count and the drains needed [another fix](bug-0.4-death-stops-remove.md).

@@ -116,7 +116,7 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
         awaits_order: true,
         counter: Arc::new(SharedMemory {
             file: file.ok(),
- copy,
+            copy,
             joined,
             note_joining: Once::new(),
             meetings: meetings.into(),

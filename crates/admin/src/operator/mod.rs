@@ -14,6 +14,7 @@ mod holdings;
 mod invitations;
 mod line;
 mod roster;
+mod states;
 mod status;
 mod trust;
 mod upgrade;
@@ -23,7 +24,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, AdminError, NodeId, NodeInfo, NodeState};
@@ -357,7 +358,10 @@ impl Operator {
         }
         ensure_enough_stay(&status, &ids, roster.plan.replicas.into())?;
         // A removed node's certificate stops counting, so it must hold nothing by then.
-        ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
+        let was_active = |id| {
+            status.nodes.iter().any(|it| it.info.id == id && it.state == Some(NodeState::Active))
+        };
+        states::drain_all(&ids, was_active, |id, state| self.set(&status, id, state))?;
         self.wait(timeout, |status| {
             progress(status);
             status
@@ -373,23 +377,12 @@ impl Operator {
         self.save(&roster)
     }
 
-    /// Changes a node's state so that no earlier command which is still on its way can undo that.
-    fn set(&self, status: &ClusterStatus, node: NodeId, state: NodeState) -> Result<()> {
-        let started = Instant::now();
-        loop {
-            let map = self.report(status.best_addr()?)?.map;
-            let seen = map.context("the node has not joined the cluster yet")?.version;
-            match self.change(status, Admin::Set { node, state, seen }) {
-                Err(error)
-                    if error.to_string() == AdminError::Overtaken.to_string()
-                        && started.elapsed() < ORDER_TIMEOUT => {}
-                result => return result,
-            }
-        }
+    fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
+        self.change_at(status.best_addr()?, change)
     }
 
-    fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
-        self.call(status.best_addr()?, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+    fn change_at(&self, addr: &str, change: Admin) -> Result<()> {
+        self.call(addr, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
     }
 
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {
