@@ -16,4 +16,6 @@ of two runs, and the highest term was 12.
 
 **Cost.** If a new leader dies at once and the next vote splits, the wait before another is longer.
 
-**What is left.** The first waits after a start are still too short for such disks, so several terms are wasted.
+**A second fix.** The first waits after a start were still too short for such disks, so several terms were wasted. Nodes already tell each other how long their writes take.
+A voter now gives each term at least four writes of the quickest majority: the candidate's and a voter's, each behind another. One slow disk of three adds nothing. The four seeds
+took 4.2 to 11.8 s just before, and take 1.5 to 1.6 s, so the test's limit is now 3 s.

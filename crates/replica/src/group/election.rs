@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::control::NodeControl;
 use crate::frame::Claim;
 use crate::links::Peer;
+use crate::log_writer::STALL_MS;
 use crate::stored::{MAP_GROUP, Position, ReplicaId, node_of};
 use crate::{Event, Machine, NodeId, Refusal};
 
@@ -242,13 +243,24 @@ impl<M: Machine> Group<M> {
         } else if term_is_new {
             // Someone is standing. Votes wait for disks, so give each new term longer than the last.
             let wait_ms = (2 * turn_ms(cx.control)) << self.election.fruitless_terms.min(4);
-            let wait_ms = wait_ms.min(most_ms);
+            let wait_ms = wait_ms.min(most_ms).max(self.voting_ms(cx));
             self.election.fruitless_terms += 1;
             self.election.campaign_at_ms =
                 Some(cx.now_ms + cx.shared.rng.random_range(wait_ms..=2 * wait_ms));
         } else {
             self.campaign_if_due(cx);
         }
+    }
+
+    /// How long the disks of the quickest majority can take over a vote. The candidate and then
+    /// each voter must store it, behind a write that may have just begun.
+    fn voting_ms(&self, cx: &Context<M>) -> u64 {
+        let members = &self.applied.members;
+        let is_heard = |id| id == self.record.id || self.peer_replica(cx.control, id).is_some();
+        let heard = members.voters.iter().filter(|id| is_heard(**id));
+        let mut writes_ms = Vec::from_iter(heard.map(|id| cx.control.speeds.write_ms(node_of(*id))));
+        writes_ms.sort_unstable();
+        4 * writes_ms.get(members.majority() - 1).map_or(0, |ms| STALL_MS.min(*ms))
     }
 
     fn campaign_if_due(&mut self, cx: &mut Context<M>) {

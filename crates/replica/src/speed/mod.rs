@@ -187,6 +187,12 @@ impl Speeds {
         self.own.is_busy
     }
 
+    /// How long a peer's writes to its log have lately taken, or else this node's.
+    pub(crate) fn write_ms(&self, node: NodeId) -> u64 {
+        let of_peer = |peer: &Watched| peer.write_ms.max(peer.timing.vitals.write_ms);
+        self.peers.get(&node).map_or(self.write_ms, of_peer).unwrap_or(0)
+    }
+
     /// Takes the number of the write to the log that is out now, if one is.
     pub(crate) fn note_write(&mut self, write: Option<u64>) {
         self.own.note_write(write, self.now_ms);

@@ -440,7 +440,7 @@ fn elections_end_soon_after_a_power_cut_with_slow_syncs_on_most_disks() {
         (1..=3).for_each(|id| world.kill(id));
         (1..=2).for_each(|id| world.node(id).drag.disk_ms = 300);
         (1..=3).for_each(|id| world.start(id));
-        let ms = world.run_until(12_000, |world| is_served_without(world, 4));
+        let ms = world.run_until(3_000, |world| is_served_without(world, 4));
         println!("all shards served after {ms} ms");
     }
 }
