@@ -54,6 +54,8 @@ pub(crate) const REWRITES_KEYS: std::ops::Range<u8> = 128..144;
 pub(crate) const FORKED_KEY: u8 = b'f';
 /// And the latest term after which its shard went on with too few to vouch for its disks.
 pub(crate) const UNVOUCHED_KEY: u8 = b'u';
+/// And the size of the flushed entries that its log kept for others, as of some index.
+pub(crate) const KEPT_KEY: u8 = b'k';
 
 /// Stands in a partial copy for its checkpoint, and decodes as damage.
 pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];

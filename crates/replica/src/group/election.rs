@@ -258,7 +258,8 @@ impl<M: Machine> Group<M> {
         let members = &self.applied.members;
         let is_heard = |id| id == self.record.id || self.peer_replica(cx.control, id).is_some();
         let heard = members.voters.iter().filter(|id| is_heard(**id));
-        let mut writes_ms = Vec::from_iter(heard.map(|id| cx.control.speeds.write_ms(node_of(*id))));
+        let mut writes_ms =
+            Vec::from_iter(heard.map(|id| cx.control.speeds.write_ms(node_of(*id))));
         writes_ms.sort_unstable();
         4 * writes_ms.get(members.majority() - 1).map_or(0, |ms| STALL_MS.min(*ms))
     }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::disk::{LogStore, Slot, Space};
+use crate::disk::{LogOp, LogStore, Slot, Space};
 use crate::old_entries::OldEntries;
 use crate::room::Room;
-use crate::stored::{Position, ReplicaId};
+use crate::stored::{self, KEPT_KEY, Position, ReplicaId};
 
 /// Applied entries stay in memory for slow followers up to this size.
 const CACHE_BYTES: usize = 256 << 10;
@@ -18,6 +18,14 @@ const CACHE_BYTES: usize = 256 << 10;
 const READ_ENTRIES: u64 = 256;
 /// The sizes of entries that have left the cache are added up in runs of about this size.
 const RUN_BYTES: u64 = 16 << 10;
+
+/// For whom flushed entries are kept. A backup's copy takes no room on any node, so it gives way first.
+#[derive(Clone, Copy)]
+pub(crate) enum Keep {
+    ForAll,
+    ForReplicas,
+    Nothing,
+}
 
 /// Recent entries are in memory, always including all that are not yet applied. Older ones are read
 /// back only for a follower that is behind, on another thread.
@@ -83,8 +91,15 @@ impl Log {
         }
     }
 
-    /// Finds the size of the entries that are only on the disk. That takes reading them, so they count as
-    /// endless unless space is short and they are small enough to be spared.
+    /// The write that tells the next start the size of the entries after `after`, up to `flushed`.
+    pub(super) fn note_size(&self, after: u64, flushed: u64) -> LogOp {
+        let after = after.max(self.trimmed.index);
+        let note = (after, flushed, self.bytes_between(after, flushed));
+        LogOp::Put(self.slot, KEPT_KEY, stored::encode(&note))
+    }
+
+    /// Finds the size of the entries that are only on the disk. Without a note of it, that takes reading
+    /// them, so they count as endless unless space is short and they are small enough to be spared.
     pub(super) fn find_size(&mut self, reserve_bytes: u64) {
         let (after, last) = (self.trimmed.index, self.before.index);
         let read = || {
@@ -95,10 +110,14 @@ impl Log {
             let most_bytes = room.least_kept_bytes() as usize;
             self.store.entries(self.slot, after + 1..last + 1, most_bytes).ok()
         };
-        let bytes = read()
+        let noted = || stored::decode(&self.store.get(self.slot, KEPT_KEY)?).ok();
+        let (from, _, bytes): (u64, u64, u64) = read()
             .filter(|entries| entries.last().is_some_and(|it| it.index == last))
-            .map_or(u64::MAX, |entries| entries.iter().map(|it| it.data.len() as u64).sum());
-        self.runs.push_back((last, bytes));
+            .map(|entries| (after, last, entries.iter().map(|it| it.data.len() as u64).sum()))
+            .or_else(noted)
+            .filter(|(_, until, _)| *until == last)
+            .unwrap_or((after, last, u64::MAX));
+        self.runs.extend([(from, u64::MAX), (last, bytes)]);
     }
 
     /// The last entry with the term of `from`, and the one after it.

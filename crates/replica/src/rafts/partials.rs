@@ -14,7 +14,7 @@ use crate::disk::{LogOp, Slot, StateWrite, Steps};
 use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::job::{Received, Work};
 use crate::room::{Need, Room};
-use crate::stored::{self, Checkpoint, PARTIAL_KEY, ReplicaId, ReplicaRecord, added_at};
+use crate::stored::{self, Checkpoint, PARTIAL_KEY, Position, ReplicaId, ReplicaRecord, added_at};
 use crate::transfer::{Cursor, Part};
 use crate::{DiskError, Machine, NodeId, NodeState, ShardId};
 
@@ -30,8 +30,9 @@ pub(super) struct Partials {
     /// The slots that parts are being stored in, each with whether the last part is among them.
     storing: BTreeMap<Slot, bool>,
     storing_bytes: u64,
-    /// The shards whose copies did not fit, each with the room that it needs at least.
-    too_large: BTreeMap<ShardId, u64>,
+    /// The shards whose copies did not fit, each with the room that it needs at least, and how far
+    /// the node's replica had come, if it has one.
+    too_large: BTreeMap<ShardId, (u64, Option<Position>)>,
 }
 
 struct Partial {
@@ -114,8 +115,20 @@ impl<M: Machine> RaftHost<M> {
         let Some(partial) = self.partials.held.get(&shard) else { return };
         let bytes = partial.taken_bytes.saturating_add(partial.due_bytes());
         tracing::warn!(shard, bytes, "the disk has no room for a copy");
-        self.partials.too_large.insert(shard, bytes);
+        self.note_too_large(shard, bytes);
         self.drop_partial(cx, shard);
+    }
+
+    fn note_too_large(&mut self, shard: ShardId, bytes: u64) {
+        self.partials.too_large.insert(shard, (bytes, self.groups.get(&shard).map(|it| it.last())));
+    }
+
+    /// The shards whose copies did not fit, and whose replicas have got no further since.
+    pub(super) fn cramped(&self) -> impl Iterator<Item = ShardId> {
+        let is_stuck =
+            |shard, last| self.groups.get(shard).is_none_or(|it| Some(it.last()) == last);
+        let refused = self.partials.too_large.iter();
+        refused.filter(move |(shard, (_, last))| is_stuck(shard, *last)).map(|(shard, _)| *shard)
     }
 
     /// Whether so much more of a shard fits, beside all that the copies under way are yet to store.
@@ -211,9 +224,9 @@ impl<M: Machine> RaftHost<M> {
         if cx.control.disk_full || busy.count() >= MAX_RECEIVING {
             return;
         }
-        let needed_bytes = self.partials.too_large.remove(&shard).unwrap_or(0);
+        let needed_bytes = self.partials.too_large.remove(&shard).map_or(0, |it| it.0);
         if !self.fits_copy(cx, shard, needed_bytes) {
-            self.partials.too_large.insert(shard, needed_bytes);
+            self.note_too_large(shard, needed_bytes);
             return;
         }
         if !self.partials.held.contains_key(&shard) {
@@ -399,10 +412,6 @@ fn need(cx: &Context<impl Machine>, shard: ShardId) -> Need {
 }
 
 impl Partials {
-    pub(super) fn lacks_room_for(&self, shard: ShardId) -> bool {
-        self.too_large.contains_key(&shard)
-    }
-
     fn unstored_bytes(&self) -> u64 {
         self.held.values().flat_map(|it| &it.unstored).map(|(_, bytes)| bytes).sum()
     }

@@ -199,7 +199,8 @@ impl<M: Machine> RaftHost<M> {
         if lacking > 0 {
             troubles.push(format!("{lacking} of its replicas are yet to be copied to it"));
         }
-        let cramped = self.lacking(control).filter(|it| self.partials.lacks_room_for(*it)).count();
+        let cramped =
+            self.cramped().filter(|it| control.homes(*it).contains(&control.me())).count();
         if cramped > 0 {
             troubles.push(format!(
                 "its disk has no room for {cramped} replicas; free space, or add a node"

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::control::NodeControl;
 use crate::disk::{LogOp, Regrouped, Slot, Space, StateWrite};
 use crate::frame::Item;
-use crate::group::Group;
+use crate::group::{Group, Keep};
 use crate::job::{Outcome, Work};
 use crate::log_writer::STALL_MS;
 use crate::room::Room;
@@ -715,9 +715,13 @@ impl<M: Machine> RaftHost<M> {
         for group in self.groups.values_mut() {
             // A replica that has just been sent a copy needs all the log since that began.
             let factor = if group.feeds_laggard(cx) { 8 } else { 1 };
-            let is_over = log_bytes > tuning.retain_log_bytes.saturating_mul(factor)
-                || crowds_disk && !spares(group.kept_bytes());
-            group.trim(cx, fills_disk || is_over && !self.copies.needs_log(group.shard()));
+            let is_over = log_bytes > tuning.retain_log_bytes.saturating_mul(factor);
+            let has_room = |keep: &Keep| {
+                !is_over && (!crowds_disk || spares(group.kept_bytes(*keep)))
+                    || self.copies.needs_log(group.shard())
+            };
+            let keep = [Keep::ForAll, Keep::ForReplicas].into_iter().find(has_room);
+            group.trim(cx, keep.filter(|_| !fills_disk).unwrap_or(Keep::Nothing));
         }
         let has_trimmed = cx.shared.log.ops.len() > queued;
         self.storage.is_purged &= !has_trimmed;

@@ -286,3 +286,60 @@ fn catch_up_on_tight_disks(restarted: &[lanternpost_replica::NodeId]) {
     world.start(3);
     world.settle();
 }
+
+/// Node 3 misses a little, and space runs short only after `meanwhile`.
+fn catch_up_on_disks_that_grow_tight(before: fn(&mut World), meanwhile: fn(&mut World)) -> World {
+    let mut world = with_large_commands(1, 3, 1);
+    world.config.tuning.replace_after_ms = 600_000;
+    (1..=3).for_each(|id| world.start(id));
+    before(&mut world);
+    save(&mut world, 180);
+    world.command_bytes = 8;
+    world.run(3_000);
+    world.kill(3);
+    save(&mut world, 8);
+    world.run(3_000);
+    meanwhile(&mut world);
+    for id in 1..=3 {
+        world.node(id).disk.set_log_overhead(16 << 20);
+        world.node(id).disk.leave_room(22 << 20);
+    }
+    world.run(3_000);
+    world.start(3);
+    world.run(3_000);
+    world
+}
+
+#[test]
+fn a_short_backlog_is_kept_if_space_runs_short_after_a_restart() {
+    let restart = |world: &mut World| {
+        for id in 1..=2 {
+            world.kill(id);
+            world.start(id);
+            world.run(3_000);
+        }
+    };
+    catch_up_on_disks_that_grow_tight(|_| (), restart).settle();
+}
+
+#[test]
+fn a_short_backlog_is_kept_when_a_followers_long_one_is_dropped() {
+    let hold = |world: &mut World| (1..=3).for_each(|id| world.host(id).keep_logs(|_| Some(0)));
+    let mut world = catch_up_on_disks_that_grow_tight(hold, |_| ());
+    world.settle();
+    assert!((1..=3).all(|id| world.host(id).status().copied_bytes == 0), "it needed a copy");
+}
+
+#[test]
+fn a_replica_that_is_too_far_behind_says_that_its_copy_does_not_fit() {
+    let write_much = |world: &mut World| {
+        world.command_bytes = 60_000;
+        save(world, 180);
+        world.command_bytes = 8;
+        world.run(3_000);
+    };
+    let mut world = catch_up_on_disks_that_grow_tight(|_| (), write_much);
+    assert!(world.host(3).status().waiting.concat().contains("has no room for 1 replicas"));
+    world.node(3).disk.leave_room(1 << 30);
+    world.settle();
+}
