@@ -8,6 +8,7 @@ pub mod counter;
 pub mod faults;
 pub mod files;
 mod follower_file;
+pub mod front_key;
 pub mod pieces;
 pub mod pki;
 pub mod runtime;

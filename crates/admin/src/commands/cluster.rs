@@ -207,7 +207,10 @@ impl ClusterArgs {
                     );
                 }
             }
-            Command::Front(address) => address.run(&open()?, json)?,
+            Command::Front(address) => {
+                address.run(&open()?, json)?;
+                super::front::mention_replaced_key(&self.operator);
+            }
             Command::People(command) => command.run(&open()?, json)?,
             Command::Status { give_up_files } => {
                 let status = open()?.status()?;
@@ -316,6 +319,7 @@ impl ClusterArgs {
         let name = &token.node.name;
         let option = if token.restore.is_some() { " --backup DIR" } else { "" };
         let path = token.save(&self.operator)?;
+        super::front::mention_replaced_key(&self.operator);
         let text = format!(
             "Copy {} to {name}, and there run: lanternpost node join {name}.token{option}",
             path.display()

@@ -1,11 +1,14 @@
 //! `cluster front`: naming the cluster's public address.
 
+use std::path::Path;
+
 use anyhow::Result;
 use clap::Args;
+use lanternpost_server::front_key;
 use lanternpost_wire::WebAddress;
 use serde_json::json;
 
-use super::say;
+use super::{remark, say};
 use crate::Operator;
 
 #[derive(Args, Debug)]
@@ -15,10 +18,26 @@ pub(super) struct Address {
     /// Where the web app is served [default: by the front]
     #[arg(long, value_name = "URL")]
     app: Option<WebAddress>,
+    /// Replace the fronts' key, because it has leaked
+    #[arg(long)]
+    new_key: bool,
+}
+
+/// Tells an operator whose nodes need the fronts' key.
+pub(super) fn mention_replaced_key(operator_dir: &Path) {
+    if front_key::is_replaced(operator_dir) {
+        remark(format!(
+            "Copy {} into each node's folder, and then start or restart the node. Until then it trusts the key that was replaced.",
+            front_key::path(operator_dir).display()
+        ));
+    }
 }
 
 impl Address {
     pub(super) fn run(&self, operator: &Operator, json: bool) -> Result<()> {
+        if self.new_key {
+            operator.replace_front_key()?;
+        }
         let app = self.app.as_ref().unwrap_or(&self.url);
         let link = operator.set_front(self.url.clone(), app.clone())?.to_string();
         let (cluster, key) = (operator.cluster_file(), operator.front_key_file());

@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use lanternpost_server::files;
-use lanternpost_server::token::InvitationKey;
+use lanternpost_server::{files, front_key};
 use lanternpost_wire::{AuthorityKey, ClusterFile, FrontKey, JoinLink, WebAddress};
 
 use super::Operator;
@@ -14,8 +13,7 @@ const LINK: &str = "link.txt";
 impl Operator {
     /// Records where devices find the cluster's fronts and its web app, and writes the fronts' key.
     pub fn set_front(&self, front: WebAddress, app: WebAddress) -> Result<JoinLink> {
-        let key = FrontKey::of_cluster(&InvitationKey::load(&self.dir)?.0);
-        files::write(&self.front_key_file(), &(hex::encode(key.0) + "\n"))?;
+        front_key::save(&self.dir, &front_key::load(&self.dir)?)?;
         let link = JoinLink { app, front, key: self.authority_key()?, invitation: None };
         files::publish(&self.dir.join(LINK), &format!("{link}\n"))?;
         Ok(link)
@@ -23,7 +21,12 @@ impl Operator {
 
     /// The path of the key that fronts need.
     pub fn front_key_file(&self) -> PathBuf {
-        self.dir.join("front.key")
+        front_key::path(&self.dir)
+    }
+
+    /// Draws a new key for the fronts. No earlier secret tells anything about it.
+    pub fn replace_front_key(&self) -> Result<()> {
+        front_key::save(&self.dir, &FrontKey(rand::random()))
     }
 
     /// The link with which devices join, once the cluster has a front.

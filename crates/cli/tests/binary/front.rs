@@ -270,3 +270,30 @@ fn a_front_takes_a_key_that_was_saved_with_a_byte_order_mark() -> Result<()> {
     let _front = public.start_front(&[])?;
     public.sign_up("alice").map(drop)
 }
+
+#[test]
+fn a_front_key_that_has_been_replaced_no_longer_counts() -> Result<()> {
+    let mut public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let (key, url) =
+        (public.stage.cluster.operator().front_key_file(), format!("http://{}", public.addr));
+    let leaked = fs::read(&key)?;
+    operate(&public.stage, &["front", &url, "--new-key"])?;
+    operate(&public.stage, &["front", &url])?;
+    assert_ne!(fs::read(&key)?, leaked);
+    let cluster = &public.stage.cluster;
+    fs::copy(&key, cluster.dir().join(&cluster.nodes()[0].name).join("front.key"))?;
+    public.stage.cluster.stop(0)?;
+    public.stage.cluster.restart(0)?;
+    let _front = public.start_front(&[])?;
+    public.sign_up("alice")?;
+    // Only a node that has taken the preamble answers a bad TLS record with an alert.
+    for (key, counts) in [(fs::read(&key)?, true), (leaked, false)] {
+        let key = lanternpost_wire::FrontKey(hex::FromHex::from_hex(key.trim_ascii())?);
+        let preamble = key.vouch(lanternpost_wire::OnBehalf::OfItself);
+        let mut socket = TcpStream::connect(&public.stage.cluster.nodes()[0].addr)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.write_all(&[&preamble[..], &[22, 3, 1, 0, 4, 1, 0, 0, 0]].concat())?;
+        assert_eq!(socket.read_exact(&mut [0]).is_ok(), counts);
+    }
+    Ok(())
+}

@@ -62,7 +62,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Instant;
 
 use anyhow::Result;
-use lanternpost_wire::FrontKey;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::Driver;
@@ -212,7 +211,7 @@ fn serve(dir: &Path) -> Result<()> {
         .files
         .set(file_service::Files::start(&shared, &credentials, &InvitationKey::load(dir)?.0, cpus)?)
         .ok();
-    let front_key = FrontKey::of_cluster(&InvitationKey::load(dir)?.0);
+    let front_key = crate::front_key::load(dir)?;
     let dialler = front::start(&shared, &credentials, front_key, front_threads)?;
     process::watch_for_stop(&shared, signals)?;
     front.spawn(stranded::watch(shared.clone()));

@@ -215,3 +215,19 @@ fn an_operator_who_waits_for_the_reports_finds_all_that_was_used() {
         assert!(stored > 6 * TEXT_BYTES as u64, "seed {seed}: {stored}");
     }
 }
+
+#[test]
+#[should_panic(expected = "recoveries have no end")]
+fn known_issue_an_account_past_its_total_cannot_go_on_storing_by_recovering() {
+    let mut world = World::new(3, 3);
+    let shares = world.sign_up("pest").1;
+    let limits = AccountLimits { total_bytes: 1, ..Default::default() };
+    for node in world.node_ids() {
+        world.operate(node, move |node| node.set_account_limits(limits));
+    }
+    let is_refused = |_| {
+        let (who, shares) = (world.add_device(), shares.clone());
+        world.call(who, Command::Recover { shares, label: "new".into() }).is_err()
+    };
+    assert!((0..10).any(is_refused), "recoveries have no end");
+}

@@ -46,6 +46,14 @@ fn an_offer_cannot_be_replaced() {
 }
 
 #[test]
+#[should_panic(expected = "the offer is gone")]
+fn known_issue_strangers_cannot_push_out_an_offer() {
+    let w = &mut World::new(3);
+    (0..=4096).for_each(|number| drop(put(w, number, b"offer")));
+    assert!(get(w, 0).is_ok(), "the offer is gone");
+}
+
+#[test]
 fn a_flood_evicts_the_oldest_offers_but_not_an_accounts_latest_reservation() {
     let w = &mut World::new(3);
     let [ann, bob] = [1, 2].map(|byte| AccountId([byte; 32]));
