@@ -8,4 +8,7 @@
 
 **Test.** `a_link_and_a_removal_return_after_a_rollback`. **Cost.** None.
 
-**Left open.** A second lost removal, or that of a device whose link was lost too, can still be pending.
+**A second form.** A further lost removal, or that of a device whose link was lost too, stayed pending. It now returns once a voter other than its author brings it, unless a vote is open against someone else. A target that has a vote keeps it.
+Counting that voter's bringing as a vote would have let a thief use an unwitting device to end the dispute. The tests are named `returns_after_a_rollback`.
+
+**Left open.** If only its author holds such a removal, it waits like any second removal by one device.

@@ -90,6 +90,19 @@ impl Invitation {
         code.get(..SIGNED_BYTES).map(signed_id)
     }
 
+    /// What stands for a code in a cluster that asks for none. It tells only the `era` of the sign-up.
+    pub(crate) fn open_code(era: u64) -> Bytes {
+        if era == 0 { Bytes::new() } else { Bytes::copy_from_slice(&era.to_be_bytes()) }
+    }
+
+    /// The era of the sign-up that used a code of either kind.
+    pub(crate) fn era_of(code: &[u8]) -> u64 {
+        code.get(..SIGNED_BYTES)
+            .unwrap_or(code)
+            .last_chunk()
+            .map_or(0, |it| u64::from_be_bytes(*it))
+    }
+
     /// Whether its time has passed, at this Unix time.
     pub fn has_expired(&self, now_ms: u64) -> bool {
         self.expires_at_s != 0 && now_ms >= u64::from(self.expires_at_s) * 1000

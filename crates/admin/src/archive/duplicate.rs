@@ -33,6 +33,7 @@ impl Backup {
             fs::remove_file(to.join(outdated))?;
         }
         Pieces::of(&self.dir).duplicate(self.cut.points.len() as ShardId, &Pieces::of(to))?;
+        lanternpost_server::files::write_json(&to.join(super::ADDRESSES), &self.addresses())?;
         // The cluster confirms later changes without waiting for the copy.
         self.set_followed(false);
         let (era, copy) = (self.latest_era(), Self { dir: to.into(), ..self });

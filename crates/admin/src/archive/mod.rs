@@ -8,6 +8,7 @@
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
 //! | `files/` | The [pieces] of files, with a list for each shard. The manifest says only how far those reach. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
+//! | `addresses.json` | Where the nodes last were. It may be missing. |
 //! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
 //!
 //! Whatever the manifest does not name is unfinished, and is ignored. So a folder can be read while
@@ -44,6 +45,7 @@ use lanternpost_server::files;
 
 const VERSION: u32 = 2;
 const MANIFEST: &str = "backup.json";
+const ADDRESSES: &str = "addresses.json";
 /// How many restores a folder's notes can add to the count. Rehearsals must not use the count up.
 const MOST_NOTED: u64 = 16;
 /// A follower's cut that is older is more likely to have been left behind than to mark the outage.
@@ -252,6 +254,11 @@ impl Backup {
             self.manifest.catalog.cut = Some(self.cut.clone());
             self.id = self.manifest.id();
         }
+    }
+
+    /// Where the nodes last were, if the folder says.
+    pub fn addresses(&self) -> Vec<String> {
+        files::read_json(&self.dir.join(ADDRESSES)).unwrap_or_default()
     }
 
     pub fn authority(&self) -> &str {

@@ -31,6 +31,8 @@ pub(crate) struct Writer {
     /// What the folder's manifest says.
     saved: Manifest,
     log: Appender,
+    /// As last noted.
+    addresses: Vec<String>,
 }
 
 fn copy_name(shard: ShardId, number: u64) -> String {
@@ -76,7 +78,14 @@ impl Writer {
         );
         ensure!(manifest.authority == authority, "{place} holds a backup of another cluster");
         let log = Appender::open(dir, manifest.log)?;
-        let mut writer = Self { dir: dir.into(), folder, saved: manifest.clone(), manifest, log };
+        let mut writer = Self {
+            dir: dir.into(),
+            folder,
+            saved: manifest.clone(),
+            manifest,
+            log,
+            addresses: Vec::new(),
+        };
         writer.manifest.copies.retain(|_, copy| copy.files.is_some());
         let named = writer.manifest.names(dir, |_| true).context("choose a new folder")?;
         for name in
@@ -93,6 +102,20 @@ impl Writer {
             lost.map_or("", |name| name)
         );
         Ok(writer)
+    }
+
+    /// Notes where the nodes are, for a restore whose operator's folder knows none of them.
+    pub fn note_addresses(&mut self, addresses: Vec<String>) -> Result<()> {
+        if addresses != self.addresses {
+            lanternpost_server::files::write_in(
+                &self.folder,
+                super::ADDRESSES,
+                &serde_json::to_string(&addresses)?,
+            )
+            .with_context(|| format!("can't write {}", self.dir.display()))?;
+            self.addresses = addresses;
+        }
+        Ok(())
     }
 
     pub fn catalog(&self) -> &Catalog {

@@ -212,6 +212,9 @@ impl Operator {
                     driver.pieces.iter().try_for_each(|it| it.finish(driver.shards(), STUCK))?;
                     return driver.note_files_caught_up();
                 }
+                if matches!(action, Action::Ready) {
+                    self.note_ready(dir, driver.writer.catalog().folder, &status.followers)?;
+                }
                 driver.act(action)?;
             }
             for node in driver.follower.silent(now_ms()) {
@@ -306,6 +309,7 @@ impl Driver<'_> {
                         Some((Instant::now(), self.writer.has_files_until_s().min(marked_s)));
                 }
                 self.writer.cover(self.coverage()?);
+                self.writer.note_addresses(self.follower.addresses().cloned().collect())?;
                 self.writer.save(catalog, is_current)?;
                 if is_current && self.follower.leaderless().is_empty() {
                     if self.cut.elapsed() >= LATE {
@@ -468,7 +472,9 @@ fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
     std::thread::spawn(move || {
         for addresses in known {
             if let Ok(roster) = operator.roster()
-                && addresses.iter().any(|addr| roster.listed().all(|node| node.addr != *addr))
+                && (addresses.iter().any(|addr| roster.listed().all(|node| node.addr != *addr))
+ // A survey ends the tokens of a restore, once it finds this cluster serving.
+ || roster.restore.as_ref().is_some_and(|it| !it.is_cancelled))
             {
                 operator.survey().ok();
             }

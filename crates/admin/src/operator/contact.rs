@@ -10,7 +10,7 @@ use lanternpost_wire::era_rank;
 
 use super::line::OtherVersion;
 use super::status::unasked_node;
-use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, Site, holdings, lock};
+use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, holdings, lock};
 
 /// What was heard at each address.
 type Answers = BTreeMap<String, Result<Report>>;
@@ -227,9 +227,9 @@ impl Operator {
     }
 
     /// Fails if any node of this authority answers at an old or new address.
-    pub(super) fn ensure_stopped(&self, roster: &Roster, sites: &[Site]) -> Result<()> {
+    pub(super) fn ensure_stopped(&self, roster: &Roster, others: &[String]) -> Result<()> {
         let known = roster.listed().map(|node| &node.addr);
-        let answers = self.ask_all(known.chain(sites.iter().map(|site| &site.addr)));
+        let answers = self.ask_all(known.chain(others));
         let running = running(answers.iter());
         ensure!(
             running.is_empty(),

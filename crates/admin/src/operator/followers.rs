@@ -69,10 +69,29 @@ impl Operator {
         }
     }
 
+    /// Notes that the follower of `dir` is ready, and so has replaced any of those `listed` at its path.
+    pub(super) fn note_ready(
+        &self,
+        dir: &Path,
+        number: u64,
+        listed: &[FollowerStatus],
+    ) -> Result<()> {
+        let folder = BackupFolder { number, path: dir.canonicalize()?.to_string_lossy().into() };
+        let mut all =
+            Vec::from_iter(listed.iter().filter(|it| it.folder.path != folder.path).cloned());
+        all.push(FollowerStatus { folder, running: true });
+        self.note_serving(&all);
+        Ok(())
+    }
+
     /// The cluster has gone on without any cut of this folder that is from before this time.
     pub(super) fn left_behind_s(&self, folder: u64) -> Option<u64> {
         let LastServed { at_s, running } = files::read_json(&self.dir.join(LAST_SERVED)).ok()?;
-        Some(if running.contains(&folder) { at_s.saturating_sub(MOST_LAG_S) } else { at_s })
+        Some(if running.contains(&folder) {
+            at_s.saturating_sub(MOST_LAG_S)
+        } else {
+            at_s.saturating_add(1)
+        })
     }
 
     /// Has the nodes wait for no silent follower whose folder is or was at `path`.

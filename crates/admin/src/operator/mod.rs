@@ -251,7 +251,9 @@ impl Operator {
         {
             backup.set_followed(false);
         }
-        self.ensure_stopped(&roster, sites)?;
+        let mut addresses = backup.addresses();
+        addresses.extend(sites.iter().map(|site| site.addr.clone()));
+        self.ensure_stopped(&roster, &addresses)?;
         let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
         declarations::ensure_off(roster.current().filter(is_left), off)?;
         ensure!(
@@ -266,7 +268,7 @@ impl Operator {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
         // That can take hours, in which nodes may have come back.
-        self.ensure_stopped(&roster, sites)?;
+        self.ensure_stopped(&roster, &addresses)?;
         roster.spend_missed(missed.unwrap_or(0), backup.latest_era())?;
         roster.place = Some(self.place()?);
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();

@@ -72,3 +72,22 @@ fn a_copy_of_the_folder_from_before_the_founding_founds_only_on_the_operators_wo
     assert!(!copy.report(&addr).is_ok_and(|it| it.cluster.is_some()));
     shell.run("cluster wait --found");
 }
+
+#[test]
+fn a_restore_asks_the_nodes_that_only_its_backup_knows() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    copy_operator(&cluster, &shell.path("operator"));
+    cluster.add_node().unwrap();
+    wait_until("it has joined", || {
+        cluster.status().is_ok_and(|it| {
+            it.node("n2").is_ok_and(|it| {
+                it.state == Some(lanternpost_replica::NodeState::Active)
+                    && it.report.as_ref().is_some_and(|it| it.map.is_some())
+            })
+        })
+    });
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let addr = &cluster.nodes()[0].addr;
+    shell.fails(&format!("cluster restore kept a={addr} --missed 0"), "first stop n2");
+}

@@ -70,6 +70,8 @@ pub struct Candidate<'a> {
     pub is_superseded: bool,
     /// Whether every other removal is in its past, so that its signers knew of them.
     pub follows_removals: bool,
+    /// Whether its author is a recovery key that has been replaced.
+    pub is_by_retired_shares: bool,
 }
 
 /// Has the last word on which valid facts the store admits.
@@ -324,6 +326,9 @@ impl Journal {
             }
         }
         let (after, follows_removals) = (self.holders_today(), self.is_safe(at));
+        let mut seats = self.grants.get(&fact.author()).into_iter().flatten();
+        let is_by_retired_shares =
+            !self.is_holder(fact.author()) && seats.all(|seat| seat.role != Role::Device);
         referee.rule(Candidate {
             fact,
             before,
@@ -332,6 +337,7 @@ impl Journal {
             crosses_policy,
             is_superseded,
             follows_removals,
+            is_by_retired_shares,
         })
     }
 

@@ -1034,3 +1034,38 @@ fn a_link_and_a_removal_return_after_a_rollback() {
         assert_eq!(can_sync, [true; 2], "her devices are stuck after a {loss}");
     }
 }
+
+fn further_removal_returns_after_a_rollback(is_link_lost: bool) {
+    let (mut world, [phone, laptop, old, older], _) = ada_with(1);
+    let disks = world.copy_disks();
+    let targets = match is_link_lost {
+        true => {
+            let [gone, _] = [(); 2].map(|()| world.link(&[phone, laptop]));
+            vec![gone]
+        }
+        false => vec![old, older],
+    };
+    for target in targets {
+        let remove = removal(&mut world, target);
+        world.crash(target);
+        assert_eq!(world.change(&[laptop], remove), ChangeStatus::Confirmed);
+        world.skip(REMOVAL_WAIT_MS + 600_000);
+        world.run_for(5_000);
+    }
+    world.sync(phone);
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    world.roll_back_and_skip(disks);
+    [phone, laptop].into_iter().for_each(|who| world.restart(who));
+    world.run_for(40_000);
+    assert_eq!([phone, laptop].map(|who| world.call(who, Command::Sync).is_ok()), [true; 2]);
+}
+
+#[test]
+fn a_second_lost_removal_returns_after_a_rollback() {
+    further_removal_returns_after_a_rollback(false);
+}
+
+#[test]
+fn the_removal_of_a_device_whose_link_was_lost_too_returns_after_a_rollback() {
+    further_removal_returns_after_a_rollback(true);
+}

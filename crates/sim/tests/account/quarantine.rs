@@ -262,6 +262,7 @@ fn known_issue_a_stranger_loses_a_name_that_its_owner_has_taken_back() {
     world.run_for(10_000);
     world.sync(ada);
     let chat = world.say(stranger, "@bob", "it's me").chat.to_string();
+    world.sync(bob);
     assert_ne!(world.history(bob, &chat)[0].from, "ada", "the stranger is shown under her name");
 }
 
@@ -372,4 +373,40 @@ fn a_device_in_quarantine_gives_no_group_away() {
     world.crash(stolen);
     world.restart(phone);
     assert!(is_saved(&mut world, phone, "club", "after"));
+}
+
+#[test]
+fn a_second_restore_gives_no_name_to_the_stranger_who_took_it_after_the_first() {
+    for (has_ada, is_stranger_first) in [(true, false), (false, false), (false, true)] {
+        let mut world = World::new(15, 3);
+        let (bob, old) = (world.sign_up("bob").0, world.back_up());
+        let ada = world.sign_up("ada").0;
+        world.stop(ada);
+        let new = world.back_up();
+        restore(&mut world, &old);
+        let stranger = world.sign_up("ada").0;
+        world.stop(stranger);
+        restore(&mut world, if has_ada { &new } else { &old });
+        for who in if is_stranger_first { [stranger, ada] } else { [ada, stranger] } {
+            world.restart(who);
+            world.run_for(10_000);
+        }
+        world.say(bob, "@ada", "secret");
+        assert!(has_read(&mut world, ada, "secret"), "{has_ada} {is_stranger_first}");
+    }
+}
+
+#[test]
+fn a_recovery_by_replaced_shares_empties_no_account_after_a_second_restore() {
+    let (mut world, [ada], leaked) = ada_with(16);
+    let old = world.back_up();
+    world.replace_shares(ada, &leaked).unwrap();
+    world.stop(ada);
+    let new = world.back_up_as_follower();
+    restore(&mut world, &old);
+    let thief = world.recover(&leaked);
+    restore(&mut world, &new);
+    connect_once(&mut world, thief);
+    world.restart(ada);
+    assert!(world.call(ada, Command::Sync).is_ok(), "her device is out");
 }

@@ -101,6 +101,13 @@ impl<'a> Effect<'a> {
 impl Referee for Ruling {
     fn rule(&mut self, candidate: Candidate<'_>) -> Result<(), Refusal> {
         let Candidate { fact, before, after, follows_removals, .. } = candidate;
+        // Such shares acted in a cluster that an older backup had founded, and their device is void here.
+        let empties = !before.members.is_empty()
+            && after.members.is_empty()
+            && before.recovery == after.recovery;
+        if self.rules >= Rules::V5 && candidate.is_by_retired_shares && empties {
+            return Err(Refusal::LastDevice);
+        }
         let signed = (fact.author(), fact.signers().collect());
         let effect = Effect::new(signed, fact.change(), follows_removals, (before, after));
         self.decide(effect, candidate.today, (candidate.crosses_policy, candidate.is_superseded))
@@ -291,7 +298,7 @@ impl Ruling {
             _ if effect.is_rotation || broken(Rule::S7) => Ok(()),
             false => self.judge_grant(effect),
             true if oversteps && !self.may_be_lost() => Err(Refusal::Voids),
-            true if self.is_first_lost_removal(effect) => {
+            true if self.is_uncontested_lost_removal(effect) => {
                 self.dispute.open(&effect.before, self.times.now_ms + REMOVAL_WAIT_MS);
                 Ok(())
             }
@@ -380,13 +387,17 @@ impl Ruling {
     }
 
     /// A late link opens a dispute, but must not hold up the removal that was lost along with it. The
-    /// target keeps its vote, as it does against any first removal.
-    fn is_first_lost_removal(&self, effect: &Effect<'_>) -> bool {
+    /// target keeps its vote, as it does against any first removal. A further one must be brought by a
+    /// second voter, while no one has voted against anyone but its target.
+    fn is_uncontested_lost_removal(&self, effect: &Effect<'_>) -> bool {
         self.rules >= Rules::V5
             && self.is_vouched_for(effect)
             && (effect.targets.len() == 1 && effect.leavers.is_empty() && !effect.voids())
-            && self.dispute.has_voter(effect.targets[0])
-            && self.dispute.is_spent(&effect.before, 0)
+            && (self.dispute.has_voter(effect.targets[0])
+                && self.dispute.is_spent(&effect.before, 0)
+                || self.voucher(effect).is_some_and(|it| {
+                    it != effect.author && it != effect.targets[0] && self.dispute.has_voter(it)
+                }) && self.dispute.is_spent(&effect.after, usize::MAX))
     }
 
     fn judge_first_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {

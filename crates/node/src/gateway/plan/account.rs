@@ -32,8 +32,8 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, era: u64, now_ms: u64) -
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
     let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, era)?));
     let lapsed = invitation.as_ref().and_then(lapse);
-    let code = invitation.as_ref().map(|it| it.code.clone());
-    let receipt = receipt::issue(&config.receipt_key, fact.id(), code.unwrap_or_default());
+    let code = invitation.as_ref().map_or(Invitation::open_code(era), |it| it.code.clone());
+    let receipt = receipt::issue(&config.receipt_key, fact.id(), code);
     let invitation = invitation.map(|it| Claim::Invitation(it.id));
     let name = Claim::Name(name.to_owned());
     let claim = move |claim| Step::Do(Command::Claim { claim, account });
@@ -114,8 +114,8 @@ pub(crate) fn give_back(
     };
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
     let name = Claim::Name(name.to_owned());
-    let receipt =
-        Receipt(receipt.0, invitation.as_ref().map(|it| it.code.clone()).unwrap_or_default());
+    let open = Invitation::open_code(Invitation::era_of(&receipt.1));
+    let receipt = Receipt(receipt.0, invitation.as_ref().map_or(open, |it| it.code.clone()));
     let go_on = move || bring_back(name, LostFact { fact, secrets, receipt }, times);
     let Some(claim) = invitation.map(|it| Claim::Invitation(it.id)) else { return go_on() };
     let take_it = move |claim| Step::Do(Command::Claim { claim, account });
@@ -133,7 +133,8 @@ pub(crate) fn give_back(
 
 fn bring_back(name: Claim, lost: LostFact, times: Times) -> Planned {
     let LostFact { fact, secrets, receipt } = lost;
-    let account = fact.account();
+    let rank = |code: &[u8]| lanternpost_wire::era_rank(Invitation::era_of(code));
+    let (account, own_rank) = (fact.account(), rank(&receipt.1));
     Step::current(Query::Find(name.clone())).with_result(move |owner| {
         // If its name outlasted it, whoever took that has had it abandoned as a sign-up that stopped.
         let (claim, revive) = (name.clone(), Step::Do(Command::Revive { account }));
@@ -143,7 +144,13 @@ fn bring_back(name: Claim, lost: LostFact, times: Times) -> Planned {
             Ok(Outcome::Answer(Answer::Account(owner)))
                 if owner != account && times.is_soon_after_restore() =>
             {
-                Step::Do(Command::Release { claim, account: owner }).then(|_| create())
+                Step::current(Query::Profile { account: owner }).with_result(move |its| match its {
+                    Ok(Outcome::Profile { invitation, .. }) if rank(&invitation) < own_rank => Err(Denial::NameTaken.into()),
+                    Ok(_) | Err(Failure::Denied(_) | Failure::Unavailable { why: Outage::InDoubt, .. }) => {
+                        Step::Do(Command::Release { claim, account: owner }).then(|_| create())
+                    }
+                    Err(failure) => Err(failure),
+                })
             }
             Err(Failure::Unavailable { why: Outage::InDoubt, .. }) => create(),
             _ => vacate(Some(claim), account, Denial::NameTaken, create),
