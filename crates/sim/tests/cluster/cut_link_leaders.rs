@@ -181,3 +181,15 @@ fn every_node_serves_and_the_map_changes_while_any_two_nodes_have_a_neighbour_in
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "some node reaches no leader")]
+fn known_issue_a_node_uses_a_shard_whose_leader_is_three_links_away() {
+    let mut world = World::new(1, 6);
+    world.run_for(3_000);
+    (3..=6).for_each(|a| (1..a - 1).for_each(|b| world.set_blocked(a, b, true)));
+    world.run_for(15_000);
+    let led = |node| Vec::from_iter(leaders(&world, node).iter().map(Option::is_some));
+    assert!(led(3).contains(&true));
+    assert!((1..=6).all(|node| led(node) == led(3)), "some node reaches no leader");
+}

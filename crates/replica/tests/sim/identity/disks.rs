@@ -393,3 +393,13 @@ fn a_current_disk_serves_after_a_boot_without_it() {
         assert!(saves(&mut world), "seed {seed}: the shard has stopped");
     }
 }
+
+#[test]
+#[should_panic(expected = "two sound disks wait")]
+fn known_issue_a_majority_serves_after_a_power_cut_from_which_one_node_does_not_return() {
+    let mut world = World::serving(1, 3, 1, 3);
+    (1..=3).for_each(|id| world.reboot_in_place(id));
+    (1..=2).for_each(|id| world.start(id));
+    world.run(10_000);
+    assert!(saves(&mut world), "two sound disks wait");
+}
