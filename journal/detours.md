@@ -48,6 +48,6 @@ One third node was then killed, another was frozen, and the end of a detour was 
 ## What is left
 - A shard can be out of reach for the first 6 s of a cut, and for as long after a node starts.
 - A way of three links is not found.
-- Files have connections of their own, which take no detour. That is by the code, and was not tried.
+- Files have connections of their own, which take no detour. A device [moves its transfer](bug-0.4-files-beside-cut-links.md) to a node that reaches most of the file's homes.
 - Shards count as short of a replica while links are cut, so `cluster remove` waits. In the second run it ended within a second of the heal.
 - A node of the cluster can speak under the name of one that is down.

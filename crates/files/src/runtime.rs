@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use lanternpost_replica::{NodeInfo, ShardId};
+use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::FileLog;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,9 @@ pub trait Runtime: Send + Sync {
 
     /// Has a peer [answer](crate::FileService::answer). It may take for ever.
     fn call(&self, peer: NodeInfo, call: Call) -> BoxFuture<'_, Reply>;
+
+    /// Whether the link to a peer is cut, which other nodes reach.
+    fn is_cut_from(&self, peer: NodeId) -> BoxFuture<'_, bool>;
 
     /// Asks any replica for the page of a shard's file log that follows `after`.
     fn file_log(&self, shard: ShardId, after: u64) -> BoxFuture<'_, Option<FileLog>>;

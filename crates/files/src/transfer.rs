@@ -139,7 +139,7 @@ impl FileService {
     async fn put(self: &Arc<Self>, name: PieceName, bytes: Bytes) -> Result<Answer, Failure> {
         let write = |node| {
             let (service, call) = (self.clone(), Call::Put(name, bytes.clone()));
-            async move { service.ask(node, call).await }
+            async move { service.ask_home(node, call).await }
         };
         let mut writes = FuturesUnordered::from_iter(self.homes(name.shard).into_iter().map(write));
         let (mut needed, mut why) = (writes.len() / 2 + 1, Outage::NoMajority);
@@ -164,7 +164,7 @@ impl FileService {
     }
 
     async fn check(&self, shard: ShardId, names: Vec<PieceName>) -> Result<Answer, Failure> {
-        let ask = |node| self.ask(node, Call::Has(names.clone()));
+        let ask = |node| self.ask_home(node, Call::Has(names.clone()));
         let mut asked = FuturesUnordered::from_iter(self.homes(shard).into_iter().map(ask));
         let (majority, mut answers, mut copies) = (asked.len() / 2 + 1, 0, vec![0; names.len()]);
         while copies.iter().any(|count| *count < majority) {

@@ -316,6 +316,11 @@ impl<M: Machine> Host<M> {
         self.control.way_to(peer)
     }
 
+    /// Whether this node has no link of its own to `peer`, although another has.
+    pub fn is_cut_from(&self, peer: NodeId) -> bool {
+        self.control.own_link(peer) != Liveness::Up && self.way_to(peer).is_some()
+    }
+
     /// The nodes that may lead a shard which a cut link hides from this one, each with a peer that reaches it.
     pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
         self.control.needed_detours()

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio_rustls::server::TlsStream;
 
 use super::piece_links::{self, PieceLinks};
-use super::{Shared, orders, process, workers};
+use super::{Shared, input, orders, process, workers};
 use crate::control;
 use crate::pieces::S3Bucket;
 use crate::pki::Credentials;
@@ -98,6 +98,11 @@ impl Runtime for Threads {
                 |error: &_| tracing::debug!("no piece from or to node {}: {error:#}", peer.id);
             reply.inspect_err(note).unwrap_or(Reply::Failed)
         })
+    }
+
+    fn is_cut_from(&self, peer: NodeId) -> BoxFuture<'_, bool> {
+        let look = input::visit(&self.shared, move |node| node.host().is_cut_from(peer));
+        Box::pin(async { look.await.unwrap_or(false) })
     }
 
     fn file_log(&self, shard: ShardId, after: u64) -> BoxFuture<'_, Option<FileLog>> {

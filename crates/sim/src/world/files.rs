@@ -92,6 +92,14 @@ impl Runtime for Effects {
         self.ask(send).map(|reply| reply.unwrap_or(Reply::Failed)).boxed()
     }
 
+    fn is_cut_from(&self, peer: NodeId) -> BoxFuture<'_, bool> {
+        let look = move |world: &mut World, id, done| {
+            let is_cut = world.node(id).is_some_and(|it| it.host().is_cut_from(peer));
+            world.after(0, move |it| it.tell(id, done, is_cut))
+        };
+        self.ask(look).map(Option::unwrap_or_default).boxed()
+    }
+
     fn file_log(&self, shard: ShardId, after: u64) -> BoxFuture<'_, Option<FileLog>> {
         self.ask(move |world, id, done| {
             let reply = |result| {

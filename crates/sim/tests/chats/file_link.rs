@@ -70,3 +70,27 @@ fn sends_while_each_node(suffers: fn(&lanternpost_sim::SharedBucket, lanternpost
         assert_eq!(world.call(ada, Command::File { call, patience_ms: 5_000 }).err(), None);
     }
 }
+
+#[test]
+fn a_transfer_leaves_a_node_that_is_cut_off_from_most_of_a_files_homes() {
+    for cut in 1..=5 {
+        let setup = lanternpost_sim::Setup { nodes: 5, shards: 1, ..Default::default() };
+        let mut world = World::with(4, setup);
+        let homes = world.node(1).unwrap().host().map().unwrap().placement[0].clone();
+        for home in homes.into_iter().rev().filter(|home| *home != cut).take(2) {
+            world.set_blocked(cut, home, true);
+            world.set_blocked(home, cut, true);
+        }
+        world.run_for(12_000);
+        (1..=5).for_each(|node| world.set_reachable(node, node == cut));
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.say(ada, "@bob", "hello");
+        let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+        assert!(world.call(ada, store(chat)).is_ok());
+        (1..=5).for_each(|node| world.set_reachable(node, true));
+        let file = lanternpost_wire::FileId::of(&chat, &world.keys(ada).0, &[Piece::of(b"piece")]);
+        let call = FileCall::Put { chat, file, index: 0, ciphertext: "piece".into() };
+        let sent = world.call(ada, Command::File { call, patience_ms: 10_000 });
+        assert_eq!(sent.err(), None, "node {cut}");
+    }
+}
