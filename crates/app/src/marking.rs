@@ -96,7 +96,7 @@ impl App {
         let mut hidden = self.hidden(chat).await?.0;
         hidden.retain(|device, it| {
             let is_shown = from <= it.first && is_listed(device, it.last.0);
-            !(is_shown || marks.cover(device, it.last) || settings.blocks(&it.account))
+            !(is_shown || marks.cover(device, it.last))
         });
         let (printed, passed): (Vec<_>, Vec<_>) = unread.partition(is_printed);
         let Some(newest) = printed.last() else { return Ok(()) };

@@ -40,6 +40,12 @@ pub(crate) enum Amend {
     Delete,
 }
 
+/// The answer to a send whose conversation was not found. Under a key, an earlier try may have saved it.
+pub(crate) fn unplaced(send: &Send, why: &Error) -> Sent {
+    let refused = Sent::refused(next_id(), why);
+    if send.key.is_some() { Sent { status: SendStatus::Unconfirmed, ..refused } } else { refused }
+}
+
 impl App {
     /// Sends each input, many at a time, and answers with a line for each, in order. With a `key`,
     /// repeating the same inputs saves each at most once.
@@ -62,8 +68,11 @@ impl App {
                 Ok(ready) => break ready,
                 Err(why) => {
                     for input in early.drain(..) {
-                        let why = input.map_or_else(Error::Invalid, |_| why.clone());
-                        worst = report(Sent::refused(next_id(), &why), &out).await?;
+                        let sent = match input {
+                            Ok(_) => unplaced(&send, &why),
+                            Err(reason) => Sent::refused(next_id(), &Error::Invalid(reason)),
+                        };
+                        worst = worst.max(report(sent, &out).await?);
                     }
                     must_await_a_line = true;
                 }
@@ -115,7 +124,7 @@ impl App {
         let text = text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
         let (app, to) = match self.prepare_send(&send).await? {
             Ok(ready) => ready,
-            Err(why) => return report(Sent::refused(next_id(), &why), out).await,
+            Err(why) => return report(unplaced(&send, &why), out).await,
         };
         let sending = app.submit_message(&to, (text.into(), None), send.key, send.keep_trying);
         self.report_answer(sending.await?, out).await
@@ -332,6 +341,9 @@ impl App {
             // Under a key, an earlier try may have saved it.
             Err(why) if send.key.is_none() && refuses_a_lookup(&why) => Ok(Err(why)),
             Err(Error::Unavailable(_)) => Err(Error::NotCurrent),
+            Err(why @ (Error::Restricted(_) | Error::Removed { .. } | Error::Barred { .. })) => {
+                Ok(Err(why))
+            }
             to => Ok(Ok((app, to?))),
         }
     }

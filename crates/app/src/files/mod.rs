@@ -14,7 +14,7 @@ pub(crate) use self::waiting::uploaded;
 use crate::device::ask_chat;
 use crate::held::despite_held;
 use crate::names::Purpose;
-use crate::sending::{Destination, next_id};
+use crate::sending::{Destination, next_id, unplaced};
 pub use crate::spool::{Spool, Spooling};
 use crate::{App, Event, MessageRef, Out, Outcome, Send, SendStatus, Sent, Target, invalid};
 
@@ -62,15 +62,19 @@ impl App {
         key: Option<String>,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        let send = Send { chat: to, key, ..Send::default() };
         let (chat, at) = match self.find_as_it_stands(&message, out).await? {
             Ok(found) => found,
-            Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
+            Err(why) => {
+                return self.report_answer(unplaced(&send, &why), out).await;
+            }
         };
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
-        let send = Send { chat: to, key, ..Send::default() };
         let to = match self.prepare_send(&send).await? {
             Ok((_, to)) => to,
-            Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
+            Err(why) => {
+                return self.report_answer(unplaced(&send, &why), out).await;
+            }
         };
         let Some(original) = self.attachment(chat, at).await? else {
             let sending = self.submit_message(&to, (text.into(), None), send.key, false);

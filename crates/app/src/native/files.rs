@@ -14,8 +14,8 @@ use tempfile::TempPath;
 use super::thumbnail;
 use crate::names::Purpose;
 use crate::new_file::persist_new;
-use crate::sending::next_id;
-use crate::{App, Error, Event, Line, MessageRef, Out, Outcome, Send, Sent, ShownFile, invalid};
+use crate::sending::unplaced;
+use crate::{App, Error, Event, Line, MessageRef, Out, Outcome, Send, ShownFile, invalid};
 
 impl App {
     pub(crate) async fn send_file(
@@ -36,7 +36,9 @@ impl App {
         let scaling = tokio::task::spawn_blocking(move || thumbnail::of(&image?));
         let to = match self.prepare_send(&send).await? {
             Ok((_, to)) => to,
-            Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
+            Err(why) => {
+                return self.report_answer(unplaced(&send, &why), out).await;
+            }
         };
         let upload = self.transfers().encrypt(&to.chat, &file).await?;
         let content = async {

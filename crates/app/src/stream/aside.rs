@@ -3,7 +3,8 @@
 //! Those of muted conversations are printed. The cluster keeps most of them back, but a device fetches
 //! the ones that precede a message in a shared group, and those of a group that a command names. So
 //! are those that were saved after the block's end, of which a device can hear late, as after a restore,
-//! and those that were passed over while the block may have ended unseen.
+//! and those that were passed over while the block may have ended unseen. So are edits and deletions,
+//! since the reader may hold the old text.
 //!
 //! The home's readers share one list. A caller with a place of its own carries its list in its position.
 
@@ -15,6 +16,7 @@ use lanternpost_client::{AccountId, ChatId, Error, Message};
 use super::{BATCH, Reader};
 use crate::cursor::Edition;
 use crate::index::{Index, Row, Walk};
+use crate::note::{MarkKind, Note};
 use crate::shown::Shown;
 
 const KEY: &[u8] = b"aside2";
@@ -28,6 +30,13 @@ pub(super) type Aside = BTreeMap<AccountId, u64>;
 
 pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
     all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
+}
+
+fn changes_a_text(message: &Message) -> bool {
+    matches!(
+        Note::parse(&message.content),
+        Some(Note::Mark { kind: MarkKind::Edit | MarkKind::Delete, .. })
+    )
 }
 
 /// What is set aside, as one reader found it.
@@ -228,6 +237,7 @@ impl Reader<'_> {
                     }
                 };
                 if undecided.contains(&message.position)
+                    || changes_a_text(message)
                     || message.at_ms >= ended_ms
                     || message.seq < muted_to && !was_accepted(message)
                 {

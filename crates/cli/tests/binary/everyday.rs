@@ -187,3 +187,25 @@ fn a_replaced_reaction_is_never_printed_after_the_one_that_stands() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_block_neither_hides_a_deletion_for_good_nor_lets_a_send_read_what_it_hides() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    bob.run(&["group", "create", "club", "alice", "carol"])?.done()?;
+    alice.run(&["accept", "club"])?.done()?;
+    carol.run(&["accept", "club"])?.done()?;
+    let id = alice.run(&["send", "club", "regretted"])?.done()?.field("id")?.to_owned();
+    assert_eq!(bob.texts(&["sync"])?, ["regretted"]);
+    bob.run(&["block", "alice"])?.done()?;
+    alice.run(&["delete", "club", &id])?.done()?;
+    alice.send("club", "hidden")?;
+    carol.send("club", "shown")?;
+    assert_eq!(bob.texts(&["sync"])?, ["shown"]);
+    bob.send("club", "an answer")?;
+    bob.run(&["unblock", "alice"])?.done()?;
+    let is_told = bob.run(&["sync"])?.done()?.lines.iter().any(|it| it["event"] == "retracted");
+    let unread = bob.run(&["export", "club"])?.done()?.lines[0]["unread"].as_u64();
+    assert_eq!((is_told, unread), (true, Some(1)));
+    Ok(())
+}

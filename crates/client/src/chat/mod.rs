@@ -274,7 +274,8 @@ impl Chats {
             self.heads.begin_sync_pass();
             self.scheduler.shared.wants_heads = true;
         }
-        let (names, open) = (self.names(), OpenCommand { id, deadline_ms, command });
+        let serial = self.scheduler.shared.next_serial();
+        let (names, open) = (self.names(), OpenCommand { id, serial, deadline_ms, command });
         self.commands.attempt(cx, &mut self.scheduler, names, open);
     }
 

@@ -1,6 +1,6 @@
 //! What all of a device's conversations share.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lanternpost_identity::{AccountId, DeviceId};
@@ -50,8 +50,9 @@ pub struct Shared {
     /// Whether the store has said what moved since the device was opened, or last saw it lose data.
     pub has_heard_heads: bool,
     pub questions: Questions,
-    /// The groups that have been asked for their titles since the last search or interruption.
-    pub titles_asked: BTreeSet<ChatId>,
+    /// The groups that have been asked for their titles since the last search or interruption,
+    /// each with the serial of its latest question.
+    pub titles_asked: BTreeMap<ChatId, u64>,
     /// Whether the device has caught up at any time since it was opened.
     pub has_caught_up: bool,
     /// Until when a send asks the store for the key first, unless the device has caught up by then.
@@ -84,7 +85,7 @@ impl Shared {
             knows_heads: false,
             has_heard_heads: false,
             questions: Questions::default(),
-            titles_asked: BTreeSet::new(),
+            titles_asked: BTreeMap::new(),
             has_caught_up: false,
             doubts_keys_until_ms: None,
             wants_heads: false,

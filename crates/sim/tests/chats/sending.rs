@@ -1080,3 +1080,19 @@ fn a_lookup_that_is_denied_does_not_make_a_name_look_free() {
     let ended = world.finish(ticket);
     assert!(matches!(ended, Err(lanternpost_client::Error::Removed { .. })), "{ended:?}");
 }
+
+#[test]
+fn a_conversation_is_founded_although_its_accounts_new_secret_is_late() {
+    for is_group in [false, true] {
+        let (mut world, [phone, _]) = people(40);
+        let laptop = world.link(&[phone]);
+        world.say(laptop, "@ada", "before");
+        world.sync(laptop);
+        world.start(phone, Command::Rotate);
+        if is_group {
+            world.create_group(laptop, "club", &["bob"]);
+        }
+        let sent = world.send(laptop, if is_group { "club" } else { "@bob" }, "first");
+        assert_eq!(sent.status, SendStatus::Saved);
+    }
+}

@@ -127,3 +127,34 @@ fn a_title_still_leads_to_a_group_that_a_restore_has_left_without_a_key() {
     world.run_for(20_000);
     world.say(bob, "Club", "here again");
 }
+
+#[test]
+fn a_title_is_asked_for_although_the_link_seems_alive() {
+    let (mut world, [phone, bob], chat) = club(6);
+    let laptop = world.link(&[phone]);
+    world.sync(laptop);
+    world.say(laptop, "Club", "before");
+    world.check_current(false);
+    world.drop_silently(laptop);
+    world.chat(phone, rename(chat, "archive"));
+    let new = world.create_group(phone, "club", &[]);
+    assert_eq!(world.say(laptop, "Club", "secret").chat, new);
+    assert_eq!(world.texts(bob, &chat.to_string()), ["before"]);
+}
+
+#[test]
+fn a_title_waits_for_the_devices_own_renamings_and_foundings() {
+    let (mut world, [ada, bob], chat) = club(7);
+    let cyd = world.sign_up("cyd").0;
+    world.sync(ada);
+    let people = vec![Person::Name("cyd".into())];
+    world.start(ada, Command::Chat(rename(chat, "archive")));
+    world.start(ada, Command::Chat(ChatCommand::CreateGroup { title: "club".into(), people }));
+    let sends = [("Club", "secret"), ("Archive", "first"), (&chat.to_string(), "second")];
+    for ticket in sends.map(|(to, text)| world.start_send(ada, to, text)) {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    assert_eq!(world.texts(bob, &chat.to_string()), ["first", "second"]);
+    world.sync(cyd);
+    assert_eq!(world.shown(cyd), ["secret"]);
+}

@@ -40,17 +40,22 @@ impl Commands {
             let search = Search::begin(open.id, open.deadline_ms, &mut scheduler.shared);
             return self.searches.push(search);
         }
-        let chat = chat_of(&open.command);
-        let mut runner = Runner { names: Names { scheduler, state, is_over: !open.may_wait(cx) } };
+        let given = given_title(&open.command);
+        let named = || chat_of(&open.command).into_iter().chain(&given);
+        let mut runner = Runner {
+            names: Names { scheduler, state, serial: open.serial, is_over: !open.may_wait(cx) },
+        };
         // One that may not wait begins nothing, and only its conversation knows how it stands.
-        let is_behind = chat.filter(|_| open.may_wait(cx)).is_some_and(|chat| {
-            self.awaited.iter().any(|it| it == chat || runner.names.may_be_same(cx, it, chat))
-        });
+        let is_behind = open.may_wait(cx)
+            && named().any(|chat| {
+                self.awaited.iter().any(|it| it == chat || runner.names.may_be_same(cx, it, chat))
+            });
         let reply = match if is_behind { Err(Halt::Lookup) } else { runner.run(cx, &open) } {
             Ok(reply) => Ok(reply),
             Err(Halt::Queued) => return,
             Err(Halt::Lookup) if open.may_wait(cx) => {
-                self.awaited.extend(chat.filter(|it| !self.awaited.contains(it)).cloned());
+                let new = Vec::from_iter(named().filter(|it| !self.awaited.contains(it)).cloned());
+                self.awaited.extend(new);
                 return self.waiting.push(open);
             }
             Err(Halt::Lookup) => runner.refuse(cx, &open.command),
@@ -95,6 +100,16 @@ impl OpenCommand {
 pub fn title_of(command: &ChatCommand) -> Option<&str> {
     match chat_of(command)? {
         ChatRef::Title(title) => Some(title),
+        _ => None,
+    }
+}
+
+/// The title that a command gives to a group.
+fn given_title(command: &ChatCommand) -> Option<ChatRef> {
+    match command {
+        ChatCommand::CreateGroup { title, .. } | ChatCommand::RenameGroup { title, .. } => {
+            Some(ChatRef::Title(title.trim().into()))
+        }
         _ => None,
     }
 }

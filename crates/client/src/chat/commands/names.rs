@@ -58,6 +58,8 @@ pub struct NameState<'a> {
 pub struct Names<'a> {
     pub scheduler: &'a mut Scheduler,
     pub state: NameState<'a>,
+    /// The command's.
+    pub serial: u64,
     /// Whether the command can begin nothing any more, and only asks how it stands.
     pub is_over: bool,
 }
@@ -146,6 +148,7 @@ impl Names<'_> {
                 let group = self.scheduler.get(&cx.db, *chat);
                 let held = group.members.roster.title.as_ref();
                 group.may_be_retitled()
+|| group.coming_titles().any(|it| is_same_name(it, title))
                     || held.is_some_and(|it| !has_heard || is_same_name(it, title))
                     // The push that gives it a title which no group has may be on its way.
                     || held.is_some()
@@ -170,11 +173,20 @@ impl Names<'_> {
                 != Some(cx.me().account)
     }
 
+    /// Whether a change that this device has queued gives `title` to a group, or takes it from one.
+    fn is_moving(&self, title: &str) -> bool {
+        self.scheduler.active().any(|(group, _)| {
+            let has_it = || group.members.roster.title.iter().any(|it| is_same_name(it, title));
+            group.coming_titles().any(|it| is_same_name(it, title) || has_it())
+        })
+    }
+
     fn titled(&mut self, cx: &mut Ctx, title: &str, intent: Intent) -> Result<ChatId, Halt> {
         // Another group may have the title by now.
         if intent != Intent::Read
             && (titles::seek_renamings(cx, self.scheduler)
-                || titles::may_lack_groups(self.scheduler))
+                || titles::may_lack_groups(self.scheduler)
+                || self.is_moving(title))
         {
             return Err(Halt::Lookup);
         }
@@ -201,7 +213,7 @@ impl Names<'_> {
                 ids()
             ))
             .into()),
-            [(_, chat)] if intent != Intent::Read && !self.is_over && !titles::confirm(cx, self.scheduler, chat) => {
+            [(_, chat)] if intent != Intent::Read && !self.is_over && !titles::confirm(cx, self.scheduler, chat, self.serial) => {
                 Err(Halt::Lookup)
             }
             [(_, chat)] if intent != Intent::Read && self.has_passed_on(cx, title, chat) => {

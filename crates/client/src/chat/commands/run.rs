@@ -22,6 +22,7 @@ use crate::{CommandId, Ctx, Error};
 /// A command that has no answer yet.
 pub struct OpenCommand {
     pub id: CommandId,
+    pub serial: u64,
     pub deadline_ms: u64,
     pub command: ChatCommand,
 }
@@ -186,7 +187,7 @@ impl Runner<'_> {
                 ChatReply::Done
             }
             ChatCommand::ConfirmTitle(chat) => {
-                match titles::confirm(cx, self.names.scheduler, *chat) {
+                match titles::confirm(cx, self.names.scheduler, *chat, 0) {
                     true => ChatReply::Done,
                     false => return Err(Halt::Lookup),
                 }

@@ -5,6 +5,8 @@ use lanternpost_wire::{ChatId, Origin};
 use crate::Ctx;
 use crate::chat::conversation::Conversation;
 use crate::chat::schedule::Scheduler;
+use crate::chat::sending::Wish;
+use crate::chat::sending::job::Task;
 use crate::chat::wait::Waiter;
 
 /// The most groups whose key records are read ahead at one time.
@@ -18,6 +20,14 @@ impl Conversation {
 
     fn is_verifying(&self) -> bool {
         self.members.roster.is_group() && self.holds.contains(Waiter::Roster(self.chat))
+    }
+
+    /// The titles that this device's queued changes would give it.
+    pub fn coming_titles(&self) -> impl Iterator<Item = &str> {
+        self.outbox.iter().flat_map(|it| &it.jobs).filter_map(|job| match &job.task {
+            Task::Change(Wish::Create { title, .. } | Wish::Rename(title)) => Some(&*title.text),
+            _ => None,
+        })
     }
 
     /// Whether what the device has yet to read or verify may give it another title.
@@ -54,8 +64,11 @@ pub fn seek_renamings(cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
 }
 
 /// Whether the group's own shard has vouched for its title. If not, that shard is asked.
-pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> bool {
-    let knows_heads = scheduler.shared.knows_heads;
+///
+/// A link can be dead unnoticed, so only a question after the serial `since` will do. That is 0 for a
+/// caller who has just searched for groups.
+pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, since: u64) -> bool {
+    let knows_heads = scheduler.shared.knows_heads && since == 0;
     let group = scheduler.get(&cx.db, chat);
     let is_listed = knows_heads && group.log.has_control(group.log.muted_head);
     let is_settled = match group.members.roster.generation {
@@ -69,8 +82,10 @@ pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> bool {
     if group.fetch.is_reading_control() {
         return false;
     }
-    let is_due = scheduler.shared.titles_asked.insert(chat);
+    let is_due = scheduler.shared.titles_asked.get(&chat).is_none_or(|asked| *asked < since);
     if is_due {
+        let serial = scheduler.shared.next_serial();
+        scheduler.shared.titles_asked.insert(chat, serial);
         read_records(cx, scheduler, chat);
     }
     is_settled && !is_due

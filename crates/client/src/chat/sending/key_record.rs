@@ -175,6 +175,11 @@ impl Sender<'_> {
         let root = facts::root_at(cx, me, epoch).ok_or(Stop::Wait)?;
         let Some(secret) = cx.keyring().secret(&cx.db, epoch) else {
             // It is on its way, or spoiled, and then a rotation will publish another.
+            if previous == 0 && plan.added.contains(&me) {
+                // A conversation has no state until it is founded.
+                self.outbox.store.epochs.remove(&me);
+                return Err(self.ask(cx, Question::Register(vec![me])));
+            }
             return Err(self.ask(cx, Question::State));
         };
         let roster_digest = cipher::roster_digest(&roster);

@@ -1,0 +1,15 @@
+# Five faults of the command line
+
+**Found by** a model that checked clients' records.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A text that was deleted during a block stood for good in a bot that had printed it. | An unblocking printed nothing of a shared group. | It prints the edits and deletions. |
+| A send during a block marked the hidden messages as read, and their author later got a receipt. | A mark stopped before hidden messages only once the block had ended. | It always does. |
+| A suspended, barred or removed device with no cache exited 3 for a key that it had saved. | A failed look-up of the chat became the command's error. | A keyed send is then unconfirmed, with the cause's code. Its id can't be known without the chat, so the line has a fresh one. |
+| In an outage, `block`, `mute` and their like took up to 2.5 times their timeout. | Each step had a whole timeout. | The sync gets half, and all later calls share one deadline. |
+| `export` could leave a member's name empty. | It did not wait for names, as `chats` does. | It does. |
+
+**Tests.** `a_block_neither_hides_a_deletion_for_good_nor_lets_a_send_read_what_it_hides`, `a_key_is_unconfirmed_if_its_chat_may_not_be_looked_up` and `a_settings_calls_share_one_timeout`. The last fault is a race, and has only the finder's script.
+
+**Cost.** Each call after the deadline still gets 250 ms. `privacy`, `forward` and `send --file` can still pass their timeout.
