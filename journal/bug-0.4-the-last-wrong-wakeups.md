@@ -1,4 +1,4 @@
-# Five more ways to wake the wrong devices
+# Six more ways to wake the wrong devices
 
 **Found by** a model that tested wake-ups, which showed the first two on real processes, and by models that read the code.
 
@@ -9,6 +9,7 @@
 | A message just before a long connection's last call woke no one. | The call counted as proof, although it had crossed the push. | Each call names the last push that came before it. | `a_long_connections_last_call` |
 | A `ui` with no tab was never woken. | The process counted as showing messages. | It counts only while a tab follows it. | `a_ui_whose_last_tab_has_closed` |
 | Four stalled push services held up all others. | Each could take a quarter of the shared requests and of the queue. | Each service has 16 requests and 256 places beside those. It now takes 32 stalled ones. | `a_service_is_reached_while_stalled` |
+| A restore undid a `wakeups off` that 0.4.0 had made. | That version noted no era for it. | Its emptied row counts as an end that has yet to be told. | `the_end_of_a_subscription_under_0_4_0` |
 
 We weighed a margin of some seconds in place of the new field. It would wake a phone for a message that it had just read, whenever its read mark was its last call. Devices of 0.4.0 name no push, so their calls count as before.
 

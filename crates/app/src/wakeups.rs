@@ -121,10 +121,14 @@ impl App {
     /// Tells the cluster of the subscription or its end, if that `is_due` or it was told in another era.
     async fn tell_subscription(&self, mut is_due: bool) -> Result<(), Error> {
         loop {
-            let kept = self.kept_subscription().await?;
+            let (row, kept) = Row::read::<Option<Kept>>(&self.device, KEPT).await?;
             let told = match &kept {
                 Some(kept) => Some(kept.era),
-                None => Row::read(&self.device, ENDED).await?.1,
+                // Version 0.4.0 only emptied the row.
+                None => Row::read::<Option<u64>>(&self.device, ENDED)
+                    .await?
+                    .1
+                    .or(row.exists().then_some(UNTOLD)),
             };
             let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
             if !is_due && told.is_none_or(|it| it == era) {
@@ -173,5 +177,30 @@ impl App {
 
     async fn kept_subscription(&self) -> Result<Option<Kept>, Error> {
         Ok(Row::read(&self.device, KEPT).await?.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::ChatReply;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_end_of_a_subscription_under_0_4_0_is_told_once_more() {
+        let (home, (tell, told)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let app = crate::model::app(home.path(), move |command| match command {
+            Command::Chat(ChatCommand::Era) => Ok(Reply::Chat(ChatReply::Era(1))),
+            Command::Subscribe(new) => tell.send(new).map(|()| Reply::Done).or(Err(Error::Closed)),
+            _ => Err(Error::Unreachable),
+        });
+        app.renew_subscription().await.unwrap();
+        assert_eq!(told.try_iter().count(), 0);
+        let (mut row, none) = Row::read::<Option<Kept>>(&app.device, KEPT).await.unwrap();
+        row.replace(&app.device, &none, Vec::new()).await.unwrap();
+        for _ in 0..2 {
+            app.renew_subscription().await.unwrap();
+        }
+        assert_eq!(Vec::from_iter(told.try_iter()), [None]);
     }
 }

@@ -107,6 +107,7 @@ test("big text cuts no chat's heading", async () => {
     return it.scrollWidth - it.clientWidth + it.scrollHeight - it.clientHeight;
   });
   assert.equal(cutPixels, 0);
+  assert((await box(page).evaluate((it) => it.clientWidth)) > 180);
 });
 
 test("a failure is told above an open sheet, with one outcome", async () => {

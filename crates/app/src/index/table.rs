@@ -26,6 +26,10 @@ impl Row {
         Ok((Self { key: Bytes::copy_from_slice(key), seen }, value))
     }
 
+    pub(crate) fn exists(&self) -> bool {
+        self.seen.is_some()
+    }
+
     /// Changes a row, starting over if another process changes it meanwhile.
     pub(crate) async fn update<T: Serialize + DeserializeOwned + Default + Clone + PartialEq, R>(
         device: &Device,

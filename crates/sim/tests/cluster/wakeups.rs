@@ -698,3 +698,12 @@ fn renewing_a_subscription_is_not_billed_as_storage() {
     (0..5).for_each(|_| world.subscribe(phone));
     assert_eq!(stored_bytes(&mut world), before);
 }
+
+#[test]
+#[should_panic(expected = "it was never woken")]
+fn known_issue_a_wakeup_outlasts_a_stop_of_all_its_replicas() {
+    let (mut world, [phone, ..]) = owed(0);
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    assert_eq!(woken(&mut world, phone, 60_000).len(), 1, "it was never woken");
+}
