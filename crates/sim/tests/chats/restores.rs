@@ -864,3 +864,35 @@ fn known_issue_a_message_has_one_seq_after_a_rollback_that_loses_several_power_c
     let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
     assert_eq!(old, new, "two seqs after a rollback");
 }
+
+#[test]
+fn an_admin_puts_a_removal_back_in_a_group_that_the_loss_has_muted_for_it() {
+    for is_rollback in [false, true] {
+        let mut world = World::new(41, 3);
+        let [ada, bob, cyd, dee] = ["ada", "bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
+        let chat = world.create_group(ada, "club", &["bob"]);
+        world.chat(ada, add(chat, "dee"));
+        world.say(ada, "club", "welcome");
+        world.chat(ada, leave(chat));
+        world.sync(bob);
+        let (account, stance) = (world.keys(ada).0, lanternpost_wire::Stance::Blocked);
+        let block = lanternpost_client::Command::SetStance { account, stance, turn: u64::MAX };
+        world.call(bob, block).unwrap();
+        [ada, dee].into_iter().for_each(|who| world.stop(who));
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        world.chat(bob, add(chat, "cyd"));
+        world.say(cyd, "club", "hello");
+        world.stop(cyd);
+        world.chat(bob, remove(chat, "dee"));
+        world.sync(bob);
+        world.stop(bob);
+        match is_rollback {
+            true => world.roll_back_and_skip(disks),
+            false => restore(&mut world, &backup, &[]),
+        }
+        [cyd, bob].into_iter().for_each(|who| wake(&mut world, who));
+        world.say(cyd, "club", "secret");
+        wake(&mut world, dee);
+        assert!(!reads(&mut world, dee, "secret"), "it was a rollback: {is_rollback}");
+    }
+}

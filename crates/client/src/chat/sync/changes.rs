@@ -259,6 +259,12 @@ impl Heads {
         }
         for head in &muted {
             scheduler.update(cx, head.chat, |_, it, _| it.log.muted_head = head.seq);
+            // This device may be the only one that holds a group's lost change.
+            let it = scheduler.get(&cx.db, head.chat);
+            let has_grown = expected.get(&head.chat).is_some_and(|seen| *seen < head.seq);
+            if it.members.roster.is_group() && it.log.listed == 0 && (self.is_reset || has_grown) {
+                continue;
+            }
             // A check of a conversation that was muted before it could be listed would fetch it.
             if let Some(&seen) = expected.get(&head.chat).filter(|seen| **seen <= head.seq) {
                 expected.remove(&head.chat);
