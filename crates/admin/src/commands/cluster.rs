@@ -217,6 +217,7 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
+                    && status.followers.iter().all(|it| it.running)
                     && (*give_up_files || !status.has_lost_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
