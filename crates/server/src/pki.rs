@@ -31,7 +31,8 @@ pub(crate) const FILES_PROTOCOL: &[u8] = b"lanternpost-files/1";
 pub const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
 
 const AUTHORITY_CERT: &str = "authority.crt";
-const AUTHORITY_KEY: &str = "authority.key";
+/// The file of the operator's folder that holds the authority's key.
+pub const AUTHORITY_KEY: &str = "authority.key";
 const CERT: &str = "tls.crt";
 const KEY: &str = "tls.key";
 

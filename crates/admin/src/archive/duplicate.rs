@@ -7,8 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use lanternpost_replica::{ShardId, sync_path};
+use lanternpost_server::files;
 
-use super::{Backup, Manifest, Pieces, log};
+use super::{Backup, MANIFEST, Manifest, Pieces, log};
 
 /// Copies the latest cut in `from` to the new folder `to`, which is no backup until that has ended.
 pub fn copy_backup(from: &Path, to: &Path) -> Result<()> {
@@ -33,7 +34,10 @@ impl Backup {
             fs::remove_file(to.join(outdated))?;
         }
         Pieces::of(&self.dir).duplicate(self.cut.points.len() as ShardId, &Pieces::of(to))?;
-        lanternpost_server::files::write_json(&to.join(super::ADDRESSES), &self.addresses())?;
+        files::write_json(&to.join(super::ADDRESSES), &self.addresses())?;
+        // Tokens name a backup of 0.2.0 by its manifest, so that stays as it is.
+        let first =
+            (self.manifest.version == 1).then(|| files::read_text(&self.dir.join(MANIFEST)));
         // The cluster confirms later changes without waiting for the copy.
         self.set_followed(false);
         let (era, copy) = (self.latest_era(), Self { dir: to.into(), ..self });
@@ -41,7 +45,10 @@ impl Backup {
             copy.note_restore(era)?;
         }
         sync_path(to)?;
-        copy.manifest.save(&File::open(to)?, to)
+        match first {
+            Some(text) => files::write(&to.join(MANIFEST), &text?),
+            None => copy.manifest.save(&File::open(to)?, to),
+        }
     }
 }
 
@@ -49,6 +56,10 @@ impl Manifest {
     /// Copies the files that it names, apart from those that are `whole` already.
     fn copy_files(&self, from: &Path, to: &Path, whole: &mut BTreeSet<String>) -> Result<()> {
         for name in &self.names(from, |_| true)? - &*whole {
+            // A backup of 0.2.0 has no log.
+            if self.version == 1 && name == log::name(self.log.file) {
+                continue;
+            }
             fs::copy(from.join(&name), to.join(&name))
                 .and_then(|_| File::open(to.join(&name))?.sync_all())
                 .with_context(|| format!("can't copy {}", from.join(&name).display()))?;

@@ -168,6 +168,8 @@ pub struct BackupSummary {
     pub files_behind_s: Option<u64>,
     /// How many pieces of files it lacks because the cluster had lost them.
     pub lost_pieces: usize,
+    /// How many it lacks because it leaves a bucket out. Only [`verify_backup`] counts them.
+    pub pieces_left_out: usize,
 }
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
@@ -300,6 +302,7 @@ impl Backup {
             files_behind_s: (self.manifest.files.behind_since_s)
                 .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),
             lost_pieces: Pieces::of(&self.dir).lost().len(),
+            pieces_left_out: 0,
         }
     }
 
@@ -312,7 +315,10 @@ impl Backup {
             match now.check_sent_files() {
                 // The files of a shard that has been copied again are deleted.
                 Err(_) if Self::open(&self.dir)?.copies().ne(now.copies()) => {}
-                verdict => return verdict.map(|()| summary),
+                verdict => {
+                    return verdict
+                        .map(|pieces_left_out| BackupSummary { pieces_left_out, ..summary });
+                }
             }
         }
     }

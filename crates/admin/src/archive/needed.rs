@@ -11,13 +11,16 @@ use super::{Backup, Pieces};
 
 /// How far the clocks of the nodes and of the backup's machine may differ.
 const CLOCK_SLACK_S: u64 = 60;
+/// The first version with files.
+const FILES_VERSION: lanternpost_wire::Version = 4;
 
 impl Backup {
     /// Fails if it lacks a piece of a sent file, and does not admit that as left out, lost or yet to come.
-    pub(super) fn check_sent_files(&self) -> Result<()> {
+    /// Returns how many it has left out.
+    pub(super) fn check_sent_files(&self) -> Result<usize> {
         let coverage = &self.manifest.files;
-        if coverage.is_empty() {
-            return Ok(());
+        if coverage.is_empty() && self.active_version() < Some(FILES_VERSION) {
+            return Ok(0);
         }
         let covered_s = coverage.behind_since_s.unwrap_or(u64::MAX).saturating_sub(CLOCK_SLACK_S);
         let mut shards = Vec::from_iter(self.cut.points.iter().map(|_| SentFiles::default()));
@@ -42,9 +45,9 @@ impl Backup {
             missing += needed.difference(&lost).count();
         }
         ensure!(
-            missing == 0,
+            missing == 0 || coverage.is_empty(),
             "the backup never copied {missing} pieces that its messages need; back up to a new folder"
         );
-        Ok(())
+        Ok(missing)
     }
 }

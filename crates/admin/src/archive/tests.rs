@@ -368,3 +368,18 @@ fn a_cut_that_the_cluster_has_gone_on_from_begins_a_quarantine_and_keeps_its_era
         assert_eq!(Backup::open_as(dir.path(), &backup.id).unwrap().cut.is_followed, is_followed);
     }
 }
+
+#[test]
+fn a_backup_of_0_2_0_is_copied() {
+    let dir = tempfile::tempdir().unwrap();
+    let sum = serde_json::json!({"bytes": 0, "blake3": blake3::hash(b"").to_string()});
+    let manifest = serde_json::json!({
+        "version": 1, "authority": "authority", "era": 0, "taken_at_s": 1, "shards": [sum]
+    });
+    fs::write(dir.path().join(MANIFEST), manifest.to_string()).unwrap();
+    fs::write(dir.path().join("shard-0"), "").unwrap();
+    let copy = dir.path().join("copy");
+    copy_backup(dir.path(), &copy).unwrap();
+    verify_backup(&copy).unwrap();
+    Backup::open_as(&copy, &Backup::open(dir.path()).unwrap().id).unwrap();
+}

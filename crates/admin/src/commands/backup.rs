@@ -106,9 +106,16 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
         shards_behind,
         files_behind_s,
         lost_pieces,
+        pieces_left_out,
     } = verify_backup(dir)?;
     let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
-    let mut text = format!("{} is whole: {mib} MiB, as of {age_s} s ago.", dir.display());
+    let verdict = match pieces_left_out {
+        0 => "is whole".into(),
+        _ => format!(
+            "is sound, but leaves out {pieces_left_out} pieces of files, which only the bucket has"
+        ),
+    };
+    let mut text = format!("{} {verdict}: {mib} MiB, as of {age_s} s ago.", dir.display());
     text += &format!(" It covers {entries} log entries. Its era is {era}.");
     if !shards_behind.is_empty() {
         text += &format!(" Shards {shards_behind:?} had no leader then, and may be older.");
@@ -120,7 +127,7 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
     let line = json!({
         "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
         "shards_behind": shards_behind, "files_behind_s": files_behind_s,
-        "lost_pieces": lost_pieces, "era": era
+        "lost_pieces": lost_pieces, "pieces_left_out": pieces_left_out, "era": era
     });
     say(json, line, text)
 }

@@ -1,12 +1,17 @@
 //! What only the operator can know: that silent nodes are off, and what a copy of the folder has missed.
 
 use std::os::unix::fs::MetadataExt;
-use std::time::UNIX_EPOCH;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use lanternpost_replica::NodeInfo;
+use lanternpost_server::pki::AUTHORITY_KEY;
 
-use super::{Operator, Roster, lock};
+use super::{Operator, ROSTER, Roster, lock};
+
+/// Copying the folder takes less than this, and founding a cluster takes more.
+const COPYING: Duration = Duration::from_millis(50);
 
 /// What an operator says to [`Operator::restore_with`].
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -49,6 +54,23 @@ impl Operator {
     pub(super) fn is_unproven_copy(&self, roster: &Roster) -> Result<bool> {
         let here = self.place()?;
         Ok(roster.place.is_some_and(|place| place != here))
+    }
+
+    /// Whether another copy of this folder may have begun eras that `roster` does not know of.
+    pub(super) fn may_have_missed_eras(&self, roster: &Roster) -> Result<bool> {
+        match roster.place {
+            Some(_) => self.is_unproven_copy(roster),
+            None => Ok(self.was_used_here() != Some(true)),
+        }
+    }
+
+    /// Releases before 0.5.0 note no place. Their commands replace the roster and then the cluster's
+    /// file well after the keys were made, while a copy makes all files at once or in another order.
+    fn was_used_here(&self) -> Option<bool> {
+        let made = |path: PathBuf| path.metadata().ok()?.created().ok();
+        let roster = made(self.dir.join(ROSTER))?;
+        let copied = made(self.dir.join(AUTHORITY_KEY))? + COPYING;
+        Some(copied < roster && roster <= made(self.cluster_file())?)
     }
 
     /// Takes the operator's word that no other copy of this folder has founded what it is to found.

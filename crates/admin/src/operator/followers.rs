@@ -103,8 +103,13 @@ impl Operator {
             .iter()
             .filter(|it| [path, &here].contains(&Path::new(&it.folder.path)));
         let (running, silent): (Vec<_>, Vec<_>) = named.partition(|it| it.running);
+        // The command may have run before, on a machine that does not have the folder.
+        let is_retired = crate::archive::Backup::open(path).is_ok_and(|backup| {
+            backup.authority() == self.credentials.authority
+                && status.followers.iter().all(|it| it.folder.number != backup.folder())
+        });
         ensure!(
-            running.len() + silent.len() > 0,
+            running.len() + silent.len() > 0 || is_retired,
             "no follower is listed at {path:?}; the nodes that answer list {:?}",
             Vec::from_iter(status.followers.iter().map(|it| &it.folder.path))
         );

@@ -149,10 +149,12 @@ impl Operator {
         if self.roster()?.first_founder().is_some() {
             self.status().ok();
         }
-        let mut roster = self.roster()?;
-        let has_map = self.contact(&mut roster).is_ok_and(|contact| contact.map.is_some());
+        let (has_map, roster) = match self.survey() {
+            Ok((contact, roster)) => (contact.map.is_some(), roster),
+            Err(_) => (false, self.roster()?),
+        };
         ensure!(
-            has_map || roster.restore.is_none(),
+            has_map || !roster.awaits_restore(),
             "a restore is waiting for its nodes, and ends all invitations; make new ones once they serve"
         );
         Ok(roster.present_era())

@@ -192,13 +192,13 @@ impl Operator {
         // word. A node that the folder knows gets its token even while none answers.
         let contact = self.contact(&mut roster);
         self.save(&roster)?;
-        if roster.restore.is_some() || roster.at(site)?.is_none() {
+        if roster.awaits_restore() || roster.at(site)?.is_none() {
             let founded = contact.and_then(|contact| {
                 ensure!(contact.map.is_some(), "the cluster's founders have not met yet");
                 Ok(contact.status(&roster))
             });
             let status = match founded {
-                Err(error) if roster.restore.is_some() => bail!(
+                Err(error) if roster.awaits_restore() => bail!(
                     "a restore is waiting for its nodes, and only `cluster restore` makes their \
                      tokens; if one is lost, stop the others and run that again ({error:#})"
                 ),
@@ -257,7 +257,7 @@ impl Operator {
         let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
         declarations::ensure_off(roster.current().filter(is_left), off)?;
         ensure!(
-            missed.is_some() || !self.is_unproven_copy(&roster)?,
+            missed.is_some() || !self.may_have_missed_eras(&roster)?,
             "this is a copy of the operator's folder, and has not met the cluster. Repeat this with \
              --missed COUNT, which says how often another copy has restored the cluster or run \
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \

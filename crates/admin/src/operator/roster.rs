@@ -122,12 +122,14 @@ impl Roster {
         self.current().filter(is_kept).chain(self.awaited())
     }
 
+    /// Whether a restore has been begun, and neither founded nor given up.
+    pub fn awaits_restore(&self) -> bool {
+        self.restore.as_ref().is_some_and(|restore| !restore.is_cancelled)
+    }
+
     /// The nodes that devices are told of.
     pub fn published(&self) -> Vec<&NodeInfo> {
-        match &self.restore {
-            Some(restore) if !restore.is_cancelled => self.listed().collect(),
-            _ => self.current().collect(),
-        }
+        if self.awaits_restore() { self.listed().collect() } else { self.current().collect() }
     }
 
     /// The node that already has this site.

@@ -30,6 +30,8 @@ use lanternpost_server::token::Token;
 use lanternpost_server::{Report, files};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// Lists the folders that a founding makes, until it has started its nodes. The next try deletes them.
+const UNFINISHED: &str = "unfinished.json";
 /// How long the nodes of a cluster that was dropped or killed may take to end.
 const PREDECESSOR: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
@@ -144,13 +146,22 @@ impl LocalCluster {
             Self::found(options)?
         };
         cluster.restart_all()?;
+        fs::remove_file(cluster.dir().join(UNFINISHED)).ok();
         cluster.wait_ready(START_TIMEOUT)?;
         Ok(cluster)
     }
 
     fn found(options: LocalOptions) -> Result<Self> {
         let node_dirs = (0..options.nodes).map(|index| options.dir.join(name(index)));
-        for dir in node_dirs.chain([options.dir.clone()]) {
+        let note = options.dir.join(UNFINISHED);
+        if note.exists() {
+            for made in
+                files::read_json::<Vec<PathBuf>>(&note)?.iter().filter_map(|it| it.file_name())
+            {
+                fs::remove_dir_all(options.dir.join(made)).ok();
+            }
+        }
+        for dir in node_dirs.chain([options.dir.clone(), options.dir.join("operator")]) {
             lanternpost_server::pki::ensure_no_keys(&dir, None)?;
         }
         let mut ports = Ports::default();
@@ -162,6 +173,12 @@ impl LocalCluster {
             replicas: options.replicas,
             invitations: options.invitations,
         };
+        plan.check()?;
+        let folders = (0..options.nodes).map(name).chain(["operator".into()]);
+        files::write_json(
+            &note,
+            &Vec::from_iter(folders.filter(|it| !options.dir.join(it).exists())),
+        )?;
         let (operator, tokens) = Operator::init(&options.dir.join("operator"), plan, &sites)?;
         let mut cluster = Self {
             options,

@@ -218,6 +218,7 @@ fn a_running_follower_copies_the_bucket_once_it_is_no_longer_skipped() {
     Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
     cluster.follow(PATIENCE).unwrap();
     assert_eq!(pieces_in(&cluster.backup_dir()), Vec::<PathBuf>::new());
+    assert_eq!(lanternpost_admin::verify_backup(&cluster.backup_dir()).unwrap().pieces_left_out, 2);
     restart_with(&mut cluster, &[0], &garage.s3);
     wait_until("the follower has the pieces", || pieces_in(&cluster.backup_dir()).len() == 2);
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use lanternpost_admin::{Operator, RestoreOptions, Restoring, Site};
-use lanternpost_server::Token;
+use lanternpost_server::{Token, files};
 use lanternpost_wire::ERA_SHIFT;
 
 use crate::commands::{Shell, free_addr};
@@ -58,6 +58,24 @@ fn a_copy_of_the_folder_restores_only_once_it_is_told_what_it_has_missed() {
     shell.run(&format!("cluster restore another a={addr} --missed 1"));
     let count = |token: Token| token.restore.unwrap().era >> ERA_SHIFT;
     assert!(count(token(&shell, "operator/a.token")) > count(first));
+}
+
+#[test]
+fn a_copy_of_a_folder_that_0_4_0_wrote_is_asked_what_it_has_missed() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let (from, to) = (cluster.dir().join("operator"), shell.path("operator"));
+    let mut roster: serde_json::Value = files::read_json(&from.join("roster.json")).unwrap();
+    roster.as_object_mut().unwrap().remove("place").unwrap();
+    std::fs::create_dir(&to).unwrap();
+    files::write_json(&to.join("roster.json"), &roster).unwrap();
+    for file in from.read_dir().unwrap().flatten().filter(|it| it.file_name() != "roster.json") {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+    let restore = format!("cluster restore kept a={}", cluster.nodes()[0].addr);
+    shell.fails(&restore, "--missed");
+    shell.run(&format!("{restore} --missed 0"));
 }
 
 #[test]

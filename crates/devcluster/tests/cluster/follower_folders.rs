@@ -52,3 +52,21 @@ fn a_folder_that_a_single_backup_began_retires_the_one_at_its_path() {
     cluster.follow(PATIENCE).unwrap();
     wait_until("it is retired", || matches!(listed(&cluster)[..], [only] if only != first));
 }
+
+#[test]
+fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let (folder, other) = (cluster.dir().join("operator"), cluster.dir().join("other"));
+    let (operator, (tell, events)) = (Operator::open(&folder).unwrap(), std::sync::mpsc::channel());
+    cluster.follow(PATIENCE).unwrap();
+    std::thread::spawn(move || operator.follow(&other, &mut |event| Ok(tell.send(event)?)));
+    assert!(events.iter().any(|event| event == BackupEvent::Ready));
+    cluster.wait_for_status("both are listed", |it| it.followers.len() == 2);
+    cluster.kill_follower().unwrap();
+    cluster.wait_for_status("one is silent", |it| it.followers.iter().any(|it| !it.running));
+    let command = format!("cluster --operator {}", folder.display());
+    shell.fails(&format!("{command} status"), "");
+    let retire = format!("{command} retire-backup {}", cluster.backup_dir().display());
+    (0..2).for_each(|_| drop(shell.run(&retire)));
+    shell.fails(&format!("{command} retire-backup elsewhere"), "no follower is listed");
+}

@@ -607,3 +607,13 @@ fn a_follower_is_listed_until_it_has_stopped_and_is_retired() {
     wait_until("it is retired", || cluster.operator().retire_backup(&cluster.backup_dir()).is_ok());
     assert!(cluster.status().unwrap().followers.is_empty());
 }
+
+#[test]
+fn a_founding_that_was_cut_short_leaves_its_folder_usable() {
+    Cluster::with(1, |options| {
+        let mut broken = options.clone();
+        broken.program = options.dir.join("missing");
+        assert!(lanternpost_devcluster::LocalCluster::start(broken).is_err());
+        assert!(options.dir.join("n1").exists() && !options.dir.join("nodes.json").exists());
+    });
+}

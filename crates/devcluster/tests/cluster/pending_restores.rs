@@ -66,3 +66,19 @@ fn a_restores_tokens_end_once_the_old_cluster_serves_or_closes_an_account() {
         assert_refused(&cluster, &token, "run `cluster restore` again");
     }
 }
+
+#[test]
+fn an_invitation_notes_that_a_restore_was_given_up_and_that_holds_up_nothing_later() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    begin(&mut cluster, &shell);
+    bring_back_the_first(&mut cluster);
+    let addr = cluster.nodes()[0].addr.clone();
+    wait_until("it serves", || {
+        cluster.operator().report(&addr).is_ok_and(|it| it.unready.is_empty())
+    });
+    cluster.operator().invite(1, None, None).unwrap();
+    assert_eq!(read_cluster_file(&cluster.operator().cluster_file()).nodes.len(), 1);
+    cluster.kill(0).unwrap();
+    cluster.operator().invite(1, None, None).unwrap();
+    cluster.operator().token(&site("n1", &addr)).unwrap();
+}
