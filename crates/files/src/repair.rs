@@ -17,7 +17,7 @@ const MOST_WANTED: usize = 1024;
 /// How many of a shard's wanted pieces are tried in one turn.
 const TURN_PIECES: usize = 64;
 const SCRUB_BYTES_PER_MS: usize = 10_000;
-/// A scrub only asks a bucket whether it has an object, and then rests for this long.
+/// How long a scrub rests after each of a bucket's objects.
 const SCRUB_OBJECT_MS: u64 = 100;
 /// How often lost pieces are looked for again, since a disk may have come back.
 const SEARCH_EVERY_MS: u64 = 60_000;
@@ -70,18 +70,24 @@ impl FileService {
     }
 
     async fn follow_page(&self, stay @ Stay { shard, .. }: Stay) -> Option<()> {
-        let Some(Progress { held, .. }) = self.edit(stay, |home| home.progress)? else {
+        let Some(Progress { held, lost, .. }) = self.edit(stay, |home| home.progress)? else {
             let read = move |disk: &dyn PieceDisk| Ok((disk.mark(shard)?, disk.progress(shard)));
             let (mark, saved) = self.on_disk(read).await.ok()?;
-            let held = saved.held.min(self.state().log_end(shard));
+            let bucket = self.config.bucket.as_ref().map(|it| it.address());
+            let has_moved = saved.bucket.is_some() && saved.bucket != bucket;
+            let held = if has_moved { 0 } else { saved.held.min(self.state().log_end(shard)) };
             return self.edit(stay, |home| {
                 (home.mark, home.saved) = (Some(mark), saved);
-                home.progress = Some(Progress { held, ..saved });
+                home.progress = Some(Progress { held, bucket, ..saved });
             });
         };
         let (names, until) = self.read_log(stay, held).await?;
         let has = self.has(names.clone()).await.ok()?;
-        let lacking = names.into_iter().zip(has).filter(|(_, has)| !has).map(|it| (it.0, 0));
+        let lacking = names
+            .into_iter()
+            .zip(has)
+            .filter(|(name, has)| !has || lost == Some(*name))
+            .map(|it| (it.0, 0));
         self.edit(stay, |home| home.wanted.extend(lacking));
         let held = until.min(self.state().log_end(shard));
         self.advance(stay, |progress| Progress { held, ..progress }).await
@@ -100,13 +106,17 @@ impl FileService {
         let FileLog { events, until } = page.filter(|page| page.until > after)?;
         let mut whole = Vec::new();
         for event in events {
+            let is_shared = matches!(event, FileEvent::Ended(_)) && self.config.bucket.is_some();
             match event {
                 FileEvent::Whole(upload) => whole.extend(PieceName::all(stay.shard, &upload)),
-                FileEvent::Expired(upload) => {
+                FileEvent::Expired(upload) | FileEvent::Ended(upload) => {
                     for name in PieceName::all(stay.shard, &upload) {
                         self.edit(stay, |home| {
                             (home.wanted.remove(&name), home.lost.remove(&name))
                         });
+                        if is_shared {
+                            continue;
+                        }
                         let deleted = self.in_time(self.delete(name)).await;
                         deleted
                             .map_err(|error| tracing::warn!(%error, "can't delete a piece"))
@@ -214,11 +224,14 @@ impl FileService {
     async fn scrub_page(&self, stay: Stay) -> Option<()> {
         let progress = self.edit(stay, |home| home.progress)??;
         let (names, scrubbed) = self.read_log(stay, progress.scrubbed).await?;
+        // The homes share a bucket's objects, so one of them reads those, and the others ask for their names.
+        let is_first = self.homes(stay.shard).iter().min() == Some(&self.config.me);
+        let proof = if is_first { Proof::Contents } else { Proof::Name };
         for name in names {
             let pause_ms = match self.on_own_disk(name).await.ok().flatten() {
                 Some(bytes) => Some((bytes.len() / SCRUB_BYTES_PER_MS) as u64),
                 None => {
-                    let has = self.or_in_bucket(vec![name], vec![false], Proof::Name).await.ok()?;
+                    let has = self.or_in_bucket(vec![name], vec![false], proof).await.ok()?;
                     (has == [true]).then_some(SCRUB_OBJECT_MS)
                 }
             };
@@ -251,21 +264,41 @@ impl FileService {
 }
 
 fn progress_to_save(home: &Home) -> Option<Progress> {
-    let Progress { held, scrubbed } =
+    let Progress { held, scrubbed, bucket, .. } =
         if home.wanted.is_empty() { home.progress? } else { home.saved };
     let first_loss = home.lost.first().map_or(u64::MAX, |name| name.upload);
     let (held, scrubbed) = (held.min(first_loss), scrubbed.min(first_loss));
     let is_due = |now: u64, saved: u64| now < saved || now / SAVE_EVERY > saved / SAVE_EVERY;
-    (is_due(held, home.saved.held) || is_due(scrubbed, home.saved.scrubbed))
-        .then_some(Progress { held, scrubbed })
+    let lost = home.lost.first().copied().or(home.saved.lost.filter(|name| held <= name.upload));
+    (is_due(held, home.saved.held)
+        || is_due(scrubbed, home.saved.scrubbed)
+        || lost != home.saved.lost)
+        .then_some(Progress { held, scrubbed, bucket, lost })
 }
 
 /// Returns whether a pass has ended. Its end is set late, once the replica has replayed its log.
 fn review_scrub(home: &mut Home, is_next_due: bool) -> bool {
-    let Progress { held, scrubbed } = home.progress.unwrap_or_default();
+    let Progress { held, scrubbed, .. } = home.progress.unwrap_or_default();
     let has_ended = scrubbed >= held.min(*home.scrub_end.get_or_insert(held));
     if has_ended {
         home.scrub_end = (!is_next_due && held > 0).then_some(0);
     }
     has_ended
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_is_saved_at_once_and_until_the_piece_has_been_seen_again() {
+        let name = PieceName { shard: 0, upload: 7, hash: lanternpost_crypto::Hash([1; 32]) };
+        let at = |held| Some(Progress { held, ..Progress::default() });
+        let home = Home { progress: at(9), lost: [name].into(), ..Home::default() };
+        let saved = progress_to_save(&home).unwrap();
+        assert_eq!((saved.held, saved.lost), (7, Some(name)));
+        let restarted = |held| Home { progress: at(held), saved, ..Home::default() };
+        assert_eq!(progress_to_save(&restarted(7)), None);
+        assert_eq!(progress_to_save(&restarted(9)).unwrap().lost, None);
+    }
 }

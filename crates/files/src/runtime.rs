@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use lanternpost_crypto::Hash;
 use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::FileLog;
 use serde::{Deserialize, Serialize};
@@ -67,10 +68,19 @@ pub struct Progress {
     pub held: u64,
     /// The scrub that is under way has come this far.
     pub scrubbed: u64,
+    /// The [address](Bucket::address) of the bucket that was looked in. They say nothing of another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<Hash>,
+    /// The first piece that was lost. Its name may still be there, so it is read again after a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<PieceName>,
 }
 
 /// An object store that all nodes share, and that keeps what it has acknowledged.
 pub trait Bucket: Send + Sync {
+    /// A digest of where this node finds it. One bucket may have several.
+    fn address(&self) -> Hash;
+
     /// Stores a piece.
     fn put(&self, name: PieceName, bytes: Bytes) -> BoxFuture<'_, io::Result<()>>;
 

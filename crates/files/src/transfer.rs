@@ -35,7 +35,8 @@ pub enum Task {
     /// Answered `Piece`.
     Get(PieceName),
     /// The same, for a backup. That asks again later, so it need not wait for a silent node's word on a
-    /// piece that most homes lack.
+    /// piece that most homes lack. Answered `MissingPieces` if the bucket lists the piece, and fails to read
+    /// it while it reads others.
     BackUp(PieceName),
     /// Answered `MissingPieces`, with those of a file's pieces that no majority has.
     Check(ShardId, Vec<PieceName>, FileStage),
@@ -91,11 +92,14 @@ impl FileService {
             (Task::Check(shard, names, _), None) => self.check(shard, names).await,
             (Task::Get(name), _) => Ok(Answer::Piece(self.get(name).await?)),
             (Task::BackUp(name), bucket) => {
-                self.get(name).await.map(Answer::Piece).map_err(|miss| {
+                self.get(name).await.map(Answer::Piece).or_else(|miss| {
+                    if miss.is_lost && miss.failure != Denial::FileLost.into() {
+                        return Ok(missing([false]));
+                    }
                     let homes = self.homes(name.shard);
                     let lacking = homes.iter().filter(|home| miss.lacking.contains(home)).count();
                     let is_lost = miss.is_lost || bucket.is_none() && lacking * 2 > homes.len();
-                    if is_lost { Denial::FileLost.into() } else { miss.failure }
+                    Err(if is_lost { Denial::FileLost.into() } else { miss.failure })
                 })
             }
         }

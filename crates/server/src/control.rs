@@ -55,6 +55,8 @@ pub enum Reply {
     Pinned(lanternpost_node::backup::Pin),
     /// No node has the piece.
     Lost,
+    /// The bucket lists the piece and fails to read it, which may be damage or an outage.
+    Unreadable,
     /// Why the order was not carried out.
     Failed(String),
     /// One for each inquiry, and the node's default limits.

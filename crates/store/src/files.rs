@@ -189,6 +189,16 @@ fn next_to_expire(from_ms: u64, kv: &Kv) -> Option<(u64, FileId)> {
     Some((u64::from_be_bytes(key.take()), FileId(key.take())))
 }
 
+/// The last expiry's charge, unless it has been `refunded`.
+fn owed_refund(refunded: Option<FileCharge>, kv: &mut Kv) -> Option<FileCharge> {
+    let owed = Space::FileRefund.key().get(kv)?;
+    if refunded != Some(owed) {
+        return Some(owed);
+    }
+    Space::FileRefund.key().delete(kv);
+    None
+}
+
 /// The numbers of uploads that ended with their era. Being the oldest, they are the next to expire.
 fn ended_uploads(index: u64, kv: &Kv) -> Vec<u64> {
     let unsent = Space::FileExpiry.key().all(kv).take(MOST_ENDED).filter_map(|(mut key, _)| {
@@ -212,6 +222,7 @@ impl Files {
         &mut self,
         command: FileCommand,
         index: u64,
+        version: Version,
         kv: &mut Kv,
     ) -> Result<Outcome, Denial> {
         match command {
@@ -220,7 +231,7 @@ impl Files {
             }
             FileCommand::Refund(charge) => file_quota::refund(charge, kv),
             FileCommand::Reserve { chat, charge, pieces } => {
-                self.reserve(chat, charge, Upload { number: index, pieces }, kv)
+                self.reserve(chat, charge, Upload { number: index, pieces }, version, kv)
             }
             FileCommand::Complete { chat, file, number, at_ms } => {
                 let file = File::load(&chat, &file, kv)?;
@@ -229,7 +240,11 @@ impl Files {
                 }
                 return Ok(self.complete(file, index, at_ms, kv).outcome(self, kv));
             }
-            FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
+            FileCommand::Expire { at_ms, refunded, .. } => {
+                let due =
+                    owed_refund(refunded, kv).or_else(|| self.expire(index, at_ms, version, kv));
+                return Ok(due.map_or(Outcome::Answer(Answer::Done), Outcome::Refund));
+            }
             FileCommand::BackedUp { position, has_caught_up, .. } => {
                 self.has_backup_caught_up = has_caught_up;
                 self.backed_up = self.backed_up.max(Some(position.min(self.log_end)));
@@ -251,13 +266,20 @@ impl Files {
         Ok(Outcome::Answer(Answer::Done))
     }
 
-    fn reserve(&mut self, chat: ChatId, charge: FileCharge, upload: Upload, kv: &mut Kv) {
+    fn reserve(
+        &mut self,
+        chat: ChatId,
+        charge: FileCharge,
+        upload: Upload,
+        version: Version,
+        kv: &mut Kv,
+    ) {
         match File::load(&chat, &charge.file, kv) {
             Ok(mut file) if file.counts_at(upload.number) => {
                 file.charge.at_ms = file.charge.at_ms.max(charge.at_ms);
                 return file.save(kv);
             }
-            Ok(outdated) => outdated.forget(kv),
+            Ok(outdated) => self.end(outdated, upload.number, version, kv),
             Err(_) => {}
         }
         let expiry_ms = self.expiry_from(charge.at_ms);
@@ -283,19 +305,34 @@ impl Files {
         expiry_ms
     }
 
-    fn expire(&mut self, index: u64, now_ms: u64, kv: &mut Kv) -> Outcome {
+    fn expire(
+        &mut self,
+        index: u64,
+        now_ms: u64,
+        version: Version,
+        kv: &mut Kv,
+    ) -> Option<FileCharge> {
         let next = self.expiry_ms.and_then(|from_ms| next_to_expire(from_ms, kv));
         self.expiry_ms = next.map(|(expiry_ms, _)| expiry_ms);
         self.save(kv);
         let due = next.filter(|(expiry_ms, _)| *expiry_ms <= now_ms);
-        let Some(file) = due.and_then(|(_, id)| Space::File.of(id).get::<File>(kv)) else {
-            return Outcome::Answer(Answer::Done);
-        };
+        let file: File = Space::File.of(due?.1).get(kv)?;
+        let charge = file.charge;
+        self.end(file, index, version, kv);
+        if version >= 5 {
+            Space::FileRefund.key().put(kv, &charge);
+        }
+        Some(charge)
+    }
+
+    /// Forgets a file that was never sent, and has its pieces deleted.
+    fn end(&mut self, file: File, index: u64, version: Version, kv: &mut Kv) {
         file.forget(kv);
         if file.counts_at(index) {
             self.log(index, &FileEvent::Expired(file.upload), kv);
+        } else if version >= 5 {
+            self.log(index, &FileEvent::Ended(file.upload), kv);
         }
-        Outcome::Refund(file.charge)
     }
 
     fn log(&mut self, position: u64, event: &FileEvent, kv: &mut Kv) {

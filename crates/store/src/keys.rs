@@ -139,6 +139,8 @@ pub(crate) enum Space {
     FileCharge = 105,
     /// File, place: nothing. A message that carries it, past those that its own row names.
     FileSend = 106,
+    /// Nothing: the charge of an upload that has expired, until its account is known to have the refund.
+    FileRefund = 137,
     /// Nothing: how far each following backup has copied the file log.
     FileCopiers = 108,
     /// File: why no message may carry it for now.

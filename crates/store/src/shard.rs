@@ -298,7 +298,10 @@ impl Shard {
                 return chats.append(entry, self.roll_call, kv).map(ready);
             }
             Command::File(command) => {
-                return Ok((Work::Ready(self.files.execute(command, account_index, kv)), None));
+                return Ok((
+                    Work::Ready(self.files.execute(command, account_index, version, kv)),
+                    None,
+                ));
             }
             Command::ChangeGroup { append, hash, voucher, at_ms, new } => {
                 let uptime = None;

@@ -73,6 +73,10 @@ pub enum FileEvent {
     /// Its pieces are to be deleted.
     #[n(1)]
     Expired(#[n(0)] Upload),
+    /// It ended with its era, and its pieces are to be deleted from disks. Another history may have sent
+    /// it, and may share a bucket with this one. From version 5.
+    #[n(2)]
+    Ended(#[n(0)] Upload),
 }
 
 /// A page of a shard's file log.
@@ -134,6 +138,9 @@ pub enum FileCommand {
         shard: ShardId,
         #[n(1)]
         at_ms: u64,
+        /// From version 5, the shard repeats its last answer until it is told of that refund.
+        #[n(2)]
+        refunded: Option<FileCharge>,
     },
     /// Says that a following backup has the pieces up to this `position` of the file log, and whether it
     /// has reached that log's end since it started. Safe to repeat. From version 5, `Copied` replaces it.

@@ -2,7 +2,8 @@
 //!
 //! Each shard has a list of those that have been copied. It is a row of records, each of which ends in
 //! its own checksum: a piece, or the position in the shard's file log that those before it cover.
-//! A piece that the cluster has lost is not listed, and has an empty file in `lost/` instead.
+//! A piece that the cluster has lost is not listed, and has a note in `lost/` instead. That is empty unless
+//! the bucket still lists the piece.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -201,9 +202,14 @@ impl Pieces {
         self.root.join(LOST).join(name.path().replace('/', "_"))
     }
 
-    pub fn note_loss(&self, name: &PieceName) -> io::Result<()> {
+    /// Whether a lost piece was only one that the bucket failed to read.
+    pub fn is_unreadable(&self, name: &PieceName) -> bool {
+        self.loss_path(name).metadata().is_ok_and(|note| note.len() > 0)
+    }
+
+    pub fn note_loss(&self, name: &PieceName, is_unreadable: bool) -> io::Result<()> {
         fs::create_dir_all(self.root.join(LOST))?;
-        File::create(self.loss_path(name))?;
+        fs::write(self.loss_path(name), if is_unreadable { "unreadable\n" } else { "" })?;
         sync_path(&self.root.join(LOST))
     }
 
@@ -229,7 +235,8 @@ impl Pieces {
     /// Copies all that is listed, with the notes of losses, to a new backup.
     pub fn duplicate(&self, shards: ShardId, to: &Self) -> Result<()> {
         // A note goes only after its piece is listed, and comes before the list passes that piece.
-        let copy_notes = || self.lost().iter().try_for_each(|name| to.note_loss(name));
+        let copy_notes =
+            || self.lost().iter().try_for_each(|name| to.note_loss(name, self.is_unreadable(name)));
         copy_notes()?;
         for shard in 0..shards {
             let mut names = Vec::new();

@@ -154,6 +154,14 @@ impl PieceCopier {
             );
             thread::sleep(Duration::from_millis(10));
         }
+        let unreadable =
+            self.0.pieces.lost().iter().filter(|it| self.0.pieces.is_unreadable(it)).count();
+        ensure!(
+            unreadable == 0,
+            "the backup has all but {unreadable} pieces of files, which the bucket lists and fails to \
+             read; run it again once the store is well. If it has damaged them for good, delete the \
+             objects that the backup's folder files/lost names"
+        );
         Ok(())
     }
 
@@ -242,16 +250,20 @@ impl Worker {
             }
             let mut copied = Vec::new();
             for event in events {
-                let (FileEvent::Whole(upload) | FileEvent::Expired(upload)) = &event;
+                let (FileEvent::Whole(upload)
+                | FileEvent::Expired(upload)
+                | FileEvent::Ended(upload)) = &event;
                 for name in PieceName::all(shard, upload) {
                     match event {
-                        FileEvent::Expired(_) => shared.pieces.forget_loss(&name),
+                        FileEvent::Expired(_) | FileEvent::Ended(_) => {
+                            shared.pieces.forget_loss(&name)
+                        }
                         FileEvent::Whole(_)
                             if listed.contains(&name) || self.copy_piece(name)? =>
                         {
                             copied.push(name)
                         }
-                        FileEvent::Whole(_) => shared.pieces.note_loss(&name)?,
+                        FileEvent::Whole(_) => {}
                     }
                     shared.state().progressed = Some(Instant::now());
                 }
@@ -328,13 +340,14 @@ impl Worker {
         bail!("the node's answer does not fit the question")
     }
 
-    /// False if the cluster no longer has it.
+    /// False if the cluster can't give it, which is then noted.
     fn copy_piece(&mut self, name: PieceName) -> Result<bool> {
         if self.shared.pieces.has(&name)? {
             return Ok(true);
         }
         let line = self.line()?;
-        if matches!(line.ask(&Order::Piece(name))?, Reply::Lost) {
+        if let reply @ (Reply::Lost | Reply::Unreadable) = line.ask(&Order::Piece(name))? {
+            self.shared.pieces.note_loss(&name, matches!(reply, Reply::Unreadable))?;
             return Ok(false);
         }
         let bytes = read_chunk(&mut line.stream)?.unwrap_or_default();

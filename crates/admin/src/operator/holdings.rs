@@ -76,7 +76,24 @@ impl ClusterStatus {
 
     /// Why files may be lost with these nodes, or with any if none is named.
     pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
-        self.stranded_on_disk(leaving).or_else(|| self.stranded_in_bucket(leaving))
+        self.stranded_on_disk(leaving)
+            .or_else(|| self.stranded_in_bucket(leaving))
+            .or_else(|| self.stranded_in_another_bucket(leaving))
+    }
+
+    /// Settings can't show that two buckets are one, so the homes that stay must have seen each piece.
+    /// They fetch those that their own bucket lacks, for as long as a node that has them is there.
+    fn stranded_in_another_bucket(&self, leaving: &[NodeId]) -> Option<String> {
+        let mut leavers = self.nodes.iter().filter(|it| leaving.contains(&it.info.id));
+        let leaver = leavers.find(|it| it.report.as_ref().is_some_and(|it| it.files.has_bucket))?;
+        let short = self.best_holdings(leaving).values().filter(|it| !it.is_whole).count();
+        (short > 0).then(|| {
+            format!(
+                "only {} may reach files of {short} shards, which the other nodes have yet to find \
+                 in their bucket; check that all have the same [files.s3] settings",
+                leaver.info.name
+            )
+        })
     }
 
     /// A node with a bucket hands nothing over, so those that stay must have the bucket too.
@@ -159,6 +176,17 @@ mod tests {
                 node.report = Some(Report { files, ..Default::default() });
             }
             assert_eq!(status.stranded_files(&[3]).is_none(), may_go, "{buckets:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_with_a_bucket_may_go_only_once_a_home_that_stays_has_found_the_files() {
+        for is_whole in [false, true] {
+            let mut status = status([Some((9, false)), Some((9, is_whole))]);
+            for node in &mut status.nodes {
+                node.report.get_or_insert_default().files.has_bucket = true;
+            }
+            assert_eq!(status.stranded_files(&[3]).is_none(), is_whole);
         }
     }
 

@@ -168,6 +168,10 @@ fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
         uploader.check(&cluster, 0).is_err()
             && cluster.operator().status().is_ok_and(|it| it.has_lost_files())
     });
+    for _ in 0..2 {
+        let error = cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap_err();
+        assert!(error.to_string().contains("lists and fails to read"), "{error}");
+    }
     cluster.follow(PATIENCE).unwrap();
     uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
     uploader.check(&cluster, 0).unwrap();

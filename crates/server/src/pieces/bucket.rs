@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use lanternpost_crypto::Hash;
 use lanternpost_files::{Bucket, PieceName};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
@@ -38,6 +39,7 @@ pub struct S3Settings {
 pub(crate) struct S3Bucket {
     store: AmazonS3,
     prefix: String,
+    address: Hash,
 }
 
 /// Gives the store a client that talks only to the endpoint, with no redirects and no proxy.
@@ -102,8 +104,10 @@ impl S3Bucket {
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 2, ..Default::default() })
             .build()?;
-        let digest = lanternpost_crypto::Hash::of("lanternpost 1 bucket prefix", &[cluster_key]);
-        Ok(Self { store, prefix: format!("lanternpost-{digest:.16}") })
+        let digest = Hash::of("lanternpost 1 bucket prefix", &[cluster_key]);
+        let place = [settings.endpoint.trim().as_bytes(), settings.bucket.as_bytes()];
+        let address = Hash::of("lanternpost 1 bucket address", &place);
+        Ok(Self { store, address, prefix: format!("lanternpost-{digest:.16}") })
     }
 
     fn path(&self, name: PieceName) -> Path {
@@ -120,6 +124,10 @@ fn unless_absent<T>(result: object_store::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Bucket for S3Bucket {
+    fn address(&self) -> Hash {
+        self.address
+    }
+
     fn put(&self, name: PieceName, bytes: Bytes) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
             self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(io::Error::other)
@@ -158,8 +166,7 @@ mod tests {
 
     use super::*;
 
-    const NAME: PieceName =
-        PieceName { shard: 0, upload: 1, hash: lanternpost_crypto::Hash([0; 32]) };
+    const NAME: PieceName = PieceName { shard: 0, upload: 1, hash: Hash([0; 32]) };
 
     /// A store on loopback that gives the status and body that `rule` makes of a request's head.
     fn store(rule: fn(&str) -> (u16, &'static str)) -> S3Bucket {

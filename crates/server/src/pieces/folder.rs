@@ -193,7 +193,7 @@ mod tests {
         let name = |upload| PieceName { shard: 3, upload, hash: Piece::of(b"piece").hash };
         assert_eq!((folder.oldest(3)?, folder.read(&name(9))?), (vec![], None));
         [1 << 40, 9, 70_000].iter().try_for_each(|it| folder.write(&name(*it), &bytes))?;
-        folder.save_progress(3, Progress { held: 7, scrubbed: 2 })?;
+        folder.save_progress(3, Progress { held: 7, scrubbed: 2, ..Progress::default() })?;
         fs::copy(folder.path(&name(9)), folder.path(&name(9)).with_extension("bak"))?;
         assert_eq!(folder.oldest(3)?, [9, 70_000, 1 << 40].map(name));
         folder.delete(&name(9))?;

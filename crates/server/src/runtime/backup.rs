@@ -46,6 +46,7 @@ impl Backup {
         shared.files.wait().run(Task::BackUp(name), |answer| drop(done.send(answer)));
         match result.await? {
             Ok(Answer::Piece(bytes)) => *self = Self::Answer(bytes.into()),
+            Ok(Answer::MissingPieces(_)) => return Ok(Reply::Unreadable),
             Err(Failure::Denied(Denial::FileLost)) => return Ok(Reply::Lost),
             other => return Err(other.err().unwrap_or(Failure::Unknown).into()),
         }

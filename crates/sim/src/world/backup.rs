@@ -403,7 +403,7 @@ impl World {
             {
                 let names = page.events.iter().flat_map(|event| match event {
                     FileEvent::Whole(upload) => PieceName::all(shard, upload),
-                    FileEvent::Expired(_) => Vec::new(),
+                    FileEvent::Expired(_) | FileEvent::Ended(_) => Vec::new(),
                 });
                 let names = Vec::from_iter(names.filter(|name| !folder.pieces.contains_key(name)));
                 if !names.is_empty() {

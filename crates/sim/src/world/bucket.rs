@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, FutureExt, pending, ready};
+use lanternpost_crypto::Hash;
 use lanternpost_files::{Bucket, PieceName};
 use lanternpost_wire::NodeId;
 
@@ -16,6 +17,8 @@ pub struct SharedBucket(Arc<Mutex<BucketState>>);
 /// What a bucket holds, and whom it refuses.
 #[derive(Debug, Default)]
 pub struct BucketState {
+    /// Tells it from other buckets.
+    pub address: u8,
     /// Its objects.
     pub objects: BTreeMap<PieceName, Bytes>,
     /// The nodes that can't use it.
@@ -62,6 +65,10 @@ impl Path {
 }
 
 impl Bucket for Path {
+    fn address(&self) -> Hash {
+        Hash([self.0.state().address; 32])
+    }
+
     fn put(&self, name: PieceName, bytes: Bytes) -> BoxFuture<'_, io::Result<()>> {
         self.serve(|objects| drop(objects.insert(name, bytes)))
     }

@@ -340,10 +340,16 @@ impl PieceDisk for Pieces {
 
     fn progress(&self, shard: ShardId) -> Progress {
         let saved = self.0.file(&shard.to_string()).and_then(|it| cbor::from_slice(&it).ok());
-        saved.map(|(held, scrubbed)| Progress { held, scrubbed }).unwrap_or_default()
+        saved
+            .map(|(held, scrubbed, bucket, lost)| Progress { held, scrubbed, bucket, lost })
+            .unwrap_or_default()
     }
 
     fn save_progress(&self, shard: ShardId, progress: Progress) -> io::Result<()> {
-        self.set(shard.to_string(), cbor::to_vec(&(progress.held, progress.scrubbed)).into())
+        self.set(
+            shard.to_string(),
+            cbor::to_vec(&(progress.held, progress.scrubbed, progress.bucket, progress.lost))
+                .into(),
+        )
     }
 }

@@ -499,8 +499,7 @@ fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_c
 }
 
 #[test]
-#[should_panic(expected = "its pieces stay")]
-fn known_issue_an_upload_that_a_restore_has_ended_is_deleted() {
+fn an_upload_that_a_restore_has_ended_is_deleted() {
     let (mut world, upload, _) = scene(Setup::default());
     assert_eq!(upload.complete(&mut world, 1), Ok(()));
     let backup = world.back_up();
@@ -511,15 +510,14 @@ fn known_issue_an_upload_that_a_restore_has_ended_is_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "the damage is not counted")]
-fn known_issue_a_damaged_object_is_counted_before_anyone_reads_it() {
+fn a_damaged_object_is_counted_before_anyone_reads_it() {
     let (mut world, upload, bucket) = scene_with_a_bucket();
     save(&mut world, &upload);
     world.run_for(3_000);
     let names = bucket.state().objects.keys().copied().collect();
     bucket.state().damaged = names;
-    // A month holds a scrub.
-    world.skip(31 * 24 * 3_600_000);
+    // A start begins a scrub.
+    restart_all(&mut world);
     let is_counted =
         |world: &mut World| (1..=3).any(|id| world.file_status(id).is_some_and(|it| it.lost > 0));
     assert!(world.run_until(70_000, is_counted), "the damage is not counted");
@@ -534,4 +532,22 @@ fn a_bucket_that_fails_every_read_has_lost_nothing() {
     assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::Bucket));
     world.run_for(1_000);
     assert_eq!(world.file_status(2).map(|it| it.lost), Some(0));
+}
+
+fn restart_all(world: &mut World) {
+    (1..=3).for_each(|id| world.kill_node(id));
+    (1..=3).for_each(|id| world.start_node(id));
+}
+
+#[test]
+fn an_upload_that_a_restore_has_ended_stays_in_a_bucket_since_the_lost_history_may_need_it() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+    let backup = world.back_up();
+    assert_eq!(upload.send(&mut world, 1), Ok(()));
+    world.restore(&backup);
+    world.run_for(3_000);
+    world.skip(2 * UPLOAD_LIFE_MS);
+    world.run_for(20_000);
+    assert_eq!(bucket.state().objects.len(), 3);
 }

@@ -20,7 +20,7 @@ pub(crate) fn errand(errand: Errand) -> Planned {
         }
         Errand::Assure { shard, shards, index_jump } => assure(shard, index_jump, 0..shards),
         Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
-        Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms),
+        Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms, None),
     }
 }
 

@@ -173,11 +173,11 @@ fn must_wait(stage: FileStage, whole: &Whole, running: &[u64], now_ms: u64) -> b
     }
 }
 
-/// If this is cut short between its two steps, one file stays on its account's bill.
-pub(super) fn expire(shard: ShardId, at_ms: u64) -> Planned {
-    change(FileCommand::Expire { shard, at_ms }).then(move |outcome| match outcome {
+/// If this is cut short between its two steps, the shard names the same refund to the next try.
+pub(super) fn expire(shard: ShardId, at_ms: u64, refunded: Option<FileCharge>) -> Planned {
+    change(FileCommand::Expire { shard, at_ms, refunded }).then(move |outcome| match outcome {
         Outcome::Refund(charge) => {
-            change(FileCommand::Refund(charge)).then(move |_| expire(shard, at_ms))
+            change(FileCommand::Refund(charge)).then(move |_| expire(shard, at_ms, Some(charge)))
         }
         outcome => answer(outcome),
     })
