@@ -12,6 +12,7 @@ as lost, and a backup notes it and goes on. Homes try again each minute. Readers
 **Test.** `an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_can` in the simulator, and
 `sending_a_file_again_mends_an_object_that_garage_has_damaged`.
 
-**What is left.** A scrub only asks for objects' names. So damage is counted once a read meets it, and after a restart once another does.
+**Damage that no one had read** was still not counted, and a restart forgot the rest. One home of each shard now reads the objects in its scrub, and each home saves its first lost piece with its progress, and reads that again after a restart. The scrub finds the others again.
+`a_damaged_object_is_counted_before_anyone_reads_it` and `a_loss_is_saved_at_once` show it. Each pass of the scrub now reads the bucket once, at ten objects a second for each node, which a store may charge for.
 
 **Cost.** A read that fails takes up to 5 s longer to say so.

@@ -12,4 +12,4 @@
 
 **Cost.** One object of 8 KiB stays in the bucket, and a read of a damaged object takes six more requests.
 
-**What is left.** An outage of only some objects, which spares the probe, still looks like damage. The backup counts those in `lost_pieces`, and its next run asks again.
+**An outage of only some objects** spares the probe, and nothing can tell it from damage. So a backup no longer has to: it notes such a piece as unreadable, copies all else, and exits 1. `sending_a_file_again_mends_an_object_that_garage_has_damaged` shows it. The cost is that one damaged object makes each single backup exit 1 until it is mended or deleted. A follower goes on, and asks again every 10 s.

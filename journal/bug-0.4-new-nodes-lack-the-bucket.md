@@ -12,4 +12,7 @@
 
 **Cost.** Halfway through a switch to a bucket, a node that has switched can't be removed.
 
-**What is left.** Nodes report only whether they have a bucket, so two different buckets are not noticed, nor is the bucket of a silent node.
+**Different buckets** were still not noticed. Comparing settings would not do, since one store may have an endpoint on each machine. So the removal also waits until a home that stays has found every piece, which was already asked for a silent node.
+A home saves the address of its bucket with its progress, and looks again if that has changed. `a_node_with_a_bucket_may_go_only_once_a_home_that_stays` shows the wait.
+
+**What is left.** Homes of 0.4.0 never look in their bucket, and are not waited for.

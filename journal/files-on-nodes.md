@@ -121,6 +121,6 @@ One call that charges, stores and completes a small file would take away some of
 
 ## What is left
 
-- Pieces of uploads that a restore or `trust-disk` ended are never deleted. One that arrives after its expiry stays until the next scrub, or for good in a bucket.
-- A file stays on its account's bill if a leader dies between its expiry and its refund, or if its sender gives up between the charge and the reservation.
+- Pieces of uploads that a restore or `trust-disk` ended [stay in a bucket](bug-0.4-ended-uploads-stay.md). One that arrives after its expiry stays until the next scrub, or for good in a bucket.
+- A file stays on its account's bill if its sender gives up between the charge and the reservation.
 - Nothing deletes a file that has been sent.

@@ -114,7 +114,7 @@ impl Operator {
             Vec::from_iter(status.followers.iter().map(|it| &it.folder.path))
         );
         ensure!(
-            !silent.is_empty(),
+            !silent.is_empty() || is_retired,
             "the follower of {path:?} has spoken in the last 8 s; stop it, and then try again"
         );
         for node in status.nodes.iter().filter(|node| node.report.is_some()) {

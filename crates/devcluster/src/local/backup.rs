@@ -76,7 +76,9 @@ impl LocalCluster {
             lanternpost_server::files::empty_dir(&self.nodes[old].data)?;
         }
         let mut founders = Vec::new();
-        for token in self.operator.restore(&backup, &sites)?.tokens {
+        // Each copy of a local cluster's folder is a cluster of its own.
+        let options = lanternpost_admin::RestoreOptions { missed: Some(0), ..Default::default() };
+        for token in self.operator.restore_with(&backup, &sites, &options)?.tokens {
             let index = self.install(&token)?;
             founders.push((self.node_dir(index), token.restore.context("it restores nothing")?));
         }

@@ -303,7 +303,7 @@ fn restore_fixture(format: u8, refusal: &str) {
     fs::write(roster, text.replace(old.as_str().unwrap(), &addr)).unwrap();
 
     shell.run("cluster verify backup");
-    shell.run(&format!("cluster restore backup n1={addr}"));
+    shell.run(&format!("cluster restore --missed 0 backup n1={addr}"));
     shell.run("node join operator/n1.token --dir n1 --no-run --backup backup");
     // Every run has the same node, which would take another run's process for its twin.
     let machine = format!(r#"{{"machine": {}}}"#, std::process::id());

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod directory;
+mod files;
 mod forks;
 mod group_facts;
 mod groups;
