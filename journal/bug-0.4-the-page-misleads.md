@@ -22,5 +22,6 @@
 | A long unread message opened at its middle, and marks cut a name. | The message was centred, and the marks never gave way. | It opens at its start, and marks wrap. |
 | A muted group went back to the archive as its mention was read. | Only an unread mention counted. | Any mention since the archiving counts. See `cli/tests/binary/wakeups.rs`. |
 | "Typing" lasted 15 s after it was turned off. | The switch also stopped the word of its end. | An end goes if its beginning may still be shown. See `cli/tests/binary/receipts.rs`. |
+| A pending removal dropped the hours in which a stolen device's settings were to be undone. | The command's warning never reached the page. | A lasting notice says so, with a button that repeats the command. A reload still loses that notice. See `devices.test.js`. |
 | Very big text cut a chat's heading, and left the box one letter wide. | It had one line, in a bar of fixed height. | The heading and both bars wrap. |
 | An open page went on without a word after the browser had wiped its files. If the service worker went too, it reloaded, and lost what was unsent. | Browsers tell a page nothing of it. | The page looks for its files every 3 s, stays, and says that they are gone. See `storage.test.js`. |

@@ -14,6 +14,7 @@ import {
   form,
   h,
   input,
+  notice,
   reconcile,
 } from "./dom.js";
 import { frontChoice } from "./front.js";
@@ -106,7 +107,7 @@ function showLink() {
 export function devicesPane() {
   const [list, proposals, log] = [h("ul", "list"), h("ul", "list"), h("ul", "list log")];
   const withShares = button("Use my shares", () =>
-    useShares((command) => change("Remove all other devices", command)),
+    useShares(async (command) => void (await change("Remove all other devices", command))),
   );
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
   const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
@@ -138,6 +139,7 @@ export function devicesPane() {
       const answer = /** @type {Change} */ (await one(command));
       if (isAnswer) report(action, "done", ANSWERED);
       else reportAnswer(action, answer);
+      return answer.status;
     } catch (error) {
       const fate = hasFailed(error) ? "Failed" : "Not confirmed";
       report(action, "failed", `${fate}. ${describe(error)}`);
@@ -145,6 +147,30 @@ export function devicesPane() {
     } finally {
       refresh();
     }
+  };
+
+  /**
+   * A device's settings can be undone only once it is out.
+   * @param {Device} it
+   * @param {number} [hours]
+   */
+  const removeAndUndo = async (it, hours) => {
+    const [label, askedAt] = [called(it.device), Date.now()];
+    const remind = () => {
+      if (!hours) return;
+      const again = () => {
+        node.remove();
+        return removeAndUndo(it, hours + Math.round((Date.now() - askedAt) / 3_600_000));
+      };
+      const words = `The settings that ${label} made are not undone yet. Once it is removed, press this: `;
+      const node = notice(words, button("Undo its settings", again));
+    };
+    const command = { device: { remove: { devices: [it.device], undo_hours: hours } } };
+    const status = await change(`Remove ${label}`, command, it).catch((error) => {
+      remind();
+      throw error;
+    });
+    if (status === "pending" || status === "removing") remind();
   };
 
   /** @param {Device} it */
@@ -159,12 +185,11 @@ export function devicesPane() {
     const preview = await Promise.race([previewing.catch(() => undefined), patience]);
     const approved = preview?.approved.map((it) => it.label).join(", ");
     const hours = input({ type: "number", min: "1", max: "100000", required: false });
-    const removal = () => ({ devices: [device], undo_hours: hours.valueAsNumber || undefined });
     const undoes = "Its mutes, blocks and other settings of that time are undone.";
     ask(
       `Remove ${label}?`,
       "Remove",
-      () => change(`Remove ${label}`, { device: { remove: removal() } }, it),
+      () => removeAndUndo(it, hours.valueAsNumber || undefined),
       h("p", "", "It keeps what it already holds, but can read and send nothing new."),
       own &&
         h(

@@ -2,7 +2,17 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { entry, firstRun, message, openDevices, press, Stage, say, shot } from "./harness.js";
+import {
+  entry,
+  firstRun,
+  message,
+  openDevices,
+  press,
+  Stage,
+  say,
+  shot,
+  until,
+} from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -77,6 +87,24 @@ test("a removed device and a barred one outvote the thief", async () => {
   await entry(barred, "@bob").click();
   await message(barred, "meanwhile").waitFor();
   assert.throws(() => stage.run("stolen", ["send", "@bob", "thief"]));
+});
+
+test("a pending removal says that it has not undone a thief's settings, and does so later", async () => {
+  const shares = withThree("zoe", "gone", "taken");
+  stage.signUp("zed");
+  stage.run("taken", ["block", "zed"]);
+  stage.run("zoe", ["device", "remove", "gone"]);
+  const page = await stage.open("zoe");
+  await openDevices(page);
+  await press(page, "Remove taken");
+  await page.getByLabel("how many hours ago").fill("5");
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText("are not undone yet").waitFor();
+  await useShares(page, shares);
+  await page.getByRole("button", { name: "Remove taken" }).waitFor({ state: "detached" });
+  assert.match(stage.run("zoe", ["contact", "list"]), /blocked/);
+  await press(page, "Undo its settings");
+  await until(() => !stage.run("zoe", ["contact", "list"]).includes("blocked"));
 });
 
 test("a lone survivor is told what to do, chats meanwhile, and its link completes", async () => {
