@@ -95,6 +95,7 @@ fn fixture() -> Fixture {
 pub(crate) fn welcome() -> Answer {
     Answer::Welcome(Welcome {
         attendance: None,
+        bare: None,
         active: lanternpost_wire::VERSION,
         role: Role::Member,
         current: true,

@@ -209,6 +209,10 @@ pub struct Session {
     /// Set if the shard waits for [`Command::Connected`](crate::Command::Connected).
     #[n(12)]
     pub is_first: Option<bool>,
+    /// As [`Welcome::bare`](lanternpost_wire::Welcome::bare).
+    #[n(13)]
+    #[serde(skip)]
+    pub bare: Option<Box<Vec<EpochId>>>,
 }
 
 /// How far an account's own shard has taken its removals.

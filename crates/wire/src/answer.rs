@@ -275,6 +275,10 @@ pub struct Welcome {
     #[n(16)]
     #[serde(skip)]
     pub uptime: Option<crate::Uptime>,
+    /// Those of the account's latest facts that have come back without their secrets, if there are any.
+    #[n(17)]
+    #[serde(skip)]
+    pub bare: Option<Box<Vec<FactId>>>,
 }
 
 /// A sender session of an account's facts.

@@ -536,6 +536,11 @@ impl Own {
         if behind || was.era != this.era {
             self.on_store_behind(cx);
         }
+        let is_held = |fact: &EpochId| cx.db.get::<FullFact>(&whole_key(*fact)).is_some();
+        // Contacts may have given back all that a rollback lost, so that nothing above shows it.
+        if welcome.role == Role::Member && welcome.bare.is_some_and(|it| it.iter().any(is_held)) {
+            cx.db.put(Table::Refill.key(), &true);
+        }
         if super::given_up::next_lost(cx).is_some() {
             (self.reviews_ballots, self.due.proposals) = (true, true);
         }

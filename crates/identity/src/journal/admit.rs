@@ -223,7 +223,8 @@ impl Journal {
         Some(own)
     }
 
-    fn lacks_secrets(&self, kv: &(impl Kv + ?Sized), id: FactId) -> bool {
+    /// Whether the fact `id` has come back without its secrets, and still lacks them.
+    pub fn lacks_secrets(&self, kv: &(impl Kv + ?Sized), id: FactId) -> bool {
         Table::Secrets.get(kv, self.account, &id.0).is_some_and(|it: FactSecrets| it.are_missing())
     }
 

@@ -15,12 +15,16 @@ fn contact_gives_back(world: &mut World, [ada, bob]: [Who; 2], backup: &Backup) 
 }
 
 /// Leaves both switched off.
-fn give_back_bare(world: &mut World, [ada, bob]: [Who; 2], backup: &Backup) {
+fn give_back_bare(world: &mut World, both: [Who; 2], backup: &Backup) {
+    give_back_after(world, both, |world| world.restore(backup));
+}
+
+fn give_back_after(world: &mut World, [ada, bob]: [Who; 2], loss: impl FnOnce(&mut World)) {
     let ((account, _), (contact, keys)) = (world.keys(ada), world.keys(bob));
     [ada, bob].into_iter().for_each(|who| world.crash(who));
     let seen = world.ask(1, contact, &keys, Request::Facts { account, after: 1 });
     let Ok(Answer::Facts(page)) = seen else { panic!("no facts") };
-    world.restore(backup);
+    loss(world);
     world.run_for(20_000);
     assert!(!page.receipts.is_empty());
     for (fact, (_, receipt)) in page.facts.into_iter().zip(page.receipts) {
@@ -120,4 +124,24 @@ fn a_device_that_joined_without_its_links_secrets_reads_its_history_once_they_ar
         }
         assert_eq!(world.texts(laptop, "@bob"), ["old"; 10], "its history stays unreadable");
     }
+}
+
+#[test]
+fn a_device_supplies_secrets_although_a_contact_has_hidden_a_rollback_from_it() {
+    let (mut world, [ada], _) = ada_with(5);
+    let (bob, _) = world.sign_up("bob");
+    let (chat, (account, keys)) = (world.say(bob, "@ada", "hello").chat, world.keys(ada));
+    let published = |world: &mut World| {
+        world.ask(1, account, &keys, Request::Register { chat, accounts: vec![account] }).unwrap()
+    };
+    world.sync(ada);
+    let disks = world.copy_disks();
+    world.change(&[ada], Command::Rotate);
+    world.run_for(1_000);
+    let rotated = published(&mut world);
+    give_back_after(&mut world, [ada, bob], |world| world.roll_back_and_skip(disks));
+    assert_ne!(published(&mut world), rotated);
+    world.restart(ada);
+    world.run_for(20_000);
+    assert_eq!(published(&mut world), rotated);
 }

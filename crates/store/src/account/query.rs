@@ -15,6 +15,9 @@ use crate::keys::{Space, encode};
 use crate::roll_call::RollCall;
 use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
 
+/// How many of an account's latest facts a sign-in checks for their secrets.
+const CHECKED_FACTS: usize = 8;
+
 impl Accounts {
     pub(crate) fn session(
         &mut self,
@@ -42,7 +45,10 @@ impl Accounts {
         let run = sender_sessions::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
         let ballots = dispute::load_ballots(id, kv).digest();
+        let latest = journal.ids().rev().take(CHECKED_FACTS);
+        let bare = Vec::from_iter(latest.filter(|it| journal.lacks_secrets(&Reading(kv), *it)));
         Ok(Session {
+            bare: (!bare.is_empty()).then(|| Box::new(bare)),
             attendance: roll_call
                 .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv)),
             is_first: unconnected::contains(&Caller { account: journal.account(), device }, kv)

@@ -155,6 +155,7 @@ impl Gateway {
             proposals: session.proposals,
             ballots: session.ballots,
             attendance: session.attendance,
+            bare: session.bare.clone(),
             removing: session.removing,
             run: session.run,
             now_ms: cx.cluster.date()?,
