@@ -256,3 +256,35 @@ fn a_rotation_that_never_left_does_not_outdate_devices_that_have_synced_since() 
     world.run_for(5_000);
     assert_eq!(world.status(ada).root, root);
 }
+
+#[test]
+fn a_message_that_waits_is_reported_however_often_the_device_reconnects() {
+    let (mut world, [ada, bob], _) = club(41);
+    let direct = world.say(ada, "@bob", "hello").chat;
+    world.sync(bob);
+    world.stop(bob);
+    world.say(ada, "@bob", "first");
+    world.say(ada, "club", "second");
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == bob => match &mut call.request {
+            Request::Read(read) if read.chat == direct => Verdict::Drop,
+            Request::ChangesSince { backlog, .. } => {
+                *backlog = None;
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        },
+        _ => Verdict::Pass,
+    });
+    world.restart(bob);
+    for _ in 0..6 {
+        world.run_for(1_000);
+        world.say(ada, "club", "more");
+        world.run_for(100);
+        world.set_online(bob, false);
+        world.run_for(10);
+        world.set_online(bob, true);
+    }
+    world.run_for(1_000);
+    assert_eq!(held(&mut world, bob), [(HeldFor::EarlierMessage, "ada".into())]);
+}

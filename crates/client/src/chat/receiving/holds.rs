@@ -35,8 +35,12 @@ pub struct Hold {
     author: Option<AccountId>,
     /// False if all that waits is known to show nothing.
     pub hides_something: bool,
+    /// Since when it has waited for its present reason, and whether that has been reported.
     since_ms: u64,
     is_reported: bool,
+    /// Since when its first entry has waited for any reason, and the last report on that entry.
+    began_ms: u64,
+    report: Option<Held>,
     refetch: Refetch,
     retry: Retry,
     /// How often the store has answered without what is missing.
@@ -89,6 +93,8 @@ impl Hold {
             hides_something: true,
             since_ms: 0,
             is_reported: false,
+            began_ms: 0,
+            report: None,
             refetch: Refetch::No,
             retry: Retry::default(),
             answers: 0,
@@ -192,6 +198,9 @@ impl Holds {
             hold.retry = Retry { tries: 2, due_ms: cx.now_ms + patience_ms };
             (hold.answers, hold.refetch) = (0, Refetch::No);
             (hold.since_ms, hold.is_reported) = (cx.now_ms, false);
+        }
+        if is_new || hold.n != n {
+            (hold.began_ms, hold.report) = (cx.now_ms, None);
         }
         (hold.wait, hold.n, hold.seq) = (wait, n, seq);
         hold.author = first.map(|first| first.entry.account);
@@ -365,7 +374,14 @@ impl Holds {
         for hold in self.all.values_mut().filter(|hold| hold.hides_something) {
             hold.is_reported =
                 hold.is_reported || hold.report_ms(cx).is_some_and(|at_ms| alarm.is_due(cx, at_ms));
-            held.extend(hold.is_reported.then(|| hold.describe(cx, chat)));
+            // Each new connection has the log checked, and a hint then counts as a record for a moment.
+            let is_overdue = matches!(hold.wait, Wait::Hint { .. })
+                && cx.online()
+                && alarm.is_due(cx, hold.began_ms + REPORT_UNANSWERED_AFTER_MS);
+            if hold.is_reported || is_overdue {
+                hold.report = Some(hold.describe(cx, chat));
+            }
+            held.extend(hold.report.clone());
         }
         held.into_iter().collect()
     }
