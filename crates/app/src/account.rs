@@ -2,7 +2,7 @@
 
 use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
 use lanternpost_identity::ProposalId;
-use lanternpost_platform::timeout;
+use lanternpost_platform::{Instant, timeout};
 use lanternpost_wire::{ClusterFile, JoinLink};
 
 use crate::device::ask;
@@ -18,6 +18,9 @@ const DECLINING: &[u8] = b"declining";
 /// How long `link` waits. Its code stays good after that.
 const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
 const MUTES_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+/// A read that took longer has waited for the cluster, and is not repeated.
+const REREAD_WITHIN: std::time::Duration = std::time::Duration::from_secs(1);
+const MAX_REREADS: usize = 3;
 const LABELS_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
 
 impl App {
@@ -136,20 +139,19 @@ impl App {
                     out.emit(Event::Warning { message }).await?;
                 }
                 let (me, index) = (self.me().await?.device, self.index().await?);
-                let lines = self.devices().await?.into_iter().map(|info| Line::Device {
+                let devices = self.read_vouched(|| self.devices(), out).await?;
+                let lines = devices.into_iter().map(|info| Line::Device {
                     device: info.device,
                     label: index.settings().label(&info.device).unwrap_or(&info.label).clone(),
                     linked_as: info.label,
                     approved_by: signers(&info.approved_by),
                     this: info.device == me,
                 });
-                self.warn_if_unvouched(out).await?;
                 out.finish(lines).await
             }
             DeviceCommand::Log => {
-                let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
-                let notices = self.relabel(notices).await?;
-                self.warn_if_unvouched(out).await?;
+                let read = || ask!(self.device, Ask::Notices, Reply::Notices(all) => all);
+                let notices = self.relabel(self.read_vouched(read, out).await?).await?;
                 out.finish(notices.into_iter().map(|notice| Line::Event(notice.into()))).await
             }
         }
@@ -238,14 +240,24 @@ impl App {
         Ok(joining.device)
     }
 
-    /// The device answers from what it holds if the cluster is slow to.
-    async fn warn_if_unvouched(&self, out: &Out) -> Result<(), Error> {
-        let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
-        if status.account_current || !self.syncs {
-            return Ok(());
+    /// Reads something of the account, and warns if the device has answered from what it holds.
+    async fn read_vouched<T, F>(&self, read: impl Fn() -> F, out: &Out) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (deadline, mut retries) = (Instant::now() + REREAD_WITHIN, 0..MAX_REREADS);
+        loop {
+            let answer = read().await?;
+            let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
+            if status.account_current || !self.syncs {
+                return Ok(answer);
+            }
+            // Another process may just have handed the home over, to a device that has yet to connect.
+            if Instant::now() > deadline || retries.next().is_none() {
+                let message = "the cluster did not answer, so this is only what this device knew";
+                return out.emit(Event::Warning { message: message.into() }).await.map(|()| answer);
+            }
         }
-        let message = "the cluster did not answer, so this is only what this device knew".into();
-        out.emit(Event::Warning { message }).await
     }
 
     pub(crate) async fn devices(&self) -> Result<Vec<DeviceInfo>, Error> {
@@ -300,6 +312,20 @@ pub(crate) fn bare(name: &str) -> String {
 mod tests {
     use super::*;
     use crate::model;
+
+    #[tokio::test]
+    async fn a_read_is_repeated_if_the_home_has_passed_to_a_device_that_has_yet_to_connect() {
+        use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+        let (looks, reads) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let status = move |_| Ok(Reply::Status(model::status(looks.fetch_add(1, Relaxed) > 0)));
+        let app = App { syncs: true, ..model::app(std::path::Path::new("unused"), status) };
+        let (out, mut lines) = Out::channel();
+        let read = || std::future::ready(Ok(reads.fetch_add(1, Relaxed)));
+        tokio::select! {
+            line = lines.recv() => panic!("{}", serde_json::to_value(line).unwrap()),
+            answer = app.read_vouched(read, &out) => assert_eq!(answer, Ok(1)),
+        }
+    }
 
     #[tokio::test]
     async fn status_without_a_sync_is_current_only_if_the_cluster_says_so() {

@@ -42,14 +42,15 @@ impl App {
         follows: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        self.try_to_catch_up(out).await?;
+        let has_synced = self.try_to_catch_up(out).await? == Outcome::Done;
         let chat = self.chat_info(chat).await?.chat;
         let (mut pulse, mut shown) = (self.device.pulse(), None);
         let news = |now: &Pulse| (now.chats, now.signals);
         loop {
             let now = pulse.borrow_and_update().clone();
-            let all =
-                self.receipts(chat, self.syncs && now.is_connected && shown.is_none()).await?;
+            // The home may have passed to another process since the sync.
+            let is_in_reach = self.syncs && (has_synced || now.is_connected);
+            let all = self.receipts(chat, is_in_reach && shown.is_none()).await?;
             if shown.replace(all.clone()).as_ref() != Some(&all) {
                 out.emit(Line::Receipts(all)).await?;
             }
