@@ -161,7 +161,7 @@ fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once
 
 /// That version had neither the rows of missed amendments nor the mark that they are whole.
 pub(super) fn make_cache_0_3_0s(world: &mut World, who: Who) {
-    for table in [200, 203] {
+    for table in [200, 247] {
         let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
         let rows = world
             .storage(who)
@@ -311,4 +311,31 @@ fn a_returned_member_passes_on_what_was_passed_to_it() {
     world.chat(bob, add(chat, "cyd"));
     world.run_for(20_000);
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last]);
+}
+
+/// Replaces the mark that a group's rows are whole with that of 0.4.0, and drops the rows.
+fn make_cache_0_4_0s(world: &mut World, who: Who, chat: ChatId) {
+    let mut batch =
+        std::collections::BTreeMap::from([([&[203][..], &chat.0].concat(), Some(Vec::new()))]);
+    for table in [200, 247] {
+        let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
+        let rows = world.storage(who).scan(Space::Cache, range, Direction::Forward, 9);
+        batch.extend(rows.expect("it is read").into_iter().map(|(key, _)| (key, None)));
+    }
+    world.storage(who).commit(Space::Cache, batch).expect("it is written");
+}
+
+#[test]
+fn a_reaction_that_every_member_read_under_0_4_0_is_passed_on() {
+    let (mut world, [ada, bob], chat) = club(51);
+    world.say(bob, "club", "at 5");
+    let first = mark(&mut world, ada, chat, 1, "+");
+    world.chat(ada, remove(chat, "bob"));
+    let last = mark(&mut world, ada, chat, 1, "-");
+    world.stop(ada);
+    make_cache_0_4_0s(&mut world, ada, chat);
+    world.restart(ada);
+    world.chat(ada, add(chat, "bob"));
+    world.run_for(20_000);
+    assert_eq!(held(&mut world, bob, chat), ["at 5".into(), first, last]);
 }

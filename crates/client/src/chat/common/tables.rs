@@ -100,7 +100,9 @@ pub enum Table {
     /// By chat: the date of the first key record that this device has read.
     Begun = 202,
     /// By chat: present once `Missed` is known to lack nothing that an earlier version read.
-    MissedChecked = 203,
+    MissedChecked = 247,
+    /// By chat: the same mark of version 0.4.0, which left reactions out.
+    MissedEditsChecked = 203,
     /// By chat and chat: a group that the account has taken up under the first one's title.
     Namesakes = 204,
     /// By chat and device: the hash of its last message, and the `n` up to which other entries follow.

@@ -1,4 +1,5 @@
 //! Versions 0.2.0 and 0.3.0 kept no signed entries, so what they read must be read again to be passed on.
+//! Version 0.4.0 neither kept reactions for that, nor took those that were passed to it.
 
 use lanternpost_wire::{ChatId, Position};
 
@@ -28,6 +29,14 @@ fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
         return false;
     }
     cx.db.put(key, &());
+    let former = Table::MissedEditsChecked.of(chat);
+    if cx.db.get::<()>(&former).is_some() {
+        cx.db.delete(former);
+        let me = cx.me().account;
+        if roster.is_member(&me) && roster.has_ever_left(&me) {
+            return true;
+        }
+    }
     // What this batch has read is not saved yet.
     let last = cx.db.get(&Table::Logs.of(chat)).map_or(0, |log: Log| log.last_message);
     let mut after = 0;
@@ -37,8 +46,7 @@ fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
             message.content.encode().and_then(|it| Amendment::of(&it)).is_some_and(|amendment| {
                 let generation = roster.generation_at(&cx.db, Position { chat, seq: message.seq });
                 let on = Position { chat, seq: amendment.on };
-                !amendment.is_reaction
-                    && roster.generation_at(&cx.db, on) > 0
+                roster.generation_at(&cx.db, on) > 0
                     && !absentees(&cx.db, roster, on, generation).is_empty()
             })
         };

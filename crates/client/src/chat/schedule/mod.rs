@@ -69,6 +69,9 @@ impl Scheduler {
         for chat in unfinished.collect::<BTreeSet<_>>() {
             scheduler.update(cx, chat, |cx, conversation, _| conversation.resume(cx));
         }
+        for chat in Table::MissedEditsChecked.chats(&cx.db) {
+            scheduler.update(cx, chat, |_, _, _| ());
+        }
         for (chat, places) in crate::chat::history::skipped::take_due(cx) {
             scheduler
                 .update(cx, chat, |cx, it, around| it.receiver(around).open_skipped(cx, &places));
