@@ -18,4 +18,4 @@ of two runs, and the highest term was 12.
 
 **A second fix.** The first waits after a start were still too short for such disks, so several terms were wasted. Nodes already tell each other how long their writes take.
 A voter now gives each term at least four writes of the quickest majority: the candidate's and a voter's, each behind another. One slow disk of three adds nothing. The four seeds
-took 4.2 to 11.8 s just before, and take 1.5 to 1.6 s, so the test's limit is now 3 s.
+took 4.2 to 11.8 s just before, and take 1.5 to 1.6 s, so the test's limit is now 3 s. The case on real processes took 6 s in one run of a debug build, and its highest term was 7.

@@ -48,6 +48,9 @@ The smaller windows were not kept. On another virtual machine, whose host was cr
 A node starts threads by its machine's CPUs, and each signal wakes them all. Unpinned on 32 idle CPUs, the reading threads took half of the nodes' time and the core thread 6%,
 and under 40 messages a second were saved from the start, by any build. So this way of holding a node to a share needs it pinned to a few CPUs. A container's quota sends no signals.
 
+The case was run four more times on a release build on the way to 0.5.0, with 0.1 of a core and a load average near 65. One was not judged, since its p99 was 8.4 s before the fault.
+In the others the p99 from 45 s after the heal was 0.7, 1.0 and 1.0 s, and the longest catch-up took 15, 31 and 8 s. An earlier build had failed it once, and we did not trace that.
+
 ## Wrong guesses
 - We first blamed the handshakes, whose thread yields to the others. They took a sixth of the CPU, and the waiting devices had theirs behind them.
 - The share of sign-ins seemed to be the cure. Alone it made the fault's own time worse: 27 to 166 messages saved a second, against 340 to 530. The starved sign-ins had been shedding load.
