@@ -58,6 +58,10 @@ pub struct Config {
     // to stop. See journal/bug-0.4-reload-stops-sends.md.
     /// Lets a witness of the last process's end stand in for [`Device::stop`](crate::Device::stop).
     pub lineage: Option<Lineage>,
+    // A home then sends after a crash while another chat's shard is down. It is off because it needs a
+    // witness of each rest, and the runtime sets it where it has one. See journal/bug-0.4-crash-stops-sends.md.
+    /// Gives each rest between sends its own id in `lineage`: see [`Device::at_rest`](crate::Device::at_rest).
+    pub counts_rests: bool,
     // It lets a test mix devices of several versions, which has no figure. It is off because a
     // program has one version. Set it only in tests. See journal/envelope.md.
     /// The newest version of the protocol that the device speaks, if not this program's.

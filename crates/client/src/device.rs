@@ -62,6 +62,8 @@ pub struct Device {
     wanted: bool,
     paused_until_ms: Option<u64>,
     announcer: Announcer,
+    /// Whether a send was open at the last commit, if rests are counted.
+    is_sending: bool,
 }
 
 impl Device {
@@ -95,7 +97,14 @@ impl Device {
             wanted: true,
             paused_until_ms: None,
             announcer: Announcer::default(),
+            is_sending: false,
         })
+    }
+
+    /// What the next process may take as [`Lineage::ended`](crate::Lineage::ended), if this one ends before its next commit.
+    pub fn at_rest(&self) -> Option<u64> {
+        let config = &self.cx.config;
+        config.lineage.filter(|_| config.counts_rests && !self.is_sending).map(|it| it.this)
     }
 
     /// The cluster that this device uses.
@@ -373,6 +382,12 @@ impl Device {
             _ => Freshness::Behind,
         };
         self.announcer.update(&mut self.cx, freshness);
+        if self.cx.config.counts_rests
+            && let Some(lineage) = &mut self.cx.config.lineage
+            && self.is_sending != self.chats.is_sending()
+        {
+            (self.is_sending, lineage.this) = (!self.is_sending, lineage.this.wrapping_add(1));
+        }
         self.cx.note_knowing_process();
         match self.cx.db.commit() {
             Ok(()) => std::mem::swap(&mut self.ready, &mut self.cx.session.outputs),

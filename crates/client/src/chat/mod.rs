@@ -177,6 +177,12 @@ impl Chats {
         })
     }
 
+    /// Whether a message may be saved without the device's knowing.
+    pub(crate) fn is_sending(&self) -> bool {
+        self.scheduler.load().messages > 0
+            || self.scheduler.active().any(|(it, _)| !it.unsettled.is_empty())
+    }
+
     pub(crate) fn is_unsettled(&self, chat: ChatId, id: MessageId) -> bool {
         self.scheduler.if_loaded(chat).is_some_and(|it| it.unsettled.contains(id))
     }

@@ -56,6 +56,9 @@ pub(super) enum Control {
 }
 
 struct Driver {
+    /// It comes first, so that it is gone before the home is unlocked.
+    #[cfg(target_os = "linux")]
+    witness: Option<super::witness::Witness>,
     device: Device,
     version: lanternpost_wire::Version,
     clock: Clock,
@@ -86,26 +89,44 @@ impl Drop for Link {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn witnessed(
+    config: crate::Config,
+    storage: &StorageOptions,
+) -> (crate::Config, Option<super::witness::Witness>) {
+    if let (StorageOptions::Home { dir, key }, None) = (storage, config.lineage)
+        && let Some((witness, ended)) = super::witness::Witness::succeed(dir, key)
+    {
+        let lineage = Some(crate::Lineage { this: rand::random(), ended });
+        return (crate::Config { lineage, counts_rests: true, ..config }, Some(witness));
+    }
+    (config, None)
+}
+
 /// Opens the device and starts its loop: as a task, or on a thread if its storage can block.
 pub(super) fn start(
     options: Options,
     on_event: OnEvent,
 ) -> Result<mpsc::UnboundedSender<Control>, Error> {
     let (seed, shaper) = (options.device_seed(), Shaper::new(&options));
-    let (storage, blocks): (Box<dyn Storage>, _) = match options.storage {
-        StorageOptions::Memory(memory) => (Box::new(memory), false),
-        StorageOptions::Home { dir, key } => (Box::new(HomeStorage::open(&dir, &key)?), true),
+    let (storage, blocks): (Box<dyn Storage>, _) = match &options.storage {
+        StorageOptions::Memory(memory) => (Box::new(memory.clone()), false),
+        StorageOptions::Home { dir, key } => (Box::new(HomeStorage::open(dir, key)?), true),
     };
     options.cluster.as_ref().map(link::trust).transpose()?;
     let mut clock = Clock::new();
     let version = options.config.version.unwrap_or_else(lanternpost_wire::next::version_from_env);
     let config = crate::Config { version: Some(version), ..options.config };
+    #[cfg(target_os = "linux")]
+    let (config, witness) = witnessed(config, &options.storage);
     let mut device = Device::open(storage, config, options.cluster, seed, clock.now_ms())?;
     device.set_online(clock.now_ms(), options.online);
 
     let (controls, control_queue) = mpsc::unbounded_channel();
     let (inbound, input_queue) = mpsc::channel(INBOUND_FRAMES);
     let driver = Driver {
+        #[cfg(target_os = "linux")]
+        witness,
         device,
         version,
         clock,
@@ -185,6 +206,15 @@ impl Driver {
         self.device.stop(self.clock.now_ms());
         // Nothing is reported any more, but the first poll commits.
         self.device.poll();
+    }
+
+    fn poll(&mut self) -> Option<Output> {
+        let output = self.device.poll();
+        #[cfg(target_os = "linux")]
+        if let Some(witness) = &mut self.witness {
+            witness.note(self.device.at_rest());
+        }
+        output
     }
 
     fn next_wake(&mut self) -> Instant {
@@ -276,7 +306,7 @@ impl Driver {
     }
 
     fn carry_out(&mut self) {
-        while let Some(output) = self.device.poll() {
+        while let Some(output) = self.poll() {
             match output {
                 Output::Dial { link, node, is_standby } => self.dial(link, node.addr, is_standby),
                 Output::Send { link, frame } => {

@@ -17,6 +17,8 @@ mod shaper;
 mod shaping;
 mod traffic;
 mod transport;
+#[cfg(target_os = "linux")]
+mod witness;
 
 pub use handle::{Client, Pending};
 pub use options::{Options, StorageOptions};

@@ -670,6 +670,32 @@ fn a_process_that_was_seen_to_end_counts_as_stopped_only_if_it_knew_its_sends() 
 }
 
 #[test]
+fn a_crash_counts_as_a_stop_only_for_the_home_that_was_last_at_rest() {
+    for (is_copy, is_in_doubt) in [(false, false), (true, false), (false, true)] {
+        let (mut world, [ada, _], club) = club(1);
+        world.config(ada).lineage = Some(lanternpost_client::Lineage { this: 100, ended: None });
+        world.config(ada).counts_rests = true;
+        world.restart(ada);
+        world.say(ada, "@bob", "first");
+        let copy = world.storage(ada).snapshot();
+        if is_in_doubt {
+            on_appends(&mut world, ada, Verdict::Drop, |_| true);
+        }
+        world.send(ada, "club", "second");
+        let ended = world.with_device(ada, |it, _| it.at_rest()).expect("it is up");
+        world.crash(ada);
+        if is_copy {
+            *world.storage(ada) = copy;
+        }
+        world.config(ada).lineage = Some(lanternpost_client::Lineage { this: 200, ended });
+        lose_shard(&mut world, vec![ada], club);
+        world.restart(ada);
+        let is_saved = world.send(ada, "@bob", "third").status == SendStatus::Saved;
+        assert_eq!(is_saved, !is_copy && !is_in_doubt);
+    }
+}
+
+#[test]
 #[should_panic(expected = "earlier messages")]
 fn known_issue_a_page_that_was_closed_long_ago_sends_while_another_shard_is_down() {
     let (mut world, [ada, _], club) = club(1);
