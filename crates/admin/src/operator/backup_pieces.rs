@@ -26,6 +26,23 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 /// How often lost pieces are asked for again, since a sender or a disk may have brought them back.
 const SEEK_EVERY: Duration = Duration::from_secs(10);
 
+/// A worker leaves a node that took this long over an answer, if another took under a quarter of that.
+const SLOW: Duration = Duration::from_millis(250);
+
+/// How long each node last took over one kind of question.
+#[derive(Default)]
+struct Pace(BTreeMap<NodeId, Duration>);
+
+impl Pace {
+    /// Notes an answer, and returns the place among `nodes` of one to move to. An untried one counts as prompt.
+    fn better(&mut self, node: NodeId, took: Duration, nodes: &[NodeId]) -> Option<usize> {
+        self.0.insert(node, took);
+        let times = nodes.iter().map(|it| self.0.get(it).copied().unwrap_or_default());
+        let (place, best) = times.enumerate().min_by_key(|it| it.1)?;
+        (took >= SLOW && 4 * best < took).then_some(place)
+    }
+}
+
 /// Its threads end when it is dropped.
 pub(super) struct PieceCopier(Arc<Shared>);
 
@@ -58,6 +75,8 @@ struct State {
     /// The shards whose lost pieces are to be asked for, and when that was last decided.
     seeking: BTreeSet<ShardId>,
     sought: Option<Instant>,
+    pages: Pace,
+    pieces: Pace,
     progressed: Option<Instant>,
     error: Option<String>,
     has_ended: bool,
@@ -331,7 +350,9 @@ impl Worker {
     }
 
     fn file_log(&mut self, shard: ShardId, after: u64) -> Result<FileLog> {
-        let reply = self.line()?.ask(&Order::Inquire(vec![Inquiry::FileLog(shard, after)]))?;
+        let (line, asked) = (self.line()?, Instant::now());
+        let reply = line.ask(&Order::Inquire(vec![Inquiry::FileLog(shard, after)]))?;
+        self.leave_if_slow(asked.elapsed(), |state| &mut state.pages);
         if let Reply::Outcomes(mut outcomes, ..) = reply
             && let Some(Outcome::FileLog(page)) = outcomes.pop().transpose()?
         {
@@ -345,14 +366,25 @@ impl Worker {
         if self.shared.pieces.has(&name)? {
             return Ok(true);
         }
-        let line = self.line()?;
+        let (line, asked) = (self.line()?, Instant::now());
         if let reply @ (Reply::Lost | Reply::Unreadable) = line.ask(&Order::Piece(name))? {
             self.shared.pieces.note_loss(&name, matches!(reply, Reply::Unreadable))?;
             return Ok(false);
         }
         let bytes = read_chunk(&mut line.stream)?.unwrap_or_default();
+        self.leave_if_slow(asked.elapsed(), |state| &mut state.pieces);
         ensure!(name.fits(&bytes), "a node sent a damaged piece");
         self.shared.pieces.write(&name, &bytes).map(|()| true)
+    }
+
+    fn leave_if_slow(&mut self, took: Duration, pace: fn(&mut State) -> &mut Pace) {
+        let mut state = self.shared.state();
+        let nodes = Vec::from_iter(state.nodes.keys().copied());
+        if let Some(&(node, _)) = state.sockets.get(&thread::current().id())
+            && let Some(turn) = pace(&mut state).better(node, took, &nodes)
+        {
+            (self.line, self.turn) = (None, turn);
+        }
     }
 
     fn line(&mut self) -> Result<&mut Line> {
@@ -368,5 +400,20 @@ impl Worker {
         };
         let line = self.line.take().map_or_else(open, Ok)?;
         Ok(self.line.insert(line))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_leaves_a_slow_node_unless_all_are_slow() {
+        let mut pace = Pace::default();
+        let mut answer = |node, ms| pace.better(node, Duration::from_millis(ms), &[1, 2]);
+        assert_eq!(answer(1, 100), None);
+        assert_eq!(answer(1, 900), Some(1));
+        assert_eq!(answer(2, 800), None);
+        assert_eq!(answer(2, 4_000), Some(0));
     }
 }

@@ -1,6 +1,6 @@
 //! Raising the cluster's active version.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use lanternpost_server::control::{Order, Report};
@@ -11,6 +11,8 @@ use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator};
 
 /// How long the nodes have to answer, and then to hear of the new version.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than nodes take to call a backup stopped.
+const FORGETTING: Duration = Duration::from_secs(10);
 
 impl ClusterStatus {
     fn members(&self) -> impl Iterator<Item = &NodeStatus> {
@@ -25,12 +27,16 @@ impl ClusterStatus {
         self.reports().map(|report| report.status.version).max()
     }
 
-    /// The nodes and the backup, if they are known not to speak `version`.
-    fn older_than(&self, version: Version) -> Option<String> {
-        let is_older = |it: &&NodeStatus| {
+    fn older_nodes(&self, version: Version) -> impl Iterator<Item = &NodeStatus> {
+        let is_older = move |it: &&NodeStatus| {
             it.is_other_version || it.report.iter().any(|it| it.status.version < version)
         };
-        let nodes = self.members().filter(is_older).map(|node| node.info.name.as_str());
+        self.members().filter(is_older)
+    }
+
+    /// The nodes and the backup, if they are known not to speak `version`.
+    fn older_than(&self, version: Version) -> Option<String> {
+        let nodes = self.older_nodes(version).map(|node| node.info.name.as_str());
         let backup = self.reports().flat_map(|report| report.backup_version).any(|it| it < version);
         let names = Vec::from_iter(nodes.chain(backup.then_some("the backup"))).join(", ");
         (!names.is_empty()).then(|| format!("these still run an older release: {names}"))
@@ -59,6 +65,23 @@ impl ClusterStatus {
     }
 }
 
+/// Those that don't speak `version`. Nodes go on naming a backup for a while after it was replaced.
+fn still_older(
+    mut status: ClusterStatus,
+    version: Version,
+    mut look: impl FnMut() -> Result<ClusterStatus>,
+) -> Result<Option<String>> {
+    let started = Instant::now();
+    while status.older_nodes(version).next().is_none()
+        && status.older_than(version).is_some()
+        && started.elapsed() < FORGETTING
+    {
+        std::thread::sleep(Duration::from_millis(200));
+        status = look()?;
+    }
+    Ok(status.older_than(version))
+}
+
 impl Operator {
     /// Activates the newest version that this program or any node speaks, and waits until every node has
     /// stored that. Returns the active version before and after.
@@ -70,7 +93,7 @@ impl Operator {
             status.newest_version() <= Some(own),
             "nothing was changed, since this program is older than the nodes'; upgrade it first"
         );
-        if let Some(older) = status.older_than(own) {
+        if let Some(older) = still_older(status, own, || self.status())? {
             bail!("nothing was changed, since {older}");
         }
         if before < own {
@@ -111,5 +134,23 @@ mod tests {
         assert!(
             ClusterStatus::of(1, None, [(1, node)].into()).older_than(4).unwrap().ends_with("n1")
         );
+    }
+
+    #[test]
+    fn a_follower_that_has_just_been_replaced_is_not_called_old() {
+        let status = |backup_version| {
+            let info =
+                NodeInfo { id: 1, name: "n1".into(), addr: String::new(), zone: String::new() };
+            let mut report = Report { backup_version, ..Report::default() };
+            report.status.version = 5;
+            let (state, report) = (Some(NodeState::Active), Some(report));
+            ClusterStatus::of(
+                1,
+                None,
+                [(1, NodeStatus { state, report, ..unasked_node(&info) })].into(),
+            )
+        };
+        assert!(status(Some(4)).older_than(5).is_some());
+        assert_eq!(still_older(status(Some(4)), 5, || Ok(status(Some(5)))).unwrap(), None);
     }
 }

@@ -226,3 +226,22 @@ fn a_running_follower_copies_the_bucket_once_it_is_no_longer_skipped() {
     restart_with(&mut cluster, &[0], &garage.s3);
     wait_until("the follower has the pieces", || pieces_in(&cluster.backup_dir()).len() == 2);
 }
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn a_node_is_removed_only_once_its_files_are_in_the_other_nodes_garage() {
+    let (garages, mut cluster) = (
+        [(); 2].map(|()| Garage::new()),
+        Cluster::with(1, |options| {
+            (options.replicas, options.tuning.copy_bytes_per_s) = (1, 2 << 20);
+        }),
+    );
+    restart_with(&mut cluster, &[0], &garages[0].s3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    (0..10).for_each(|_| uploader.send(&cluster, 0).unwrap());
+    let new = cluster.add_node().unwrap();
+    restart_with(&mut cluster, &[new], &garages[1].s3);
+    cluster.wait_ready(PATIENCE).unwrap();
+    cluster.drain(&[0], PATIENCE).unwrap();
+    uploader.check(&cluster, new).unwrap();
+}

@@ -9,7 +9,7 @@ use crate::commands::{Shell, free_addr};
 use crate::raw::{get, metric, tcp};
 use crate::world::{Cluster, PATIENCE, People, wait_until};
 
-fn passes(cluster: &Cluster, node: usize, check: &str) -> bool {
+pub fn passes(cluster: &Cluster, node: usize, check: &str) -> bool {
     get(tcp(&cluster.nodes()[node].http), &format!("/health/{check}")).starts_with("HTTP/1.1 200")
 }
 

@@ -9,6 +9,7 @@ mod connecting;
 mod decisions;
 mod declarations;
 mod detours;
+mod eager_operator;
 mod failures;
 mod file_backups;
 mod files;
