@@ -55,7 +55,7 @@ fn a_folder_that_a_single_backup_began_retires_the_one_at_its_path() {
 
 #[test]
 fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated() {
-    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let (mut cluster, shell) = (Cluster::with(1, |options| options.replicas = 1), Shell::new());
     let (folder, other) = (cluster.dir().join("operator"), cluster.dir().join("other"));
     let (operator, (tell, events)) = (Operator::open(&folder).unwrap(), std::sync::mpsc::channel());
     cluster.follow(PATIENCE).unwrap();
@@ -68,5 +68,6 @@ fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated
     shell.fails(&format!("{command} status"), "");
     let retire = format!("{command} retire-backup {}", cluster.backup_dir().display());
     (0..2).for_each(|_| drop(shell.run(&retire)));
+    wait_until("all is well", || shell.output(&format!("{command} status")).status.success());
     shell.fails(&format!("{command} retire-backup elsewhere"), "no follower is listed");
 }
