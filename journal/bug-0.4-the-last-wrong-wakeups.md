@@ -13,6 +13,8 @@
 
 We weighed a margin of some seconds in place of the new field. It would wake a phone for a message that it had just read, whenever its read mark was its last call. Devices of 0.4.0 name no push, so their calls count as before.
 
+Our first fix for former contacts silenced an old friend, as a model that tested it found. Up to version 4, a removed device's message was recorded as a mere acceptance. So a chat is now a request again only if it was one when it was accepted under version 5, which `a_friend_whom_only_a_device_removed` shows. Earlier contacts go on waking after their removal.
+
 A thief who mutes chats behind the app's back and then removes its own device now leaves those mutes until a subscribed device syncs. The removal's alert still wakes every device.
 
 **Cost.** A call is 9 bytes longer, and a gateway keeps up to 16 hashes for a subscribed device's connection. Nothing was timed.

@@ -161,10 +161,15 @@ impl World {
 
     /// As [`new`](Self::new), with any shape of cluster.
     pub fn with(seed: u64, setup: Setup) -> Self {
+        Self::founded_by(lanternpost_wire::VERSION, seed, setup)
+    }
+
+    /// The same, with nodes whose program is of `version`.
+    pub fn founded_by(version: lanternpost_wire::Version, seed: u64, setup: Setup) -> Self {
         let mut world = Self {
             weather: Weather::default(),
             timeout_ms: 10_000,
-            version: lanternpost_wire::VERSION,
+            version,
             trace: std::env::var_os("SIM_TRACE").is_some(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             setup,

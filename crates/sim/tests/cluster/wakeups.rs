@@ -707,3 +707,30 @@ fn known_issue_a_wakeup_outlasts_a_stop_of_all_its_replicas() {
     world.node_ids().into_iter().for_each(|node| world.start_node(node));
     assert_eq!(woken(&mut world, phone, 60_000).len(), 1, "it was never woken");
 }
+
+#[test]
+fn a_friend_whom_only_a_device_removed_before_the_upgrade_wrote_to_wakes_after_an_unblock() {
+    let mut world = World::founded_by(4, 22, Setup::default());
+    let [old, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "hello");
+    world.say(old, "@bob", "hello");
+    let phone = world.link(&[old]);
+    world.remove(&[phone], old);
+    world.run_for(10_000);
+    for node in world.node_ids() {
+        world.kill_node(node);
+        world.install(node, 5);
+        world.start_node(node);
+        world.run_for(3_000);
+    }
+    assert!(world.activate(1, 5));
+    world.run_for(3_000);
+    world.subscribe(phone);
+    let account = world.keys(bob).0;
+    for stance in [Stance::Blocked, Stance::Stranger, Stance::Known, Stance::Stranger] {
+        world.call(phone, Command::SetStance { account, stance, turn: u64::MAX }).unwrap();
+    }
+    sleep(&mut world, phone);
+    world.say(bob, "@ada", "call me");
+    assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
+}

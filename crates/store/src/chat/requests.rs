@@ -198,6 +198,12 @@ impl Chats {
         if version >= 5 && is_direct && (before.is_accepted || before.muted_at > Some(0)) {
             access.later.cut_writer = access.later.cut_writer.max(CutWriter::Possible);
         }
+        if let Consent::Stance(Taken { other, stance: Stance::Known, .. }) = consent
+            && (version >= 5 && is_direct && !is_answered)
+            && self.circles.load(chat, kv).is_none_or(|it| it.screen.is_alone(&other))
+        {
+            access.later.cut_writer = CutWriter::Never;
+        }
         if let Some(circle) = self.circles.load(chat, kv) {
             circle.edit().screen.heed(account, access.later.wishes);
         }
@@ -210,7 +216,7 @@ impl Chats {
         }
         key.put(kv, &access);
         if let Consent::Stance(Taken { other, .. }) = consent
-            && (version >= 5 && is_direct && before.is_accepted)
+            && (before.is_accepted && access.later.cut_writer == CutWriter::Never)
             && !self.is_answered(chat, account, kv)
             && let Some(circle) = self.circles.load(chat, kv)
         {

@@ -296,6 +296,8 @@ pub(super) enum CutWriter {
     /// An acceptance has ended, and up to version 4 such a message was recorded as one.
     Possible,
     Known,
+    /// It was still a request when it was accepted under version 5, and no writer has been cut since.
+    Never,
 }
 
 impl Row for LaterAccess {
