@@ -258,6 +258,9 @@ pub enum Command {
     /// Replaces a chat's draft.
     #[command(skip)]
     KeepDraft { chat: String, draft: Draft },
+    /// Gives the key of the forward that `copy` describes, which is `key` if it has none. Without `key`, forgets it.
+    #[command(skip)]
+    ForwardKey { copy: String, key: Option<String> },
     /// Lists the drafts.
     #[command(skip)]
     Drafts,
@@ -761,6 +764,7 @@ impl Command {
                 | Self::Queue(_)
                 | Self::KeepDraft { .. }
                 | Self::Drafts
+                | Self::ForwardKey { .. }
                 | Self::Seen { .. }
                 | Self::CatchUp
         )

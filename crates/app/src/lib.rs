@@ -32,6 +32,7 @@ mod drafts;
 mod entrusting;
 mod files;
 mod flags;
+mod forward_keys;
 #[doc(hidden)]
 pub mod fuzzing;
 mod groups;
@@ -232,6 +233,7 @@ impl App {
                 self.discard(id, unless_in_doubt, out).await
             }
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
+            Command::ForwardKey { copy, key } => self.keep_forward_key(&copy, key, out).await,
             Command::Drafts => self.list_drafts(out).await,
             Command::Sync(from) => for_scripts(|| self.sync(from, out)).await,
             Command::Watch(from) => for_scripts(|| self.join_and_watch(from, out)).await,

@@ -41,6 +41,9 @@ pub enum Line {
     Kit {
         kit: String,
     },
+    ForwardKey {
+        key: String,
+    },
     PushKey {
         key: String,
     },

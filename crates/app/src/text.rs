@@ -140,7 +140,7 @@ impl Display for Line {
                 (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
             }
             Self::Unconfirmed { shares, .. } => f.write_str(&shares.join("\n")),
-            Self::PushKey { key } => f.write_str(key),
+            Self::PushKey { key } | Self::ForwardKey { key } => f.write_str(key),
             Self::Notification(it) => write!(f, "{}: {}", Safe(&it.title), Safe(&it.body)),
             Self::Kit { kit } => f.write_str(kit),
             Self::Linking { code, .. } => {

@@ -89,6 +89,10 @@ test("a forward that is tried again after a reload makes one copy, and a later o
   await answerOnce(page, "forward", { status: "unconfirmed" }, true);
   await forward();
   await page.getByText("Not confirmed yet").waitFor();
+  // A new `ui` has a new origin, and so nothing that the browser stored but its token.
+  await page.evaluate(() => {
+    for (const key of Object.keys(localStorage)) if (key !== "token") localStorage.removeItem(key);
+  });
   await page.reload();
   for (const count of [2, 3]) {
     await forward();
