@@ -117,3 +117,21 @@ fn one_conversation_is_confirmed_by_its_own_shard_alone() {
         assert_eq!(world.shown(bob), ["news"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it waits for the founder")]
+fn known_issue_a_new_member_reads_a_group_whose_founders_shard_is_down() {
+    let (mut world, [ada, bob, cyd]) = people(61);
+    let chat = world.create_group(ada, "club", &["cyd"]);
+    world.stop(bob);
+    world.chat(ada, add(chat, "bob"));
+    world.say(cyd, "club", "from cyd");
+    let hers = world.keys(ada).0;
+    let is_hers =
+        move |it: &Request| matches!(it, Request::Facts { account, .. } if *account == hers);
+    let failed = fail(&mut world, bob, is_hers);
+    world.restart(bob);
+    world.run_for(10_000);
+    assert!(failed.get() > 0);
+    assert_eq!(world.shown(bob), ["from cyd"], "it waits for the founder");
+}
