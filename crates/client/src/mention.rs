@@ -2,6 +2,9 @@
 
 use lanternpost_identity::is_valid_name;
 
+/// These begin a part of a link, although their last marks often end one.
+const OPENERS: [&str; 3] = ["/?", "=\"", "='"];
+
 /// Whether `text` mentions the account with this name. An e-mail address or a link mentions no one.
 pub fn mentions(text: &str, name: &str) -> bool {
     words(text).any(|word| {
@@ -22,7 +25,7 @@ fn bare(word: &str) -> &str {
 /// What follows each `@` that begins a word. Scripts without spaces may stand right beside it.
 fn words(text: &str) -> impl Iterator<Item = &str> {
     let ends_link =
-        |it: char| it.is_whitespace() || ",)]}>\"«»".contains(it) || it >= '\u{2000}' && it != '＠';
+        |it: char| it.is_whitespace() || ",)]}>«»".contains(it) || it >= '\u{2000}' && it != '＠';
     text.split(ends_link).flat_map(around_link).flat_map(words_of_run)
 }
 
@@ -30,7 +33,10 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 fn around_link(run: &str) -> [&str; 2] {
     let (before, link) = run.split_once("://").unwrap_or((run, ""));
     let mut signs = link.match_indices(['@', '＠']).map(|(at, _)| link.split_at(at));
-    let end = signs.find(|(link, _)| link.ends_with(['.', '!', '?', ';', '\'']));
+    let end = signs.find(|(link, _)| {
+        link.ends_with(['.', '!', '?', ';', '\'', '"'])
+            && !OPENERS.iter().any(|it| link.ends_with(it))
+    });
     [before, end.map_or("", |(_, after)| after)]
 }
 
@@ -84,6 +90,8 @@ mod tests {
         ] {
             assert!(mentions(text, "jos") && mentions_anyone(text), "{text}");
         }
-        assert!(!mentions_anyone("https://a.example/find?q=by:@jos"));
+        for path in ["find?q=by:@jos", "?@jos", "a?q=\"@jos\""] {
+            assert!(!mentions_anyone(&format!("https://a.example/{path}")), "{path}");
+        }
     }
 }

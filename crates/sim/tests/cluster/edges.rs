@@ -196,7 +196,7 @@ fn a_key_that_0_2_0_left_in_doubt_keeps_its_id_after_a_restore() {
 }
 
 /// How a send that was shown ends after a rollback, which may lose its sender's message before it too.
-fn end_after_a_rollback(loses_more: bool, behind_ms: i64) -> Vec<SendStatus> {
+fn end_after_a_rollback(loses_more: bool, skips: bool, behind_ms: i64) -> Vec<SendStatus> {
     let (mut world, [ada, bob, _], _) = club(16);
     let earlier = world.copy_disks();
     world.say(ada, "club", "before");
@@ -212,10 +212,11 @@ fn end_after_a_rollback(loses_more: bool, behind_ms: i64) -> Vec<SendStatus> {
     world.crash(ada);
     world.release();
     world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -behind_ms));
-    if loses_more {
-        world.roll_back(earlier)
+    let disks = if loses_more { earlier } else { later };
+    if skips {
+        world.roll_back_and_skip(disks)
     } else {
-        world.roll_back_and_skip(later)
+        world.roll_back(disks)
     }
     world.restart(ada);
     world.run_for(30_000);
@@ -224,18 +225,25 @@ fn end_after_a_rollback(loses_more: bool, behind_ms: i64) -> Vec<SendStatus> {
 
 #[test]
 fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_before_it() {
-    assert_eq!(end_after_a_rollback(true, 0), [SendStatus::Unconfirmed]);
+    assert_eq!(end_after_a_rollback(true, false, 0), [SendStatus::Unconfirmed]);
 }
 
 #[test]
 fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
-    let ends = end_after_a_rollback(false, 0);
+    let ends = end_after_a_rollback(false, true, 0);
     assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
 }
 
 #[test]
 fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_set_the_clocks_back() {
-    assert_eq!(end_after_a_rollback(false, 3_600_000), [SendStatus::Unconfirmed]);
+    assert_eq!(end_after_a_rollback(false, true, 3_600_000), [SendStatus::Unconfirmed]);
+}
+
+#[test]
+#[should_panic(expected = "a message that was shown is called refused")]
+fn known_issue_a_send_that_was_shown_is_not_refused_after_a_rollback_that_skips_nothing() {
+    let ends = end_after_a_rollback(false, false, 0);
+    assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
 }
 
 /// The sender and every disk end as in the story above. Only a later send can be refused.
