@@ -9,3 +9,6 @@
 | A removed device left its account's groups, and so passed their admin posts on. | Every departure passed. | A leaving waits. Removing others still works, since an owner may need that. | `a_device_in_quarantine_gives_no_group_away` |
 
 **Cost.** An account of three or more devices now waits for its last sleeper, as one of two always did.
+
+A model that tested these fixes found two faults. An account of one fact makes no such call, so its device of 0.4.0 never checked in. Its sign-in counts again (`the_only_device_of_0_4_0`).
+And removing the second of two witnesses ended no quarantine, since two still had to check in. Only a replacement of the shares now needs that (`a_device_whose_link_was_lost_helps`).

@@ -9,7 +9,7 @@ But waiting is right in both cases. The rule is [S10](../crates/identity/README.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Who vouches for an account? | Two of the backup's members, and all that are still members | One device: the thief's looks like any other. Two alone, which we had at first: [the second may have missed the removal](bug-0.4-quarantine-ends-too-early.md). Any two members: a thief could give back a lost link of its accomplice. |
+| Who vouches for an account? | Each of the backup's members that is still one. For the shares, at least two. | One device: the thief's looks like any other. Two alone, which we had at first: [the second may have missed the removal](bug-0.4-quarantine-ends-too-early.md). Any two members: a thief could give back a lost link of its accomplice. |
 | What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
 | What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
 | Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |

@@ -168,16 +168,6 @@ fn limit_a_group_goes_on_without_the_only_member_who_knows_of_a_lost_removal() {
 
 #[test]
 fn devices_of_0_4_0_end_a_quarantine_by_syncing() {
-    let age = |world: &mut World| {
-        world.filter(|_, frame| {
-            match frame {
-                Frame::Up(Call { request: Request::SignIn(it), .. }) => it.checks_in = None,
-                Frame::Up(Call { request: it @ Request::CheckIn(_), .. }) => *it = Request::Ping,
-                _ => {}
-            }
-            Verdict::Pass
-        })
-    };
     let (mut world, [phone, laptop, _], _) = with_a_sleeper(6);
     age(&mut world);
     connect_once(&mut world, laptop);
@@ -409,4 +399,59 @@ fn a_recovery_by_replaced_shares_empties_no_account_after_a_second_restore() {
     connect_once(&mut world, thief);
     world.restart(ada);
     assert!(world.call(ada, Command::Sync).is_ok(), "her device is out");
+}
+
+/// Has every device act as one of 0.4.0.
+fn age(world: &mut World) {
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Up(Call { request: Request::SignIn(it), .. }) => it.checks_in = None,
+            Frame::Up(Call { request: it @ Request::CheckIn(_), .. }) => *it = Request::Ping,
+            _ => {}
+        }
+        Verdict::Pass
+    })
+}
+
+#[test]
+fn the_only_device_of_0_4_0_of_an_unchanged_account_links_another_without_a_wait() {
+    let (mut world, [phone], _) = ada_with(17);
+    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
+    age(&mut world);
+    restore(&mut world, &backup);
+    world.sync(phone);
+    world.run_for(180_000);
+    let laptop = world.link(&[phone]);
+    world.say(bob, "@ada", "after");
+    assert!(has_read(&mut world, laptop, "after"));
+}
+
+#[test]
+fn a_device_whose_link_was_lost_helps_to_end_a_quarantine_by_a_removal() {
+    let (mut world, [laptop, broken], _) = ada_with(18);
+    world.sign_up("bob");
+    let (backup, remove) = (world.back_up(), removal(&mut world, broken));
+    world.crash(broken);
+    let phone = world.link(&[laptop]);
+    restore(&mut world, &backup);
+    [laptop, phone].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
+    world.run_for(10_000);
+    assert!(is_saved(&mut world, laptop, "@bob", "after"));
+}
+
+#[test]
+#[should_panic = "the thief has removed a member"]
+fn known_issue_a_device_whose_removal_was_lost_removes_a_groups_member_in_quarantine() {
+    let (mut world, [phone, stolen], _) = ada_with(19);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
+    let chat = world.create_group(stolen, "club", &["bob"]).into();
+    world.stop(stolen);
+    let (backup, people) = (world.back_up(), vec![Person::Name("bob".into())]);
+    world.change(&[phone], remove);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.restart(stolen);
+    world.call(stolen, Command::Chat(ChatCommand::RemoveFromGroup { chat, people })).ok();
+    connect_once(&mut world, phone);
+    assert!(is_saved(&mut world, bob, "club", "after"), "the thief has removed a member");
 }

@@ -75,10 +75,14 @@ impl Roll {
     }
 
     /// Any witness that stays away may be the only one that knows of a lost change.
-    fn is_vouched_for(&self, journal: &Journal) -> bool {
+    fn awaits_a_witness(&self, journal: &Journal) -> bool {
         let is_awaited = |&it: &DeviceId| journal.is_member(it) && !self.is_present(it);
-        self.row.was_vouched_for
-            || self.has_two(|_| true) && !self.row.witnesses.iter().any(is_awaited)
+        !self.row.was_vouched_for && self.row.witnesses.iter().any(is_awaited)
+    }
+
+    /// Removing the other witnesses is not enough for this, since a thief would do just that.
+    fn is_vouched_for(&self, journal: &Journal) -> bool {
+        self.row.was_vouched_for || self.has_two(|_| true) && !self.awaits_a_witness(journal)
     }
 
     /// Whether a device that one voter links alone has a vote. A witness with none may be an accomplice.
@@ -104,7 +108,7 @@ impl Roll {
         let is_alone = journal.members().len() == 1;
         self.call
             .quarantine
-            .filter(|_| !(is_alone || self.row.has_used_shares || self.is_vouched_for(journal)))
+            .filter(|_| !(is_alone || self.row.has_used_shares) && self.awaits_a_witness(journal))
     }
 
     pub fn attendance(&self, device: DeviceId, journal: &Journal, kv: &Kv) -> Attendance {

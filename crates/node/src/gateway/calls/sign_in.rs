@@ -88,10 +88,15 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
+                // With one fact, no call of a sync tells that the device has given anything back.
+                let is_unchanged = welcome.facts == 1;
                 let owes_groups = welcome.attendance.is_some_and(|it| it.owes_groups);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
                 if owes_groups {
                     self.check_in_if_silent(cx, conn, CheckIn::Groups);
+                }
+                if is_unchanged {
+                    self.check_in_if_silent(cx, conn, CheckIn::Account);
                 }
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);
