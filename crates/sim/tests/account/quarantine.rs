@@ -3,7 +3,7 @@
 use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, SendStatus};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Call, Request};
+use lanternpost_wire::{Answer, Call, FromNode, Request};
 
 use crate::restores::restore;
 use crate::{ada_with, removal};
@@ -406,7 +406,9 @@ fn age(world: &mut World) {
     world.filter(|_, frame| {
         match frame {
             Frame::Up(Call { request: Request::SignIn(it), .. }) => it.checks_in = None,
-            Frame::Up(Call { request: it @ Request::CheckIn(_), .. }) => *it = Request::Ping,
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(it)), .. }, _) => {
+                it.attendance = None
+            }
             _ => {}
         }
         Verdict::Pass
@@ -440,18 +442,15 @@ fn a_device_whose_link_was_lost_helps_to_end_a_quarantine_by_a_removal() {
 }
 
 #[test]
-#[should_panic = "the thief has removed a member"]
-fn known_issue_a_device_whose_removal_was_lost_removes_a_groups_member_in_quarantine() {
-    let (mut world, [phone, stolen], _) = ada_with(19);
-    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
-    let chat = world.create_group(stolen, "club", &["bob"]).into();
-    world.stop(stolen);
-    let (backup, people) = (world.back_up(), vec![Person::Name("bob".into())]);
-    world.change(&[phone], remove);
-    world.crash(phone);
+fn an_admins_devices_of_0_4_0_that_stay_connected_end_their_groups_quarantine() {
+    let (mut world, [phone, _], _) = ada_with(19);
+    let [bob, cyd, dee] = ["bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
+    world.create_group(phone, "club", &["bob", "cyd", "dee"]);
+    world.say(bob, "club", "before");
+    [cyd, dee].into_iter().for_each(|who| world.stop(who));
+    let backup = world.back_up();
+    age(&mut world);
     restore(&mut world, &backup);
-    world.restart(stolen);
-    world.call(stolen, Command::Chat(ChatCommand::RemoveFromGroup { chat, people })).ok();
-    connect_once(&mut world, phone);
-    assert!(is_saved(&mut world, bob, "club", "after"), "the thief has removed a member");
+    world.run_for(360_000);
+    assert!(is_saved(&mut world, bob, "club", "after"));
 }

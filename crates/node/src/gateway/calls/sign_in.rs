@@ -46,6 +46,7 @@ impl Gateway {
             quarantine: None,
             owes_check_in: false,
             is_silent: checks_in != Some(true),
+            is_checked_in: false,
             is_overtaken: false,
             has_missed: false,
             epochs: Vec::new(),
@@ -174,7 +175,9 @@ impl Gateway {
         let (Some(user), Ok(shards)) = (user, cx.cluster.shards()) else { return };
         let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
         let is_due = match subject {
-            CheckIn::Account => user.owes_check_in && std::mem::take(&mut user.is_silent),
+            CheckIn::Account => {
+                user.owes_check_in && !std::mem::replace(&mut user.is_checked_in, true)
+            }
             CheckIn::Groups => user.takes_pushes(),
         };
         if is_due {
@@ -262,6 +265,8 @@ impl Gateway {
         for conn in due {
             if self.sessions.user(conn).is_some_and(|user| user.trust == Trust::Lapsed) {
                 self.check_role(cx, conn);
+            } else {
+                self.check_quarantine(cx, conn);
             }
         }
     }

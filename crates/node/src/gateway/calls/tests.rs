@@ -80,6 +80,7 @@ fn connect(
     let user = User {
         quarantine: None,
         is_silent: false,
+        is_checked_in: false,
         owes_check_in: false,
         account: ACCOUNT,
         key: DeviceId::default().key(),
