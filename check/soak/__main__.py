@@ -19,6 +19,7 @@ from check.soak.judge.model import Model
 from check.soak.judge.verdicts import TITLES
 
 ALL = [*play.SCHEDULED, *play.THROUGHOUT]
+MAIN_PROMISES = [f"P{number}" for number in range(1, 13)]
 SETS = {
     "all": ALL,
     "churn": play.THROUGHOUT,
@@ -68,6 +69,9 @@ def conclude(folder: Path, args: argparse.Namespace) -> int:
     obstacles = judge.obstacles(recorded)
     if args.plant is not None and (missed := plants.prove(model, verdicts, args.plant)):
         obstacles.append(f"no planted fault was caught for {', '.join(missed)}")
+    missing = [name for name in MAIN_PROMISES if not verdicts.cases[name]]
+    if missing and not args.judge and set(ALL) <= set(args.faults):
+        obstacles.append(f"a run with every fault never exercised {', '.join(missing)}")
     for obstacle in obstacles:
         print(f"not judged: {obstacle}")
     return 1 if any(verdicts.evidence.values()) else 2 if obstacles else 0

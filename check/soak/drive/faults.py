@@ -280,7 +280,7 @@ def twin(world: World, dice: random.Random) -> None:
 
 
 def roll_back_all(world: World, dice: random.Random) -> None:
-    """Every disk is put back by hand. What came since may be lost, but nothing after that."""
+    """Every machine reboots onto an old disk. What came since may be lost, but nothing later."""
     cluster = world.cluster
     with world.losses.alone(), harm(world, "roll_back_all"):
         since = now()
@@ -293,6 +293,7 @@ def roll_back_all(world: World, dice: random.Random) -> None:
         kill_together(cluster.nodes)
         until = now()
         for node in cluster.nodes:
+            node.reboot()
             node.put_disk_back()
             node.start()
         if not cluster.whole(10):  # The nodes may notice, and wait for an operator.

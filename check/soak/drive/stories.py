@@ -18,8 +18,8 @@ from check.soak.drive.faults import Fault, harm, some, tell
 from check.soak.drive.home import Home
 from check.soak.drive.world import Person, World, each, must, succeed
 
-FOLLOWER_LAG_S = 5
-"""A following backup may lack 2 s. Three more are allowed for a busy machine."""
+FOLLOWER_LAG_S = 2
+"""What a following backup may lack (N3)."""
 
 
 @contextlib.contextmanager
