@@ -24,7 +24,7 @@ A WebP's orientation is read with a limit.
 **What went wrong.** The first version of the fix lost two things that the search for patterns had caught: Apple's timed track of positions, and XMP's `shotLocation`.
 A model that tested the fix found both. The first is now refused, and the second is removed. It also found places that no release had removed: in a drone's subtitles, and in the frames of a Motion JPEG video. Videos with such tracks are refused too. Reading the samples would refuse fewer, but subtitles spell a position in any way they like, so that would be a search for patterns again.
 
-A model that tested clients found that a song called "Gratitude" lost its title, and that a text which began with "GIF89a" was blanked. The sign is now the whole word, a work's title and artists are never judged, and a file with no zero byte is no picture.
+A model that tested clients found that a song called "Gratitude" lost its title, and that a text which began with "GIF89a" was blanked. The sign is now the whole word, a file with only sound loses nothing but its position, and a file with no zero byte is no picture. A first version spared every title and refused every track of chapters. A model that tested it found that podcasts were refused, and that a video kept a place in its title.
 
 **Tests.** `client/tests/location.rs`, the tests of `on_disk.rs`, and `a_webp_whose_chunk_claims_gigabytes_is_sent_in_little_memory`.
 

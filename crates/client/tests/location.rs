@@ -212,12 +212,28 @@ fn a_video_in_mpeg_4s_own_codec_is_sent() {
     remove_location(&mut mpeg_4_video(0x20, b"frames")).unwrap();
 }
 
+/// A file with one track of `handler`'s kind, that track's description, and `tag` in its list.
+fn tagged(handler: &[u8; 4], format: &[u8; 4], tag: &[u8; 4]) -> Vec<u8> {
+    let table = boxed(b"stsd", &[&[0; 8], &boxed(format, &[0; 8])[..]].concat());
+    let handler = boxed(b"hdlr", &[&[0; 8], &handler[..]].concat());
+    let media = boxed(b"mdia", &[handler, boxed(b"minf", &boxed(b"stbl", &table))].concat());
+    let tag = boxed(tag, &boxed(b"data", b"\0\0\0\x01\0\0\0\0Latitude 48.8584"));
+    let tags = boxed(b"meta", &[vec![0; 4], boxed(b"ilst", &tag)].concat());
+    video(b"media", &[boxed(b"trak", &media), boxed(b"udta", &tags)].concat())
+}
+
 #[test]
 fn peoples_own_words_are_no_place() {
-    let title = boxed(b"\xa9nam", &boxed(b"data", b"\0\0\0\x01\0\0\0\0Changes in Latitudes"));
-    let tags = boxed(b"meta", &[vec![0; 4], boxed(b"ilst", &title)].concat());
-    let song = video(b"sound", &boxed(b"udta", &[tags, boxed(b"note", b"Gratitude")].concat()));
-    for file in [song, b"GIF89a format\n\nIt has no field for a latitude.\n".to_vec()] {
+    let text = b"GIF89a format\n\nIt has no field for a latitude.\n".to_vec();
+    let thanks = video(b"media", &boxed(b"udta", &boxed(b"note", b"Gratitude")));
+    for file in [tagged(b"soun", b"text", b"\xa9nam"), thanks, text] {
         assert_eq!(cleaned(file.clone()), file);
+    }
+}
+
+#[test]
+fn a_videos_title_and_a_voice_memos_position_are_cleaned() {
+    for file in [tagged(b"vide", b"avc1", b"\xa9nam"), tagged(b"soun", b"mp4a", b"\xa9xyz")] {
+        assert!(!has(&cleaned(file), b"8584"));
     }
 }

@@ -7,6 +7,7 @@ use super::box_headers::{Child, MEDIA, children, header};
 use super::{deeper, jpeg, signs, tracks};
 use crate::Error;
 
+const POSITIONS: [&[u8; 4]; 3] = [b"\xa9xyz", b"loci", b"CMT4"];
 /// The start of the name of the box in which Canon's cameras keep Exif.
 const CANON: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0";
 
@@ -48,11 +49,37 @@ fn clean_children(bytes: &mut [u8], parent: &[u8; 4], depth: u8) -> Result<usize
     while let Some(child) = header(bytes, at, bytes.len()) {
         at = child.body.end;
         if clean_box(&mut bytes[child.body.clone()], (parent, &child.kind), depth)? {
-            bytes[child.body].fill(0);
-            bytes[child.start + 4..][..4].copy_from_slice(b"free");
+            blank(bytes, child);
         }
     }
     Ok(at)
+}
+
+fn blank(bytes: &mut [u8], child: Child) {
+    bytes[child.body].fill(0);
+    bytes[child.start + 4..][..4].copy_from_slice(b"free");
+}
+
+/// Takes a voice memo's position out. A song's or podcast's tags and chapters are people's own words.
+fn clean_recording(bytes: &mut [u8], depth: u8) -> Result<(), Error> {
+    let (mut at, depth) = (first_child(bytes), deeper(depth)?);
+    blank_keyed_places(&mut bytes[at..]);
+    while let Some(child) = header(bytes, at, bytes.len()) {
+        at = child.body.end;
+        match &child.kind {
+            b"trak" | b"udta" | b"meta" | b"ilst" => {
+                clean_recording(&mut bytes[child.body], depth)?
+            }
+            kind if POSITIONS.contains(&kind) => blank(bytes, child),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// A `meta` box starts with a version in MP4, and in QuickTime it does not.
+fn first_child(body: &[u8]) -> usize {
+    if body.starts_with(&[0; 4]) { 4 } else { 0 }
 }
 
 /// Cleans a box's body, or says that the whole box must go.
@@ -62,7 +89,8 @@ fn clean_box(
     depth: u8,
 ) -> Result<bool, Error> {
     match (parent, kind) {
-        (_, b"\xa9xyz" | b"loci" | b"CMT4") => return Ok(true),
+        _ if POSITIONS.contains(&kind) => return Ok(true),
+        (_, b"moov") if tracks::are_only_sound(body) => clean_recording(body, depth)?,
         (b"moov", b"gps ") => return Err(tracks::has_positions()),
         (_, b"stsd") => {
             children(body, 8).try_for_each(|it| tracks::check(&it.kind, &body[it.body]))?;
@@ -71,19 +99,13 @@ fn clean_box(
             clean_inside(body, kind, depth)?;
         }
         (_, b"meta") => {
-            // In MP4 it starts with a version, and in QuickTime it does not.
-            let start = if body.starts_with(&[0; 4]) { 4 } else { 0 };
+            let start = first_child(body);
             blank_keyed_places(&mut body[start..]);
             clean_inside(&mut body[start..], kind, depth)?;
         }
         (_, b"uuid") if body.starts_with(CANON) => {
             clean_inside(body.get_mut(16..).unwrap_or_default(), kind, depth)?;
         }
-        // A song's or film's title, album, artists, composer, genre and lyrics.
-        (
-            b"ilst",
-            b"\xa9nam" | b"\xa9alb" | b"\xa9ART" | b"aART" | b"\xa9wrt" | b"\xa9gen" | b"\xa9lyr",
-        ) => {}
         (_, b"sefd") => drop(clean_unknown(body, depth)?),
         (b"udta" | b"ilst", _) | (_, b"uuid" | b"xml " | b"free" | b"skip") => {
             return clean_unknown(body, depth);

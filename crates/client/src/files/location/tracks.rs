@@ -28,6 +28,19 @@ pub(super) fn check(format: &[u8; 4], description: &[u8]) -> Result<(), Error> {
     }
 }
 
+/// Whether a movie has sound, and no other track but chapters.
+pub(super) fn are_only_sound(movie: &[u8]) -> bool {
+    let media = bodies(movie, b"trak").flat_map(|it| bodies(it, b"mdia"));
+    let handlers: Vec<_> =
+        media.flat_map(|it| bodies(it, b"hdlr")).map(|it| it.get(8..12)).collect();
+    handlers.contains(&Some(b"soun"))
+        && handlers.iter().all(|it| matches!(it, Some(b"soun" | b"text")))
+}
+
+fn bodies<'a>(parent: &'a [u8], kind: &'a [u8; 4]) -> impl Iterator<Item = &'a [u8]> {
+    children(parent, 0).filter(move |it| it.kind == *kind).map(|it| &parent[it.body])
+}
+
 pub(super) fn has_positions() -> Error {
     cannot_clean("it has a track that can record the camera's way")
 }
