@@ -1,5 +1,6 @@
 //! Removing devices, by id or by label.
 
+mod thefts;
 mod undoing;
 
 use std::collections::BTreeMap;
@@ -41,12 +42,13 @@ impl App {
         let labelled =
             found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
-        let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
         if let Some(hours) = undo_hours {
+            self.note_theft(&ids, hours).await?;
+        }
+        let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
+        if undo_hours.is_some() {
             let undone = match outcome {
-                Outcome::Done => {
-                    Box::pin(self.undo_settings(&ids, hours, out)).await.map(|()| outcome)
-                }
+                Outcome::Done => Box::pin(self.undo_settings(&ids, out)).await.map(|()| outcome),
                 _ => Ok(outcome),
             };
             if undone != Ok(Outcome::Done) {

@@ -54,7 +54,7 @@ fn note_for(chat: &ChatInfo, settings: &Settings, restores: u64) -> ProfileNote 
 }
 
 impl App {
-    pub(super) async fn change_profile(&self, settings: Vec<Setting>) -> Result<(), Error> {
+    pub(crate) async fn change_profile(&self, settings: Vec<Setting>) -> Result<(), Error> {
         let _alone = self.index.sending_profile.lock().await;
         loop {
             match self.in_turn(LOCK, self.store_and_send(settings.clone())).await? {

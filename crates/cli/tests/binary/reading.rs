@@ -316,7 +316,7 @@ fn a_removal_names_the_devices_mutes_and_no_others() -> Result<()> {
 
 #[test]
 fn a_removal_undoes_the_thiefs_settings_and_no_others() -> Result<()> {
-    let World { stage, alice, .. } = world()?;
+    let World { stage, alice, bob, .. } = world()?;
     let stolen = stage.link("alice", "stolen", &[&alice])?;
     alice.send("@bob", "hello")?;
     for command in ["group create noise", "mute noise", "contact add @bob", "profile set --name Al"]
@@ -336,7 +336,7 @@ fn a_removal_undoes_the_thiefs_settings_and_no_others() -> Result<()> {
     };
     let before = settings()?;
     for command in
-        ["mute @bob", "unmute noise", "archive noise", "block @bob", "profile set --name Mal"]
+        ["mute @bob", "unmute noise", "archive noise", "profile set --name Mal", "block @bob"]
     {
         stolen.run(&Vec::from_iter(command.split(' ')))?.done()?;
     }
@@ -349,6 +349,9 @@ fn a_removal_undoes_the_thiefs_settings_and_no_others() -> Result<()> {
     for (hours, is_undone) in [("0", false), ("1", true)] {
         alice.run(&["device", "remove", id.as_ref().unwrap(), "--undo-hours", hours])?.done()?;
         assert_eq!(settings()? == before, is_undone, "{before:?}");
+        bob.run(&["sync"])?.done()?;
+        let seen = bob.run(&["profile", "show", "@alice"])?.done()?.lines;
+        assert_eq!(seen.iter().any(|it| it["display_name"] == "Al"), is_undone, "{seen:?}");
     }
     Ok(())
 }

@@ -714,6 +714,21 @@ fn two_abandoned_links_of_her_own_do_not_tie_the_vote() {
 }
 
 #[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn known_issue_two_abandoned_links_that_were_given_back_do_not_tie_the_vote() {
+    let (mut world, [a, b, stolen], _) = ada_with(52);
+    let backup = world.back_up();
+    for _ in 0..2 {
+        let (erased, code) = world.offer("ada");
+        world.crash(erased);
+        assert_eq!(world.change(&[a, b], Command::Approve { code }), ChangeStatus::Done);
+    }
+    world.restore(&backup);
+    world.run_for(30_000);
+    outvote(&mut world, stolen, [a, b]);
+}
+
+#[test]
 fn declining_a_removal_also_ends_the_one_that_was_asked_for_afresh() {
     let (mut world, [a, b, c, d], _) = ada_with(53);
     world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });

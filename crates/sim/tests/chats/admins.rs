@@ -769,6 +769,39 @@ fn a_newcomer_is_given_a_group_by_two_devices_or_after_three_days() {
 }
 
 #[test]
+fn a_recovered_only_device_can_give_a_group_to_a_newcomer() {
+    let mut world = World::new(37, 3);
+    let [(ada, shares), (bob, _), _] = ["ada", "bob", "eve"].map(|it| world.sign_up(it));
+    let chat = world.create_group(ada, "club", &["bob"]);
+    let ada = world.recover(&shares);
+    world.sync(ada);
+    for change in [add(chat, "eve"), appoint(chat, "eve"), demote(chat, "ada")] {
+        world.chat(ada, change);
+    }
+    assert_eq!(admins(&mut world, bob, chat), "eve");
+}
+
+#[test]
+#[should_panic(expected = "another of your devices")]
+fn known_issue_an_only_device_gives_a_group_away_after_a_policy_from_before_the_upgrade() {
+    let mut world = World::founded_by(4, 37, Default::default());
+    let [ada, ..] = ["ada", "bob", "eve"].map(|it| world.sign_up(it).0);
+    let chat = world.create_group(ada, "club", &["bob"]);
+    world.change(&[ada], Command::SetPolicy { grant: Some(2), revoke: None });
+    for node in world.node_ids() {
+        world.kill_node(node);
+        world.install(node, 5);
+        world.start_node(node);
+        world.run_for(10_000);
+    }
+    assert!(world.activate(1, 5));
+    world.run_for(5_000);
+    for change in [add(chat, "eve"), appoint(chat, "eve"), demote(chat, "ada")] {
+        world.chat(ada, change);
+    }
+}
+
+#[test]
 fn one_device_can_leave_a_group_to_an_earlier_member() {
     let (mut world, [_, phone, bob, _], chat) = with_a_new_admin();
     world.chat(phone, demote(chat, "mal"));

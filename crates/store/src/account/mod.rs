@@ -196,9 +196,9 @@ impl Accounts {
         }
         let holders = journal.holders();
         let recovery = journal.recovery_key();
-        // Groups must know whether an account still has only one device (G9).
+        // Groups must know whether an account has only one device (G9). Recovery passes through none.
         let was_alone =
-            journal.members().len() == 1 && terms.is_some_and(|it| it.rules >= Rules::V5);
+            journal.members().len() <= 1 && terms.is_some_and(|it| it.rules >= Rules::V5);
         let mut ruling = terms.map(|it| {
             let is_held = it.rules.has_ballots() && recovering::is_held(journal, it.times, kv);
             Ruling::new(Dispute::under(it, journal, kv), it, is_held)
