@@ -13,3 +13,6 @@ have failed large pieces on a narrow link, and a store that is slow for everyone
 **Test.** `a_transfer_leaves_a_node_whose_path_to_the_bucket_hangs`, in the simulator.
 
 **Cost.** While requests are late, each node tests its path up to twice a second. A device of 0.4.0 is told the cause, but stays with its node.
+
+**A bug that the fix caused.** A model that tested it made a store 4 s late with half of all requests, and 2 of 28 sends were refused, since one late probe decided. A test now makes eight requests, and
+any answer clears the path, whether to those or to a device's. `a_bucket_that_is_late_with_only_some_requests_is_waited_for` shows it.

@@ -4,7 +4,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, select_all};
 use lanternpost_wire::Piece;
 
 use crate::service::RETRY_MS;
@@ -12,6 +12,8 @@ use crate::{Call, FileService, PieceName, Reply};
 
 /// A request that takes this long has the path tested. So much later than a peer, a path counts as hung.
 const LATE_MS: u64 = 1_000;
+/// How many requests a test makes. A store may be late with some, whoever asks.
+const PROBES: usize = 8;
 
 impl FileService {
     /// Waits for a request, unless other nodes reach the bucket and this one does not. The failure
@@ -26,7 +28,10 @@ impl FileService {
             self.until(|state| state.bucket_path_hangs.then_some(())).await;
             Err(io::Error::other("other nodes reach the bucket, and this one does not"))
         };
-        select(pin!(self.in_time(request)), pin!(hang)).await.factor_first().0
+        let answer = select(pin!(self.in_time(request)), pin!(hang)).await.factor_first().0?;
+        let mut state = self.state();
+        (state.has_bucket_answered, state.bucket_path_hangs) = (true, false);
+        Ok(answer)
     }
 
     /// Asks the bucket for an object that it does not have, both from here and through each peer.
@@ -35,10 +40,12 @@ impl FileService {
         let name = PieceName { shard: 0, upload: 0, hash: Piece::of(b"").hash };
         loop {
             self.until(|state| std::mem::take(&mut state.doubts_bucket_path).then_some(())).await;
-            let (own, theirs) =
-                (pin!(self.in_time(bucket.get(name))), pin!(self.peer_reaches(name)));
-            let hangs = matches!(select(own, theirs).await, Either::Right((true, _)));
+            self.state().has_bucket_answered = false;
+            let any = async { select_all((0..PROBES).map(|_| bucket.get(name))).await.0 };
+            let (own, theirs) = (pin!(self.in_time(any)), pin!(self.peer_reaches(name)));
+            let is_late = matches!(select(own, theirs).await, Either::Right((true, _)));
             self.change(|state| {
+                let hangs = is_late && !state.has_bucket_answered;
                 state.bucket_path_hangs = hangs;
                 state.doubts_bucket_path |= hangs;
             });

@@ -80,6 +80,8 @@ pub(crate) struct State {
     pub is_full: bool,
     /// Whether a request to the bucket has been late since the path there was last tested.
     pub doubts_bucket_path: bool,
+    /// Whether it has answered one since that test began.
+    pub has_bucket_answered: bool,
     /// What that test found.
     pub bucket_path_hangs: bool,
     /// The peers that have yet to answer their last call.

@@ -523,4 +523,25 @@ mod tests {
         assert_eq!(counter()?.counter.read(), b"one");
         Ok(())
     }
+
+    #[test]
+    #[should_panic(expected = "the count is ahead of the copy")]
+    fn known_issue_a_copy_has_its_own_counts_after_a_cluster_was_killed() {
+        let top = tempfile::tempdir().unwrap();
+        let options = |lasts| LocalOptions { lasts, ..LocalOptions::new("unused", top.path(), 1) };
+        let (dir, shelf) = (top.path().join("n1"), top.path().join("n1.counter"));
+        let counter =
+            || counter::open(&dir, &Settings::load(&dir).unwrap(), START_TIMEOUT).unwrap().counter;
+        let first = LocalCluster::found(options(true)).unwrap();
+        first.publish().unwrap();
+        counter().write(b"one").unwrap();
+        drop(first);
+        let copy = fs::read(&shelf).unwrap();
+        // A cluster that is killed is never dropped.
+        std::mem::forget(LocalCluster::reopen(options(true)).unwrap());
+        counter().write(b"two").unwrap();
+        fs::write(shelf, copy).unwrap();
+        let _last = LocalCluster::reopen(options(false)).unwrap();
+        assert_eq!(counter().read(), b"one", "the count is ahead of the copy");
+    }
 }

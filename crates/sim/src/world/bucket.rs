@@ -25,6 +25,8 @@ pub struct BucketState {
     pub refused: BTreeSet<NodeId>,
     /// The nodes whose requests are never answered.
     pub hung: BTreeSet<NodeId>,
+    /// How many of its next requests are never answered.
+    pub ignores: usize,
     /// Whether it refuses every second request.
     pub is_throttled: bool,
     /// The objects that it lists, but fails to read.
@@ -53,7 +55,8 @@ impl Path {
         request: impl FnOnce(&mut BTreeMap<PieceName, Bytes>) -> T,
     ) -> BoxFuture<'_, io::Result<T>> {
         let mut state = self.0.state();
-        if state.hung.contains(&self.1) {
+        if state.hung.contains(&self.1) || state.ignores > 0 {
+            state.ignores = state.ignores.saturating_sub(1);
             return pending().boxed();
         }
         state.requests += 1;

@@ -551,3 +551,13 @@ fn an_upload_that_a_restore_has_ended_stays_in_a_bucket_since_the_lost_history_m
     world.run_for(20_000);
     assert_eq!(bucket.state().objects.len(), 3);
 }
+
+#[test]
+fn a_bucket_that_is_late_with_only_some_requests_is_waited_for() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    bucket.state().ignores = 2;
+    let asked_ms = world.now_ms();
+    assert!(upload.ask(&mut world, 1, upload.put(0)).is_err());
+    assert!(world.now_ms() - asked_ms > 4_000, "it gave up after {} ms", world.now_ms() - asked_ms);
+}
