@@ -34,13 +34,23 @@ fn failover_is_quick() {
 
 #[test]
 fn slow_disks_and_shared_stalls_cause_no_election() {
-    let mut world = World::new(1, 3, 8, 3).serving_in(4);
+    slow_all_disks_and_stall(4);
+}
+
+#[test]
+#[should_panic(expected = "a needless election")]
+fn known_issue_slow_disks_cause_no_election_on_another_schedule() {
+    slow_all_disks_and_stall(5);
+}
+
+fn slow_all_disks_and_stall(version: u16) {
+    let mut world = World::new(1, 3, 8, 3).serving_in(version);
     let before = elections(&mut world);
     world.disk_ms = 400;
     world.run(5_000);
     world.now_ms += 2_000;
     world.run(5_000);
-    assert_eq!(elections(&mut world), before);
+    assert_eq!(elections(&mut world), before, "a needless election");
 }
 
 #[test]

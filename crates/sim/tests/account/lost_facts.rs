@@ -1069,3 +1069,23 @@ fn a_second_lost_removal_returns_after_a_rollback() {
 fn the_removal_of_a_device_whose_link_was_lost_too_returns_after_a_rollback() {
     further_removal_returns_after_a_rollback(true);
 }
+
+#[test]
+#[should_panic = "the second removal stays pending"]
+fn known_issue_a_second_lost_removal_that_only_its_author_holds_returns_after_a_rollback() {
+    let (mut world, [phone, laptop, old, older], _) = ada_with(1);
+    let disks = world.copy_disks();
+    world.crash(phone);
+    for target in [old, older] {
+        let remove = removal(&mut world, target);
+        world.crash(target);
+        assert_eq!(world.change(&[laptop], remove), ChangeStatus::Confirmed);
+        world.skip(REMOVAL_WAIT_MS + 600_000);
+        world.run_for(5_000);
+    }
+    world.crash(laptop);
+    world.roll_back_and_skip(disks);
+    [phone, laptop].into_iter().for_each(|who| world.restart(who));
+    world.run_for(40_000);
+    assert_eq!(world.status(phone).members.len(), 2, "the second removal stays pending");
+}

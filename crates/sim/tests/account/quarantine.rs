@@ -466,3 +466,82 @@ fn an_admins_devices_of_0_4_0_that_stay_connected_end_their_groups_quarantine() 
     world.run_for(360_000);
     assert!(is_saved(&mut world, bob, "club", "after"));
 }
+
+#[test]
+#[should_panic = "this account is not in the conversation"]
+fn known_issue_a_device_whose_removal_was_lost_removes_a_groups_member_in_quarantine() {
+    let (mut world, [phone, stolen], _) = ada_with(19);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
+    let chat = world.create_group(stolen, "club", &["bob"]).into();
+    // Bob sleeps, or he would give the removal back himself.
+    [bob, stolen].into_iter().for_each(|who| world.stop(who));
+    let (backup, people) = (world.back_up(), vec![Person::Name("bob".into())]);
+    world.change(&[phone], remove);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.restart(stolen);
+    world.call(stolen, Command::Chat(ChatCommand::RemoveFromGroup { chat, people })).ok();
+    connect_once(&mut world, phone);
+    world.restart(bob);
+    assert_eq!(world.send(bob, "club", "after").status, SendStatus::Saved);
+}
+
+#[test]
+#[should_panic = "the replaced shares read a new message"]
+fn known_issue_a_quarantine_holds_back_a_recovery_with_replaced_shares() {
+    let (mut world, [phone, laptop], leaked) = ada_with(20);
+    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
+    world.replace_shares(phone, &leaked).unwrap();
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "secret");
+    let thief = world.add_device();
+    world.call(thief, Command::Recover { shares: leaked, label: String::new() }).ok();
+    let has_read =
+        world.call(thief, Command::Sync).is_ok() && world.texts(thief, "@bob") == ["secret"];
+    assert!(!has_read, "the replaced shares read a new message");
+}
+
+#[test]
+#[should_panic = "the removed device reads on"]
+fn known_issue_a_quarantine_holds_back_a_removed_device_that_is_the_backups_only_one() {
+    let (mut world, [stolen], _) = ada_with(21);
+    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
+    let (phone, remove) = (world.link(&[stolen]), removal(&mut world, stolen));
+    world.stop(stolen);
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "secret");
+    world.restart(stolen);
+    assert!(!has_read(&mut world, stolen, "secret"), "the removed device reads on");
+}
+
+#[test]
+#[should_panic = "the removed device reads on"]
+fn known_issue_the_backup_of_a_follower_that_stopped_lately_keeps_a_removed_device_out() {
+    let (mut world, [phone, stolen], _) = ada_with(22);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
+    world.stop(stolen);
+    let backup = world.back_up_as_follower();
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "secret");
+    world.restart(stolen);
+    assert!(!has_read(&mut world, stolen, "secret"), "the removed device reads on");
+}
+
+#[test]
+#[should_panic = "her account waits"]
+fn known_issue_an_abandoned_link_does_not_hold_its_account_in_quarantine() {
+    let (mut world, [phone], _) = ada_with(23);
+    world.sign_up("bob");
+    let (erased, code) = world.offer("ada");
+    world.crash(erased);
+    assert_eq!(world.change(&[phone], Command::Approve { code }), ChangeStatus::Done);
+    world.say(phone, "@bob", "before");
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    assert!(is_saved(&mut world, phone, "@bob", "after"), "her account waits");
+}

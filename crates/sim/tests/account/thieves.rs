@@ -685,6 +685,23 @@ fn a_third_device_that_is_linked_soon_after_a_restore_has_a_vote() {
 }
 
 #[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn known_issue_a_device_that_is_linked_after_a_restore_has_a_vote_if_the_thief_votes_first() {
+    let (mut world, [a, stolen], _) = ada_with(51);
+    world.crash(a);
+    let backup = world.back_up_as_follower();
+    world.restore(&backup);
+    world.run_for(30_000);
+    let b = world.link(&[stolen]);
+    let mut hers = world.status(stolen).members;
+    hers.retain(|it| *it != id(&mut world, stolen));
+    world.change(&[stolen], Command::Remove(hers));
+    world.restart(a);
+    world.run_for(5_000);
+    outvote(&mut world, stolen, [a, b]);
+}
+
+#[test]
 fn an_erased_device_whose_link_a_thief_completes_does_not_tie_the_vote() {
     let (mut world, [a, b, stolen], _) = ada_with(52);
     let erased = world.link(&[a, stolen]);
@@ -725,6 +742,17 @@ fn known_issue_two_abandoned_links_that_were_given_back_do_not_tie_the_vote() {
     }
     world.restore(&backup);
     world.run_for(30_000);
+    outvote(&mut world, stolen, [a, b]);
+}
+
+#[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn limit_two_links_that_joined_and_were_erased_do_not_tie_the_vote() {
+    let (mut world, [a, b, stolen], _) = ada_with(52);
+    for _ in 0..2 {
+        let erased = world.link(&[a, b]);
+        world.crash(erased);
+    }
     outvote(&mut world, stolen, [a, b]);
 }
 

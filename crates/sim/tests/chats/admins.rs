@@ -742,6 +742,22 @@ fn a_stolen_device_cannot_give_a_group_to_a_newcomer() {
 }
 
 #[test]
+#[should_panic(expected = "one device has given the group away")]
+fn known_issue_a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_was_given_back() {
+    let (mut world, [ada, bob], chat) = club(37);
+    let laptop = world.link(&[ada]);
+    let stolen = world.link(&[ada, laptop]);
+    world.sign_up("mal");
+    let backup = world.back_up();
+    world.chat(stolen, add(chat, "mal"));
+    world.restore(&backup);
+    world.run_for(30_000);
+    world.chat(stolen, appoint(chat, "mal"));
+    world.call(stolen, Command::Chat(demote(chat, "ada"))).ok();
+    assert_ne!(admins(&mut world, bob, chat), "mal", "one device has given the group away");
+}
+
+#[test]
 fn a_stolen_device_cannot_pass_a_newcomer_off_as_the_longest_standing_member() {
     let (mut world, [_, stolen, _, mal], chat) = with_a_new_admin();
     world.sign_up("max");

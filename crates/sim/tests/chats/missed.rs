@@ -313,6 +313,24 @@ fn a_returned_member_passes_on_what_was_passed_to_it() {
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last]);
 }
 
+#[test]
+#[should_panic = "the edit is not passed on"]
+fn known_issue_an_admin_passes_on_an_edit_from_before_its_own_joining() {
+    let (mut world, [ada, bob]) = people(5);
+    let dee = world.sign_up("dee").0;
+    let chat = world.create_group(ada, "club", &["bob"]);
+    world.say(ada, "club", "at 5");
+    world.sync(bob);
+    world.chat(ada, remove(chat, "bob"));
+    let last = edit(&mut world, ada, chat, "at 7");
+    world.chat(ada, add(chat, "dee"));
+    world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
+    world.sync(dee);
+    world.chat(dee, add(chat, "bob"));
+    world.run_for(150_000);
+    assert_eq!(held(&mut world, bob, chat), ["at 5".into(), last], "the edit is not passed on");
+}
+
 /// Replaces the mark that a group's rows are whole with that of 0.4.0, and drops the rows.
 fn make_cache_0_4_0s(world: &mut World, who: Who, chat: ChatId) {
     let mut batch =
