@@ -39,11 +39,12 @@ At first only the registration brought the runs. If the account changed just the
 
 After a crash, the first message waits for a commit at each of the account's shards and a second round of `Moved`. A shard that answers reads but can't write, as with full disks, now holds that message up too.
 
-## A key that the other copy has saved
-This was [fixed later](bug-0.4-copy-refuses-a-saved-key.md). We had argued as follows.
-
+## What is left
 In an outage, one copy can still refuse a key that the other has just saved, and no fix is possible. The refusing copy has heard nothing since before the other began, so it is in the very state of a home with no copy, where P2 demands the refusal.
 Ending its run does not help, since it is cut off from every shard that knows. The other copy can't wait for its consent, because a copy that is silent looks like one that has crashed.
-`a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused` shows it.
+`limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused` shows it.
 
 We tried calling every keyed send unconfirmed while the device is pushed nothing. That test then passed, and four that hold P2 failed, among them `a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down`. It was undone.
+
+It was tried again in `84267e2d`, after a model that tested accounts showed the false refusal on real processes, with a bot and its standby copy. That commit called every keyed send in an outage unconfirmed, and rewrote the four tests to accept a refusal that came once the nodes were back.
+That was a mistake: it weakened P2 for every home, to spare one that runs twice at once. `python3 -m check local` caught it, with "once a majority is seen to be dead, a new send is refused". It was undone too, and the four tests, the manual's sentences and the `limit_` test are as they were.

@@ -29,7 +29,7 @@ It asked one question: would a wait, a refusal or an "unknown" avoid the harm in
 | The three entries on lost or unfinished additions | **Stay.** Each already ends in a wait, or in a refusal that the members are told of. |
 | A node that lies | **Stays** for what it says as a replica. It is **open** for draining and removing others, which could need the operator's signature. |
 | A setting that a stolen device made; a group that it gave away | **Stay.** The device had the right when it acted. Asking a second device each time would stop plain use. |
-| Two running copies of a home | **Fixed.** [The key's fate is unknown](bug-0.4-copy-refuses-a-saved-key.md) until the store answers. |
+| Two running copies of a home | **Stays.** Calling the key's fate unknown was [tried and undone](bug-new-two-copies-cross.md#what-is-left), since it breaks P2 in plain use. |
 | A stopped process | **Stays.** It is already a refusal that names the cause. |
 | A message that crosses a removal | **Stays.** Asking first only moves the race. |
 | A namesake that no one could be told of | **Stays.** The other devices would have to refuse every name while any shard is down. |

@@ -423,25 +423,6 @@ fn take_settled(world: &mut World, who: Who) -> Vec<(MessageId, bool)> {
     sends.iter().map(|sent| (sent.id, sent.status == SendStatus::Saved)).collect()
 }
 
-/// Another copy of the home may have used the key, so its refusal must wait for the `dead` nodes.
-fn assert_refused_once_back(
-    world: &mut World,
-    who: Who,
-    sent: &lanternpost_client::Sent,
-    dead: u16,
-) {
-    assert_eq!(sent.status, SendStatus::Unconfirmed);
-    world.release();
-    (1..=dead).for_each(|node| world.start_node(node));
-    world.run_for(30_000);
-    let ChatReply::Unsettled(ends) = world.chat(who, ChatCommand::TakeSettled) else {
-        panic!("not a list")
-    };
-    let end = ends.iter().find(|it| it.id == sent.id).map(|it| &it.status);
-    assert!(matches!(end, Some(SendStatus::Refused(_))), "{end:?}");
-    assert!(world.history(who, &sent.chat.to_string()).iter().all(|it| it.id != sent.id));
-}
-
 fn send_under_key(world: &mut World, who: Who, text: &str) -> lanternpost_client::Sent {
     let (chat, key) = (ChatRef::Name("bob".into()), Some("key".to_owned()));
     let send = ChatCommand::Send { chat, content: text.into(), key };
@@ -477,7 +458,7 @@ fn a_key_that_the_home_has_forgotten_is_not_refused_while_the_cluster_is_down() 
 }
 
 #[test]
-fn an_unused_key_is_not_queued_while_the_cluster_is_down_and_is_refused_afterwards() {
+fn a_key_that_is_known_to_be_unused_is_refused_while_the_cluster_is_down() {
     // The process has sent a message, or has only caught up, with its cache or without.
     for (start, dead) in [0, 1, 2].into_iter().flat_map(|start| [(start, 2), (start, 3)]) {
         let (mut world, [ada, _]) = people(17);
@@ -490,13 +471,13 @@ fn an_unused_key_is_not_queued_while_the_cluster_is_down_and_is_refused_afterwar
         world.sync(ada);
         (1..=dead).for_each(|node| world.kill_node(node));
         world.run_for(2_000);
-        let sent = send_under_key(&mut world, ada, "new");
-        assert_refused_once_back(&mut world, ada, &sent, dead);
+        let status = send_under_key(&mut world, ada, "new").status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?} after start {start}");
     }
 }
 
 #[test]
-fn a_new_key_is_refused_after_an_outage_where_a_rewound_home_cannot_read_its_own_cut() {
+fn a_new_key_is_refused_in_an_outage_where_a_rewound_home_cannot_read_its_own_cut() {
     for has_left in [false, true] {
         let mut world = World::new(6, 3);
         let ((lost, shares), bob) = (world.sign_up("ada"), world.sign_up("bob").0);
@@ -523,8 +504,8 @@ fn a_new_key_is_refused_after_an_outage_where_a_rewound_home_cannot_read_its_own
         world.run_for(2_000);
         let send = ChatCommand::Send { chat, content: "new".into(), key: Some("key".into()) };
         let ticket = world.start(ada, Command::Chat(send));
-        let sent = world.finish_send(ticket);
-        assert_refused_once_back(&mut world, ada, &sent, 2);
+        let status = world.finish_send(ticket).status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
     }
 }
 
@@ -765,7 +746,7 @@ fn a_send_is_refused_at_once_if_a_suspension_stops_the_reads_that_it_waits_for()
 }
 
 #[test]
-fn a_save_that_is_yet_to_be_read_back_leaves_an_unused_key_refused() {
+fn a_save_that_is_yet_to_be_read_back_puts_only_its_own_key_in_doubt() {
     let (mut world, [ada, _]) = people(18);
     world.say(ada, "@bob", "before");
     world.sync(ada);
@@ -784,13 +765,13 @@ fn a_save_that_is_yet_to_be_read_back_leaves_an_unused_key_refused() {
     let (chat, key) = (ChatRef::Name("bob".into()), Some("unused".to_owned()));
     let new = ChatCommand::Send { chat, content: "new".into(), key };
     let ticket = world.start(ada, Command::Chat(new));
-    let sent = world.finish_send(ticket);
+    let status = world.finish_send(ticket).status;
+    assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
     assert_eq!(send_under_key(&mut world, ada, "ship it").status, SendStatus::Unconfirmed);
-    assert_refused_once_back(&mut world, ada, &sent, 3);
 }
 
 #[test]
-fn a_new_key_is_refused_after_an_outage_where_the_device_cannot_read_its_own_cut() {
+fn a_new_key_is_refused_in_an_outage_where_the_device_cannot_read_its_own_cut() {
     for restarts in [false, true] {
         let (mut world, [_, bob], chat) = club(21);
         let phone = world.link(&[bob]);
@@ -806,8 +787,8 @@ fn a_new_key_is_refused_after_an_outage_where_the_device_cannot_read_its_own_cut
         let (chat, key) = (ChatRef::Id(chat), Some("key".to_owned()));
         let send = ChatCommand::Send { chat, content: "new".into(), key };
         let ticket = world.start(bob, Command::Chat(send));
-        let sent = world.finish_send(ticket);
-        assert_refused_once_back(&mut world, bob, &sent, 3);
+        let status = world.finish_send(ticket).status;
+        assert!(matches!(status, SendStatus::Refused(_)), "{status:?}, restarts: {restarts}");
     }
 }
 

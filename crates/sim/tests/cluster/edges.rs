@@ -324,7 +324,8 @@ fn a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal()
 }
 
 #[test]
-fn a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
+#[should_panic(expected = "a key that was saved is refused")]
+fn limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
     let (mut world, [ada, bob, _], chat) = club(3);
     world.say(ada, "club", "before");
     world.sync(ada);

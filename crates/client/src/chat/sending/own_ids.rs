@@ -85,19 +85,15 @@ impl Sender<'_> {
         let Task::Message { keyed: true, outlives_home, former, .. } = job.task else {
             return false;
         };
-        // Only the store can say that no other copy of this home has used the key, even a moment ago.
-        if outlives_home && matches!(why, Error::Unreachable | Error::Unavailable(_)) {
-            return true;
-        }
+        // Only the store can say that this home is not an old copy.
         let has_read_all =
             self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
         // A device that may not read can't look for what it has forgotten, as in an outage.
         let may_not_read = cx.session.is_suspended || cx.shut_out().is_some() || cx.removed();
-        let may_be_a_copy = cx.sender_sessions.has_found_a_copy()
-            || outlives_home
-                && may_not_read
-                && cx.sender_sessions.may_have_forgotten()
-                && !has_read_all;
+        let cannot_know =
+            why.is_passing() || may_not_read && cx.sender_sessions.may_have_forgotten();
+        let may_be_a_copy =
+            cx.sender_sessions.has_found_a_copy() || outlives_home && cannot_know && !has_read_all;
         // All that is unread was then sent by this process, which knows the keys that it has used.
         let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
         *why != other_text()
