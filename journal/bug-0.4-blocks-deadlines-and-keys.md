@@ -6,7 +6,7 @@
 |---|---|---|
 | A text that was deleted during a block stood for good in a bot that had printed it. | An unblocking printed nothing of a shared group. | It prints the edits and deletions. |
 | A send during a block marked the hidden messages as read, and their author later got a receipt. | A mark stopped before hidden messages only once the block had ended. | It always does. |
-| A suspended, barred or removed device with no cache exited 3 for a key that it had saved. | A failed look-up of the chat became the command's error. | A keyed send is then unconfirmed, with the cause's code. Its id can't be known without the chat, so the line has a fresh one. |
+| A suspended, barred or removed device with no cache exited 3 for a key that it had saved. | A failed look-up of the chat became the command's error. | A keyed send is then unconfirmed, with a warning that names the cause. Its id can't be known without the chat, so it has [no line](bug-0.4-keyed-send-has-a-random-id.md). |
 | In an outage, `block`, `mute` and their like took up to 2.5 times their timeout. | Each step had a whole timeout. | The sync gets half, and all later calls share one deadline. |
 | `export` could leave a member's name empty. | It did not wait for names, as `chats` does. | It does. |
 

@@ -19,7 +19,7 @@ use crate::index::Walk;
 use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
 use crate::{
-    App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, Target, by_part,
+    App, Event, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, Target, by_part,
 };
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -46,6 +46,19 @@ pub(crate) fn unplaced(send: &Send, why: &Error) -> Sent {
     if send.key.is_some() { Sent { status: SendStatus::Unconfirmed, ..refused } } else { refused }
 }
 
+/// Reports a send whose conversation was not found. One that is in doubt gets no line: its id follows
+/// from the conversation, and this try has left nothing that could be settled.
+pub(crate) async fn report_unplaced(send: &Send, why: &Error, out: &Out) -> Result<Outcome, Error> {
+    let sent = unplaced(send, why);
+    if sent.status == SendStatus::Refused {
+        return report(sent, out).await;
+    }
+    let message =
+        format!("nothing was sent, but an earlier send under this key may have been saved: {why}");
+    out.emit(Event::Warning { message }).await?;
+    Ok(Outcome::Unconfirmed)
+}
+
 impl App {
     /// Sends each input, many at a time, and answers with a line for each, in order. With a `key`,
     /// repeating the same inputs saves each at most once.
@@ -66,6 +79,7 @@ impl App {
             early.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             match prepared {
                 Ok(ready) => break ready,
+                Err(why) if send.key.is_some() => return report_unplaced(&send, &why, &out).await,
                 Err(why) => {
                     for input in early.drain(..) {
                         let sent = match input {
@@ -124,7 +138,7 @@ impl App {
         let text = text.ok_or_else(|| Error::Invalid("there is no text to send".into()))?;
         let (app, to) = match self.prepare_send(&send).await? {
             Ok(ready) => ready,
-            Err(why) => return report(unplaced(&send, &why), out).await,
+            Err(why) => return report_unplaced(&send, &why, out).await,
         };
         let sending = app.submit_message(&to, (text.into(), None), send.key, send.keep_trying);
         self.report_answer(sending.await?, out).await
@@ -562,6 +576,19 @@ mod tests {
         let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Unreachable));
         let to = MessageRef { chat: "club".into(), id: "abcd".into() };
         assert_eq!(app.amend(to, Amend::Reply("hi".into()), &out).await, Ok(Outcome::Refused));
+    }
+
+    #[tokio::test]
+    async fn a_key_whose_chat_may_not_be_looked_up_is_given_no_id() {
+        let (out, mut lines) = Out::channel();
+        let suspended = |_| Err(Error::Restricted(Limit::Suspended));
+        let app = crate::model::app(std::path::Path::new("unused"), suspended);
+        let send = Send { chat: "@bob".into(), key: Some("7".into()), ..Send::default() };
+        let outcome = app.send(Send { text: Some("hi".into()), ..send }, &out).await;
+        assert_eq!(outcome, Ok(Outcome::Unconfirmed));
+        drop(out);
+        assert!(matches!(lines.recv().await, Some(Line::Event(Event::Warning { .. }))));
+        assert!(lines.recv().await.is_none());
     }
 
     #[test]

@@ -14,7 +14,7 @@ pub(crate) use self::waiting::uploaded;
 use crate::device::ask_chat;
 use crate::held::despite_held;
 use crate::names::Purpose;
-use crate::sending::{Destination, next_id, unplaced};
+use crate::sending::{Destination, next_id, report_unplaced};
 pub use crate::spool::{Spool, Spooling};
 use crate::{App, Event, MessageRef, Out, Outcome, Send, SendStatus, Sent, Target, invalid};
 
@@ -66,14 +66,14 @@ impl App {
         let (chat, at) = match self.find_as_it_stands(&message, out).await? {
             Ok(found) => found,
             Err(why) => {
-                return self.report_answer(unplaced(&send, &why), out).await;
+                return report_unplaced(&send, &why, out).await;
             }
         };
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
         let to = match self.prepare_send(&send).await? {
             Ok((_, to)) => to,
             Err(why) => {
-                return self.report_answer(unplaced(&send, &why), out).await;
+                return report_unplaced(&send, &why, out).await;
             }
         };
         let Some(original) = self.attachment(chat, at).await? else {

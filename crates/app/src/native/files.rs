@@ -14,7 +14,7 @@ use tempfile::TempPath;
 use super::thumbnail;
 use crate::names::Purpose;
 use crate::new_file::persist_new;
-use crate::sending::unplaced;
+use crate::sending::report_unplaced;
 use crate::{App, Error, Event, Line, MessageRef, Out, Outcome, Send, ShownFile, invalid};
 
 impl App {
@@ -37,7 +37,7 @@ impl App {
         let to = match self.prepare_send(&send).await? {
             Ok((_, to)) => to,
             Err(why) => {
-                return self.report_answer(unplaced(&send, &why), out).await;
+                return report_unplaced(&send, &why, out).await;
             }
         };
         let upload = self.transfers().encrypt(&to.chat, &file).await?;
