@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use lanternpost_client::{Client, Command, Error, MessageId, Options, Reply, WithBackup};
-use lanternpost_platform::Instant;
 use tokio::sync::watch;
 
 pub(crate) use crate::pulse::Pulse;
@@ -44,11 +43,7 @@ pub(crate) struct Device {
     handle: Arc<dyn Handle>,
     pulse: watch::Receiver<Pulse>,
     timeout: Duration,
-    deadline: Option<Instant>,
 }
-
-/// What a call gets once the deadline has passed, so that the device can still answer from what it holds.
-const GRACE: Duration = Duration::from_millis(250);
 
 /// Starts a client as the app needs it, which reports its events to `pulse`.
 pub(crate) fn start_client(
@@ -67,7 +62,7 @@ impl Device {
         pulse: watch::Receiver<Pulse>,
         timeout: Duration,
     ) -> Self {
-        Self { handle: Arc::new(handle), pulse, timeout, deadline: None }
+        Self { handle: Arc::new(handle), pulse, timeout }
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -75,14 +70,8 @@ impl Device {
         Self { timeout, ..self.clone() }
     }
 
-    /// The same device, whose commands all end by `deadline`.
-    pub(crate) fn with_deadline(&self, deadline: Instant) -> Self {
-        Self { deadline: Some(deadline), ..self.clone() }
-    }
-
     pub(crate) fn timeout(&self) -> Duration {
-        let left = |deadline: Instant| deadline.saturating_duration_since(Instant::now());
-        self.deadline.map_or(self.timeout, |it| left(it).max(GRACE).min(self.timeout))
+        self.timeout
     }
 
     /// Submits `command` at once.
@@ -99,7 +88,7 @@ impl Device {
         &self,
         command: Command,
     ) -> impl Future<Output = Result<WithBackup<Reply>, Error>> + Send + use<> {
-        let reply = self.handle.submit(command, None, self.timeout());
+        let reply = self.handle.submit(command, None, self.timeout);
         async { Ok(reply.await?.into()) }
     }
 
@@ -110,7 +99,7 @@ impl Device {
         id: MessageId,
         command: Command,
     ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        self.handle.submit(command, Some(id), self.timeout())
+        self.handle.submit(command, Some(id), self.timeout)
     }
 
     /// See [`Handle::overdue`].

@@ -145,24 +145,6 @@ pub enum Outcome {
     Pending = 5,
 }
 
-fn saves_a_setting(command: &Command) -> bool {
-    use Command::*;
-    matches!(
-        command,
-        Mute { .. }
-            | Unmute { .. }
-            | Pin { .. }
-            | Unpin { .. }
-            | Archive { .. }
-            | Unarchive { .. }
-            | Block { .. }
-            | Unblock { .. }
-            | Accept { .. }
-            | Safety { verify: true, .. }
-            | Contact(ContactCommand::Add { .. } | ContactCommand::Remove { .. })
-    )
-}
-
 impl App {
     /// The usual limit on how long a send or a change may take.
     pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -196,11 +178,6 @@ impl App {
         if command.needs_account() && !matches!(command, Command::Send(_) | Command::Watch(_)) {
             self.me().await?;
         }
-        let app = if saves_a_setting(&command) { &self.synced_to_set(out).await? } else { self };
-        app.execute(command, out).await
-    }
-
-    async fn execute(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
         match command {
             Command::Signup(signup) => self.sign_up(signup, out).await,
             Command::Link(link) => self.link(link, out).await,

@@ -152,18 +152,6 @@ impl App {
         Self { device: self.device.with_timeout(left), ..self.clone() }
     }
 
-    /// Syncs for a command that saves a setting, and gives a home whose calls all share what is left of
-    /// its time. A shard that it does not need can fail the sync, and a backlog can prolong that.
-    pub(crate) async fn synced_to_set(&self, out: &Out) -> Result<Self, Error> {
-        if !self.syncs {
-            return Ok(self.clone());
-        }
-        let (deadline, half) = (self.deadline(), self.device.timeout() / 2);
-        self.until(Instant::now() + half).try_to_catch_up(out).await?;
-        let device = self.device.with_deadline(deadline.max(Instant::now() + half));
-        Ok(Self { device, ..self.clone().without_sync() })
-    }
-
     /// Whether the account's chat with itself holds messages back.
     pub(crate) async fn are_settings_held(&self) -> Result<bool, Error> {
         let me = self.me().await?.account;

@@ -1,9 +1,11 @@
 use std::path::Path;
 
-use lanternpost_client::{ChatCommand, ChatReply};
-use lanternpost_platform::Instant;
+use futures_util::future::BoxFuture;
+use lanternpost_client::{ChatCommand, ChatReply, MessageId};
+use lanternpost_platform::sleep;
 
 use super::*;
+use crate::device::{Answer, Handle};
 
 #[tokio::test]
 async fn a_key_is_unconfirmed_if_its_chat_may_not_be_looked_up() {
@@ -13,17 +15,40 @@ async fn a_key_is_unconfirmed_if_its_chat_may_not_be_looked_up() {
     assert_eq!(sending::unplaced(&send, &why).status, SendStatus::Unconfirmed);
 }
 
+/// A device on which a sync takes most of the usual timeout.
+struct SlowLine(Device);
+
+impl Handle for SlowLine {
+    fn submit(&self, command: Ask, _: Option<MessageId>, limit: Duration) -> Answer {
+        let Ask::Sync = command else { return Box::pin(self.0.call(command)) };
+        let needed = App::TIMEOUT * 4 / 5;
+        Box::pin(async move {
+            sleep(needed.min(limit)).await;
+            (needed <= limit).then_some(Reply::Done).ok_or(Error::NotCurrent)
+        })
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_settings_calls_share_one_timeout() {
+async fn a_setting_does_not_cut_a_slow_sync_short() {
     let mut app = model::app(Path::new("unused"), |command| match command {
         Ask::Chat(ChatCommand::Backlogs) => Ok(Reply::Chat(ChatReply::Backlogs(Vec::new()))),
-        _ => Err(Error::Unreachable),
+        _ => Err(Error::Closed),
     });
+    app.device = Device::new(SlowLine(app.device.clone()), app.device.pulse(), App::TIMEOUT);
     app.syncs = true;
-    let ((out, _lines), deadline) = (Out::channel(), app.deadline());
-    let app = app.synced_to_set(&out).await.unwrap();
-    for _ in 0..2 {
-        lanternpost_platform::sleep(app.device.timeout() / 4).await;
-        assert_eq!(Instant::now() + app.device.timeout(), deadline);
-    }
+    let (out, mut lines) = Out::channel();
+    let reading = async {
+        while let Some(line) = lines.recv().await {
+            let line = serde_json::to_string(&line).unwrap();
+            assert!(!line.contains(&Error::NotCurrent.to_string()), "{line}");
+        }
+    };
+    let (outcome, ()) = tokio::join!(app.run(Command::Mute { chat: "team".into() }, out), reading);
+    // The model answers nothing that follows the sync.
+    assert_eq!(outcome, Err(Error::Closed));
 }

@@ -210,7 +210,8 @@ impl Operator {
                 is_ready |= matches!(action, Action::Ready);
                 if is_ready && goal == Goal::Once {
                     driver.pieces.iter().try_for_each(|it| it.finish(driver.shards(), STUCK))?;
-                    return driver.note_files_caught_up();
+                    driver.note_files_caught_up()?;
+                    return driver.pieces.iter().try_for_each(PieceCopier::check_readable);
                 }
                 if matches!(action, Action::Ready) {
                     self.note_ready(dir, driver.writer.catalog().folder, &status.followers)?;

@@ -173,6 +173,11 @@ impl PieceCopier {
             );
             thread::sleep(Duration::from_millis(10));
         }
+        Ok(())
+    }
+
+    /// Fails if it lacks pieces that another run may yet get.
+    pub fn check_readable(&self) -> Result<()> {
         let unreadable =
             self.0.pieces.lost().iter().filter(|it| self.0.pieces.is_unreadable(it)).count();
         ensure!(

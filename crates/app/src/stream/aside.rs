@@ -4,14 +4,14 @@
 //! the ones that precede a message in a shared group, and those of a group that a command names. So
 //! are those that were saved after the block's end, of which a device can hear late, as after a restore,
 //! and those that were passed over while the block may have ended unseen. So are edits and deletions,
-//! since the reader may hold the old text.
+//! if the reader may hold the old text.
 //!
 //! The home's readers share one list. A caller with a place of its own carries its list in its position.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_client::{AccountId, ChatId, Error, Message};
+use lanternpost_client::{AccountId, ChatId, Error, Message, MessageId};
 
 use super::{BATCH, Reader};
 use crate::cursor::Edition;
@@ -32,11 +32,14 @@ pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
     all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
 }
 
-fn changes_a_text(message: &Message) -> bool {
-    matches!(
-        Note::parse(&message.content),
-        Some(Note::Mark { kind: MarkKind::Edit | MarkKind::Delete, .. })
-    )
+/// The message that this one edits or deletes.
+fn changed_by(message: &Message) -> Option<(ChatId, MessageId)> {
+    match Note::parse(&message.content)? {
+        Note::Mark { kind: MarkKind::Edit | MarkKind::Delete, on, .. } => {
+            Some((message.chat, on.id))
+        }
+        _ => None,
+    }
 }
 
 /// What is set aside, as one reader found it.
@@ -222,7 +225,7 @@ impl Reader<'_> {
             let accepted = settings.accepted.get(&it.chat).filter(|_| it.chat != direct);
             accepted.is_some_and(|version| version.date_ms() < Some(it.at_ms))
         };
-        let (mut muted, mut found) = (BTreeMap::new(), Vec::new());
+        let (mut muted, mut found, mut hidden) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
         let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
         while from <= place {
@@ -237,11 +240,13 @@ impl Reader<'_> {
                     }
                 };
                 if undecided.contains(&message.position)
-                    || changes_a_text(message)
+                    || changed_by(message).is_some_and(|it| !hidden.contains(&it))
                     || message.at_ms >= ended_ms
                     || message.seq < muted_to && !was_accepted(message)
                 {
                     found.push(message.position);
+                } else if !message.is_repair && message.former_seqs.is_empty() {
+                    hidden.insert((message.chat, message.id));
                 }
             }
         }

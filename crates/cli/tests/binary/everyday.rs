@@ -199,12 +199,15 @@ fn a_block_neither_hides_a_deletion_for_good_nor_lets_a_send_read_what_it_hides(
     assert_eq!(bob.texts(&["sync"])?, ["regretted"]);
     bob.run(&["block", "alice"])?.done()?;
     alice.run(&["delete", "club", &id])?.done()?;
-    alice.send("club", "hidden")?;
+    let id = alice.run(&["send", "club", "hidden"])?.done()?.field("id")?.to_owned();
+    alice.run(&["edit", "club", &id, "still hidden"])?.done()?;
     carol.send("club", "shown")?;
     assert_eq!(bob.texts(&["sync"])?, ["shown"]);
     bob.send("club", "an answer")?;
     bob.run(&["unblock", "alice"])?.done()?;
-    let is_told = bob.run(&["sync"])?.done()?.lines.iter().any(|it| it["event"] == "retracted");
+    let synced = bob.run(&["sync"])?.done()?;
+    assert!(synced.lines.iter().all(|it| it["event"] != "edited"), "a hidden text was printed");
+    let is_told = synced.lines.iter().any(|it| it["event"] == "retracted");
     let unread = bob.run(&["export", "club"])?.done()?.lines[0]["unread"].as_u64();
     assert_eq!((is_told, unread), (true, Some(1)));
     Ok(())

@@ -171,6 +171,7 @@ fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
     for _ in 0..2 {
         let error = cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap_err();
         assert!(error.to_string().contains("lists and fails to read"), "{error}");
+        assert!(lanternpost_admin::verify_backup(&cluster.backup_dir()).unwrap().lost_pieces > 0);
     }
     cluster.follow(PATIENCE).unwrap();
     uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
