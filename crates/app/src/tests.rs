@@ -52,3 +52,46 @@ async fn a_setting_does_not_cut_a_slow_sync_short() {
     // The model answers nothing that follows the sync.
     assert_eq!(outcome, Err(Error::Closed));
 }
+
+/// A device on which each call that needs the cluster takes all its time.
+struct Outage(Device);
+
+impl Handle for Outage {
+    fn submit(&self, command: Ask, _: Option<MessageId>, limit: Duration) -> Answer {
+        let reply = self.0.call(command);
+        Box::pin(async move {
+            let reply = reply.await;
+            if matches!(reply, Err(Error::Unreachable)) {
+                sleep(limit).await;
+            }
+            reply
+        })
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it outlasted its timeout")]
+async fn known_issue_a_setting_outlasts_its_timeout_in_an_outage() {
+    let mut app = model::app(Path::new("unused"), |command| {
+        Ok(Reply::Chat(match command {
+            Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+            Ask::Chat(ChatCommand::Era) => ChatReply::Era(0),
+            Ask::Chat(ChatCommand::Recorded { .. }) => ChatReply::Recorded(Vec::new()),
+            Ask::Chat(ChatCommand::History { .. }) => ChatReply::Messages(Vec::new()),
+            Ask::Chat(ChatCommand::List) => ChatReply::Chats(Vec::new()),
+            Ask::Sync | Ask::Chat(ChatCommand::ReadOwnChat { .. }) | Ask::Contact { .. } => {
+                return Err(Error::Unreachable);
+            }
+            _ => return Err(Error::Closed),
+        }))
+    });
+    app.device = Device::new(Outage(app.device.clone()), app.device.pulse(), App::TIMEOUT);
+    app.syncs = true;
+    let ((out, _lines), began) = (Out::channel(), lanternpost_platform::Instant::now());
+    assert_eq!(app.run(Command::Block { name: "bob".into() }, out).await, Err(Error::Unreachable));
+    assert!(began.elapsed() < App::TIMEOUT * 3 / 2, "it outlasted its timeout");
+}
