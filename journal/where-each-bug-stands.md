@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 116 | 33 | 2 | 0 | 1 | 152 |
-| All faults of the product | 312 | 87 | 2 | 0 | 3 | 404 |
+| Found after 0.4.0 | 151 | 33 | 2 | 0 | 1 | 187 |
+| All faults of the product | 347 | 87 | 2 | 0 | 3 | 439 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -343,7 +343,9 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
 | [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md) | fixed |  |
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
+| [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed |  |
 | [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md) | fixed |  |
+| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | fixed |  |
 | [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md) | partly fixed | A browser that is killed while a passphrase is set keeps an open copy until its next start: *not reached*. |
 | [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md) | fixed |  |
 | [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
@@ -351,33 +353,45 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md) | fixed |  |
 | [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that restarts within the command can serve that account until its last step: *not reached*. |
 | [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
+| [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | fixed |  |
 | [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
+| [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md) | fixed |  |
 | [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md) | fixed |  |
 | [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
+| [A copy of a home refused a key that another had saved](bug-0.4-copy-refuses-a-saved-key.md) | fixed |  |
+| [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md) | fixed |  |
 | [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
 | [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The word can be wrong for some seconds, and a device of 0.4.0 is not told. |
 | [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md) | fixed |  |
 | [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md) | partly fixed | Damage is counted only once a read meets it: *not reached*. |
+| [Data folders that were put back alone served after a reboot](bug-0.4-data-folder-put-back-alone.md) | fixed |  |
 | [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md) | fixed |  |
+| [A node's death stopped `cluster remove` halfway](bug-0.4-death-stops-remove.md) | fixed |  |
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
 | [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md) | fixed |  |
 | [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
 | [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | partly fixed | The same case still takes 16 s: *not reached*. |
 | [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | partly fixed | The pieces of ended uploads are never deleted: *not reached*. |
+| [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md) | fixed |  |
 | [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
 | [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
 | [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | partly fixed | An outage of only some objects looks like damage: *not reached*. |
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
+| [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
+| [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md) | fixed |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
+| [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | fixed |  |
 | [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md) | fixed |  |
 | [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | not reached | A check was weighed and not built, since the same three parties can seat a reader without a leaving. |
 | [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
 | [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md) | fixed |  |
+| [The shard of a group's founder holds back its other senders](bug-0.4-founders-shard-holds-back-a-group.md) | fixed |  |
 | [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md) | fixed |  |
+| [A leaked key of the fronts could not be replaced](bug-0.4-front-key-cannot-be-replaced.md) | fixed |  |
 | [A front stranded a device, or was gone round](bug-0.4-fronts-strand-devices.md) | fixed |  |
 | [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md) | fixed |  |
 | [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
@@ -387,31 +401,39 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | tried and failed | The fix let an expelled founder empty a group, so it was undone. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
+| [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed |  |
+| [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md) | fixed |  |
 | [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md) | fixed |  |
 | [Mail after an interrupted recovery was announced on no device](bug-0.4-interrupted-recovery-hides-mail.md) | fixed |  |
 | [One account's reads exhausted nodes' memory](bug-0.4-journal-reads-exhaust-memory.md) | fixed | The bound is for each account. Many together are bounded only by the node's count of open calls. |
 | [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md) | fixed |  |
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
+| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | fixed |  |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
 | [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
 | [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
+| [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | fixed |  |
 | [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if it is linked before a second device has connected, or if the backup is of version 4: *not reached*. A second restore within three days can give a thief's link a vote: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
+| [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md) | fixed |  |
 | [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |
+| [Many members who changed their keys outran a sender](bug-0.4-many-members-outrun-a-sender.md) | fixed |  |
 | [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md) | fixed |  |
 | [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md) | fixed |  |
 | [After `trust-disk`, the backup with the most entries was the older one](bug-0.4-most-entries-names-the-older-backup.md) | partly fixed | A folder can show the new era with an older cut: *not reached*. |
 | [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md) | fixed |  |
+| [Closing a name closed another account](bug-0.4-name-that-spells-an-id.md) | fixed |  |
 | [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | partly fixed | A hair space inside "verified" is accepted: *not reached*. |
 | [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md) | partly fixed | The stranger is shown under that name until it is closed: *not reached*. |
 | [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md) | fixed |  |
+| [A new device printed `revised` for an old change](bug-0.4-new-device-is-told-of-an-old-change.md) | fixed |  |
 | [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
 | [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | partly fixed | Different buckets, and that of a silent node, are not noticed: *not reached*. |
 | [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
@@ -432,8 +454,11 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md) | fixed |  |
 | [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md) | fixed |  |
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
+| [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md) | fixed |  |
+| [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md) | fixed |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
+| [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
 | [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md) | fixed |  |
 | [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
 | [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
@@ -444,10 +469,12 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md) | fixed |  |
 | [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md) | fixed |  |
 | [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md) | fixed |  |
+| [A replaced reaction was printed last, and `export` called a friend's group a request](bug-0.4-replaced-reaction-is-printed-last.md) | fixed |  |
 | [`reply`, `edit` and `delete` took twice their timeout](bug-0.4-reply-takes-twice-its-timeout.md) | fixed |  |
 | [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md) | partly fixed | A backlog of a few MiB needs a copy: *not reached*. |
 | [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md) | fixed |  |
 | [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md) | fixed |  |
+| [A restore overlooked a cluster that only the backup had seen](bug-0.4-restore-beside-unknown-nodes.md) | fixed |  |
 | [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | partly fixed | Someone whose whole stay was lost can't send there after returning: *not reached*. |
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
@@ -458,23 +485,30 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
 | [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md) | partly fixed | It still can in a chat that was blocked and unblocked before `cluster upgrade`: *not reached*. |
 | [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md) | fixed |  |
+| [Reading a log again hid what a restore had lost](bug-0.4-second-reading-hides-a-fork.md) | fixed |  |
+| [A second restore gave an accomplice a vote](bug-0.4-second-restore-gives-an-accomplice-a-vote.md) | fixed |  |
+| [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | fixed |  |
 | [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
 | [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
+| [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | fixed |  |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
 | [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
 | [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md) | fixed |  |
 | [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md) | fixed |  |
 | [The app did not open offline](bug-0.4-the-app-is-not-kept.md) | fixed |  |
+| [Six more ways to wake the wrong devices](bug-0.4-the-last-wrong-wakeups.md) | fixed |  |
 | [The page said or did what was not so](bug-0.4-the-page-misleads.md) | fixed |  |
 | [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | tried and failed | Ending the mute broke the promise that settings outlast their device. `device remove` now warns of it. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
+| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed |  |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | partly fixed | Reads of history that hang are not noticed: *not reached*. |
+| [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md) | fixed |  |
 | [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
 | [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
 | [An upgraded backup claimed the bucket's files before it had them](bug-0.4-upgraded-backup-claims-files.md) | fixed |  |
@@ -485,4 +519,5 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md) | fixed |  |
 | [Wake-ups passed the quarantine](bug-0.4-wakeup-passes-the-quarantine.md) | fixed |  |
 | [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md) | fixed |  |
+| [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md) | fixed |  |
 | [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |
