@@ -51,6 +51,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Keeping the page to its own user](page-access.md)
 - [A device in a browser](device-in-a-browser.md)
 - [Waking a sleeping phone](wake-ups.md)
+- [Every replica keeps what devices are owed](wake-ups-on-every-replica.md)
 - [Receipts and typing](receipts-and-typing.md)
 - [Mentions](mentions.md)
 - [Display names and pictures](profiles.md)

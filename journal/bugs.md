@@ -405,6 +405,7 @@
 - [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md)
 - [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md)
 - [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md)
+- [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md)
 - [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md)
 - [Commands assumed what only the operator can know](bug-0.4-operators-word.md)
 - [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md)
@@ -421,6 +422,7 @@
 - [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md)
 - [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md)
 - [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md)
+- [A quarantine lasts longer than the manual says](bug-0.4-quarantine-lasts-too-long.md)
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
 - [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md)
@@ -444,8 +446,10 @@
 - [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md)
 - [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md)
 - [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md)
+- [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md)
 - [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
 - [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md)
+- [The rule for newcomers stops an only device, and forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md)
 - [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
 - [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md)
 - [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md)
@@ -459,6 +463,8 @@
 - [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
 - [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md)
+- [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md)
+- [Podcasts are refused as videos, and a video's title keeps its place](bug-0.4-sound-files-are-taken-for-videos.md)
 - [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
 - [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md)
 - [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md)
@@ -472,6 +478,8 @@
 - [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md)
 - [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md)
 - [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md)
+- [`--undo-hours` leaves some of a thief's settings](bug-0.4-undo-misses-settings.md)
+- [An unevenly slow bucket had files refused](bug-0.4-uneven-bucket-refuses-files.md)
 - [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md)
 - [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md)
 - [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md)

@@ -20,11 +20,11 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Rows | fixed | partly fixed | tried and failed | impossible | not reached | All |
 |---|---|---|---|---|---|---|
 | Known before | 6 | 3 | 0 | 0 | 0 | 9 |
-| Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
-| Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
+| Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
+| Found since, up to 0.4.0 | 124 | 23 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 151 | 33 | 2 | 0 | 1 | 187 |
-| All faults of the product | 347 | 87 | 2 | 0 | 3 | 439 |
+| Found after 0.4.0 | 146 | 38 | 0 | 0 | 11 | 195 |
+| All faults of the product | 344 | 90 | 0 | 0 | 13 | 447 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -99,7 +99,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | fixed | |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
-| 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | Many members who each change now and then can together hold back messages: *not reached*. |
+| 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | fixed | Many members together have [their own fix](bug-0.4-many-members-outrun-a-sender.md). |
 | 55 | [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md) | partly fixed | A wide journal that 0.2.0 stored is as slow to replay as it was: *not reached*. |
 | 56 | [Others could learn who talks to whom](bug-56-who-talks-to-whom.md) | fixed | Whether the time of an answer tells a stranger anything was not measured. |
 | 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
@@ -212,14 +212,14 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
 | [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
 | [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | fixed |  |
-| [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | Nodes now [go through a third](detours.md). Ways of three links, and files: *not reached*. |
+| [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | Nodes now [go through a third](detours.md). Ways of three links, and the files of a device that reaches no other node: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
 | [Four stories of the simulator failed](bug-new-four-seeds-that-fail.md) | fixed | |
 | [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md) | fixed | By reading, it keeps the old address of a node that moves before the map has passed its old version. |
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
 | [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
-| [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed | By reading, a node that dies at that moment can still stop the command halfway. |
+| [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed |  |
 | [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md) | partly fixed | Some programs of 0.2.0 don't say to upgrade: *not reached*. |
 | [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
 | [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
@@ -236,7 +236,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A bot's position was accepted by a home that had been put back](bug-new-position-outlives-a-put-back.md) | fixed |  |
 | [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md) | fixed |  |
 | [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md) | fixed |  |
-| [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md) | partly fixed | With a wrong clock that no vote corrects, a new message is hidden or an old one is shown again: *tried and failed*. |
+| [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md) | partly fixed | With a wrong clock that no vote corrects, a new message is hidden or an old one is shown again, where [the cluster's uptime](bug-0.4-wrong-clocks-hide-news.md) can't decide: *tried and failed*. |
 | [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md) | fixed |  |
 | [A contact that was removed while blocked came back as verified](bug-new-removed-contact-returns.md) | fixed |  |
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
@@ -252,7 +252,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
-| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback, a send that was shown is called refused if [nothing was skipped, or the clocks are over a minute behind](skipping-places.md#what-is-left): *not reached*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
+| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback, a send that was shown is called refused if [nothing was skipped](skipping-places.md#what-is-left): *not reached*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
@@ -277,7 +277,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
 | [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md) | fixed |  |
-| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | partly fixed | In an outage, one copy refuses a key that the other has saved: *tried and failed*. |
+| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | fixed | A key that the other copy has saved has [its own fix](bug-0.4-copy-refuses-a-saved-key.md). |
 | [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md) | fixed |  |
 | [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
 | [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
@@ -334,74 +334,74 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | File | Verdict | What stays open |
 |---|---|---|
 | [A full quota shut the app](bug-0.4-a-full-browser.md) | fixed | Under `lanternpost ui`, the pieces from a closed tab stay for a day. |
-| [A page made a change twice](bug-0.4-a-page-repeats-a-change.md) | partly fixed | A forward that is tried again after a reload is a new one: *not reached*. |
+| [A page made a change twice](bug-0.4-a-page-repeats-a-change.md) | fixed |  |
 | [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md) | fixed † | The cause is likely, and not shown. |
-| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | Two links that the stolen device did not approve still tie it: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
+| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | Two links from before `cluster upgrade` still tie a vote: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
 | [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
 | [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
 | [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md) | fixed |  |
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
-| [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed |  |
+| [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed | Muted conversations of two are still not checked. |
 | [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md) | fixed |  |
-| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | fixed |  |
+| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | partly fixed | `privacy`, `forward` and `send --file` can pass their timeout: *not reached*. |
 | [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md) | partly fixed | A browser that is killed while a passphrase is set keeps an open copy until its next start: *not reached*. |
 | [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md) | fixed |  |
 | [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
 | [The chat list hid a chat, or a mention](bug-0.4-chat-list-hides-a-chat-or-a-mention.md) | fixed |  |
 | [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md) | fixed |  |
-| [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that restarts within the command can serve that account until its last step: *not reached*. |
+| [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that the operator can't reach can serve that account until the command's last step: *not reached*. |
 | [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
-| [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | fixed |  |
+| [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | partly fixed | A false warning of `download` was seen once: *not reached*. |
 | [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
-| [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md) | fixed |  |
+| [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md) | partly fixed | The loss goes unnoticed if eight facts are added before a device with the secrets connects: *not reached*. |
 | [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md) | fixed |  |
 | [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
 | [A copy of a home refused a key that another had saved](bug-0.4-copy-refuses-a-saved-key.md) | fixed |  |
-| [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md) | fixed |  |
+| [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md) | partly fixed | The wait stays after a kill during a send, after a reboot, and in a browser: *not reached*. |
 | [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
-| [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The word can be wrong for some seconds, and a device of 0.4.0 is not told. |
+| [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The page, `watch` and the library's local status lag some seconds, and a device of 0.4.0 is not told. |
 | [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md) | fixed |  |
-| [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md) | partly fixed | Damage is counted only once a read meets it: *not reached*. |
-| [Data folders that were put back alone served after a reboot](bug-0.4-data-folder-put-back-alone.md) | fixed |  |
+| [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md) | fixed |  |
+| [Data folders that were put back alone served after a reboot](bug-0.4-data-folder-put-back-alone.md) | partly fixed | A snapshot from the last second, or an old folder after a run on an empty one, is not noticed: *not reached*. |
 | [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md) | fixed |  |
 | [A node's death stopped `cluster remove` halfway](bug-0.4-death-stops-remove.md) | fixed |  |
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
 | [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md) | fixed |  |
 | [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
-| [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | partly fixed | The same case still takes 16 s: *not reached*. |
-| [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | partly fixed | The pieces of ended uploads are never deleted: *not reached*. |
-| [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md) | fixed |  |
+| [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | fixed |  |
+| [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | fixed |  |
+| [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md) | partly fixed | They stay in a bucket, and a sender that gives up just after the charge still pays: *not reached*. |
 | [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
 | [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
-| [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | partly fixed | An outage of only some objects looks like damage: *not reached*. |
+| [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | partly fixed | A follower counts an unreadable object as lost until it can be read: *not reached*. |
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
 | [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md) | fixed |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
-| [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | fixed |  |
+| [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | partly fixed | A slow leader may still hold the copier up: *not reached*. |
 | [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md) | fixed |  |
 | [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | not reached | A check was weighed and not built, since the same three parties can seat a reader without a leaving. |
 | [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
 | [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md) | fixed |  |
-| [The shard of a group's founder holds back its other senders](bug-0.4-founders-shard-holds-back-a-group.md) | fixed |  |
+| [The shard of a group's founder holds back its other senders](bug-0.4-founders-shard-holds-back-a-group.md) | not reached | It needs a design of its own. |
 | [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md) | fixed |  |
-| [A leaked key of the fronts could not be replaced](bug-0.4-front-key-cannot-be-replaced.md) | fixed |  |
+| [A leaked key of the fronts could not be replaced](bug-0.4-front-key-cannot-be-replaced.md) | fixed | Its file lists the other keys' powers, which stay. |
 | [A front stranded a device, or was gone round](bug-0.4-fronts-strand-devices.md) | fixed |  |
 | [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md) | fixed |  |
 | [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
 | [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
-| [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md) | partly fixed | Space that runs short only after the start, or a stopped follower's long hold, still costs the backlog: *not reached*. |
+| [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md) | partly fixed | After a restart, a stopped follower's long hold still costs the backlog: *not reached*. |
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
-| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | tried and failed | The fix let an expelled founder empty a group, so it was undone. |
+| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | A group that was given to an earlier member, or with a second device, does not return: *tried and failed*. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
-| [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed |  |
+| [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed | A device of 0.4.0 stays with its node. |
 | [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md) | fixed |  |
 | [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md) | fixed |  |
 | [Mail after an interrupted recovery was announced on no device](bug-0.4-interrupted-recovery-hides-mail.md) | fixed |  |
@@ -409,14 +409,14 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md) | fixed |  |
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
-| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | fixed |  |
+| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | not reached | The changelog has a step that avoids it. |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
 | [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
 | [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
-| [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | fixed |  |
-| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if it is linked before a second device has connected, or if the backup is of version 4: *not reached*. A second restore within three days can give a thief's link a vote: *not reached*. |
+| [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | partly fixed | A client that has slept can miss a second group of one title: *not reached*. |
+| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if a vote is open before a second device has connected, or if the backup is of version 4: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
@@ -427,26 +427,27 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Many members who changed their keys outran a sender](bug-0.4-many-members-outrun-a-sender.md) | fixed |  |
 | [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md) | fixed |  |
 | [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md) | fixed |  |
-| [After `trust-disk`, the backup with the most entries was the older one](bug-0.4-most-entries-names-the-older-backup.md) | partly fixed | A folder can show the new era with an older cut: *not reached*. |
+| [After `trust-disk`, the backup with the most entries was the older one](bug-0.4-most-entries-names-the-older-backup.md) | fixed |  |
 | [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md) | fixed |  |
 | [Closing a name closed another account](bug-0.4-name-that-spells-an-id.md) | fixed |  |
-| [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | partly fixed | A hair space inside "verified" is accepted: *not reached*. |
+| [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | fixed |  |
 | [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md) | partly fixed | The stranger is shown under that name until it is closed: *not reached*. |
 | [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md) | fixed |  |
 | [A new device printed `revised` for an old change](bug-0.4-new-device-is-told-of-an-old-change.md) | fixed |  |
 | [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
-| [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | partly fixed | Different buckets, and that of a silent node, are not noticed: *not reached*. |
+| [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | fixed | Nodes of 0.4.0 are not waited for. |
 | [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
-| [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | partly fixed | A node whose path to the bucket hangs keeps them: *not reached*. |
+| [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | fixed |  |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
-| [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that only stopped, a `before-fork` backup and a copy by another tool begin none: *not reached*. |
+| [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that stopped unseen less than a day ago begins none: *not reached*. |
+| [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | not reached |  |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
-| [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | A name that follows a link without a space mentions no one: *not reached*. |
+| [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | [Some other mentions](bug-0.4-small-finds-that-were-seen-once.md) are misread: *not reached*. |
 | [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md) | fixed |  |
 | [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
 | [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md) | fixed |  |
-| [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | partly fixed | A place stays in subtitles, and in the frames of Motion JPEG: *not reached*. |
+| [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | fixed |  |
 | [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md) | partly fixed | Someone who stays away for three days is not protected: *impossible*. [The quarantine's other gaps](roll-call-after-a-restore.md#what-it-leaves-open): *not reached*. |
 | [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md) | fixed |  |
 | [Printed messages stayed unread after an unblock](bug-0.4-printed-mail-stays-unread.md) | fixed |  |
@@ -454,15 +455,16 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md) | fixed |  |
 | [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md) | fixed |  |
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
-| [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md) | fixed |  |
+| [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md) | fixed | [The quarantine has other gaps](roll-call-after-a-restore.md#what-it-leaves-open). |
 | [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md) | fixed |  |
+| [A quarantine lasts longer than the manual says](bug-0.4-quarantine-lasts-too-long.md) | not reached |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
 | [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
 | [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md) | fixed |  |
 | [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
 | [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
-| [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md) | partly fixed | A second lost removal, or that of a device whose link was lost too, can stay pending: *not reached*. |
+| [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md) | partly fixed | A second lost removal that only its author holds stays pending: *not reached*. |
 | [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md) | fixed |  |
 | [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md) | fixed |  |
 | [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md) | fixed |  |
@@ -474,40 +476,46 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md) | partly fixed | A backlog of a few MiB needs a copy: *not reached*. |
 | [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md) | fixed |  |
 | [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md) | fixed |  |
-| [A restore overlooked a cluster that only the backup had seen](bug-0.4-restore-beside-unknown-nodes.md) | fixed |  |
+| [A restore overlooked a cluster that only the backup had seen](bug-0.4-restore-beside-unknown-nodes.md) | partly fixed | A silent node that only the backup knows need not be declared off: *not reached*. |
 | [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | partly fixed | Someone whose whole stay was lost can't send there after returning: *not reached*. |
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
+| [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | not reached |  |
 | [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | fixed | A change from before the admin joined needs a member who has it. |
 | [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
+| [The rule for newcomers stops an only device, and forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | not reached |  |
 | [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
 | [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
 | [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md) | partly fixed | It still can in a chat that was blocked and unblocked before `cluster upgrade`: *not reached*. |
 | [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md) | fixed |  |
 | [Reading a log again hid what a restore had lost](bug-0.4-second-reading-hides-a-fork.md) | fixed |  |
 | [A second restore gave an accomplice a vote](bug-0.4-second-restore-gives-an-accomplice-a-vote.md) | fixed |  |
-| [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | fixed |  |
+| [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | partly fixed | Without invitations, an altered program can claim an earlier era: *not reached*. A read mark can cover unseen messages: *not reached*. |
 | [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
 | [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
-| [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | fixed |  |
+| [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
+| [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | not reached |  |
+| [Podcasts are refused as videos, and a video's title keeps its place](bug-0.4-sound-files-are-taken-for-videos.md) | not reached |  |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
 | [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
 | [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md) | fixed |  |
 | [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md) | fixed |  |
 | [The app did not open offline](bug-0.4-the-app-is-not-kept.md) | fixed |  |
-| [Six more ways to wake the wrong devices](bug-0.4-the-last-wrong-wakeups.md) | fixed |  |
+| [Six more ways to wake the wrong devices](bug-0.4-the-last-wrong-wakeups.md) | partly fixed | Contacts from before `cluster upgrade` go on waking after their removal: *not reached*. |
 | [The page said or did what was not so](bug-0.4-the-page-misleads.md) | fixed |  |
-| [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | tried and failed | Ending the mute broke the promise that settings outlast their device. `device remove` now warns of it. |
+| [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | `--undo-hours` ends it. Ending it by default: *tried and failed*. Read marks and accepted groups stay: *not reached*. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
-| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed |  |
+| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose machines were put back with their memory is spared too. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
-| [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | partly fixed | Reads of history that hang are not noticed: *not reached*. |
+| [`--undo-hours` leaves some of a thief's settings](bug-0.4-undo-misses-settings.md) | not reached |  |
+| [An unevenly slow bucket had files refused](bug-0.4-uneven-bucket-refuses-files.md) | not reached |  |
+| [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
 | [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md) | fixed |  |
 | [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
 | [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
@@ -519,5 +527,5 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md) | fixed |  |
 | [Wake-ups passed the quarantine](bug-0.4-wakeup-passes-the-quarantine.md) | fixed |  |
 | [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md) | fixed |  |
-| [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md) | fixed |  |
+| [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md) | partly fixed | Dates still decide across a restart of all nodes, and in a group that the account has left: *not reached*. |
 | [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |

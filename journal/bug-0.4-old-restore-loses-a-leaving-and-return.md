@@ -1,0 +1,9 @@
+# A leaving and a return that an old release lost come back by half
+
+**Found by** the random stories of released programs, `scripts/check_old_stories.py`, at seeds 45 and 48 of 0.2.0 and 0.3.0. It is open.
+
+**How it showed.** A restore under the old release lost someone's leaving of a group, and their return. After the upgrade, that person was out in one story. In the other, a member who had seen only the leaving could not send until an admin acted.
+
+**Cause.** It was not traced. [A lost removal and return](bug-0.4-half-of-an-old-groups-changes-return.md) end in the same two ways.
+
+**Fix and test.** There is no fix. Those seeds show it, but need the released programs.
