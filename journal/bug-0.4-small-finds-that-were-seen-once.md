@@ -3,7 +3,7 @@
 **Found by** models that tested the clients, checked records of requests, and checked fixes. Most were seen once. They are open, have no test, and were not traced unless a cause is given.
 
 - `_@bo_`, `w/@bo` and `@bo--see` mention no one, while `@bo@example.org` mentions Bo.
-- A link such as `https://x.example/?@bo` mentions Bo, since [a link now ends at such a mark](bug-0.4-ordinary-input-is-misread.md).
+- A link such as `https://x.example/compare/a...@bo` mentions Bo, since [a link now ends at such a mark](bug-0.4-ordinary-input-is-misread.md).
 - `search "don't"` misses the same word with a curly apostrophe.
 - Ctrl-C at the prompt for shares leaves the terminal with `-echoctl`, and with bracketed paste on.
 - `cluster front` accepts an address with a path, and advises `--serve-app`, although the app needs an origin's root.

@@ -346,6 +346,7 @@
 - [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
 - [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md)
 - [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md)
+- [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md)
 - [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
 - [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
 - [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md)
@@ -398,6 +399,7 @@
 - [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md)
 - [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md)
 - [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md)
+- [Disks that all turn slow can cause needless elections](bug-0.4-needless-elections.md)
 - [A new device printed `revised` for an old change](bug-0.4-new-device-is-told-of-an-old-change.md)
 - [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md)
 - [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md)
@@ -422,7 +424,7 @@
 - [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md)
 - [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md)
 - [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md)
-- [A quarantine lasts longer than the manual says](bug-0.4-quarantine-lasts-too-long.md)
+- [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md)
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
 - [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md)
@@ -464,7 +466,6 @@
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
 - [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md)
 - [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md)
-- [Podcasts are refused as videos, and a video's title keeps its place](bug-0.4-sound-files-are-taken-for-videos.md)
 - [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
 - [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md)
 - [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md)

@@ -24,4 +24,12 @@ In the first set, the nodes took 1%, 9% and 2% more CPU in the three pairs. Thes
 - Choosing whom to wake takes one more read for each reader and group.
 - In a bucket, each home asks once about each new piece, and backups copy all of them.
 
+The fixes after `d7792115` add these, which were not measured by themselves either:
+
+- A message and a head take about 11 more bytes, and a call takes 9. A sign-in reads up to eight more rows, and a change to a group writes one more.
+- Each replica of a shard keeps the wake-ups that are owed.
+- A node that writes syncs one more small file each second, and each read of flushed history takes two short locks.
+- Each scrub reads a bucket's objects, at ten a second for each node.
+- An edit from the page, and a library's command by title, take one more round trip.
+
 [The changelog](../CHANGELOG.md#050) lists the new waits and refusals.

@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 124 | 23 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 146 | 38 | 0 | 0 | 11 | 195 |
-| All faults of the product | 344 | 90 | 0 | 0 | 13 | 447 |
+| Found after 0.4.0 | 146 | 38 | 0 | 0 | 12 | 196 |
+| All faults of the product | 344 | 90 | 0 | 0 | 14 | 448 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -381,6 +381,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
 | [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md) | fixed |  |
+| [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md) | not reached |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
 | [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | partly fixed | A slow leader may still hold the copier up: *not reached*. |
@@ -433,6 +434,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | fixed |  |
 | [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md) | partly fixed | The stranger is shown under that name until it is closed: *not reached*. |
 | [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md) | fixed |  |
+| [Disks that all turn slow can cause needless elections](bug-0.4-needless-elections.md) | not reached |  |
 | [A new device printed `revised` for an old change](bug-0.4-new-device-is-told-of-an-old-change.md) | fixed |  |
 | [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
 | [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | fixed | Nodes of 0.4.0 are not waited for. |
@@ -457,7 +459,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
 | [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md) | fixed | [The quarantine has other gaps](roll-call-after-a-restore.md#what-it-leaves-open). |
 | [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md) | fixed |  |
-| [A quarantine lasts longer than the manual says](bug-0.4-quarantine-lasts-too-long.md) | not reached |  |
+| [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md) | not reached |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
 | [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
@@ -499,7 +501,6 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
 | [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
 | [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | not reached |  |
-| [Podcasts are refused as videos, and a video's title keeps its place](bug-0.4-sound-files-are-taken-for-videos.md) | not reached |  |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
 | [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
@@ -511,7 +512,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | `--undo-hours` ends it. Ending it by default: *tried and failed*. Read marks and accepted groups stay: *not reached*. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
-| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose machines were put back with their memory is spared too. |
+| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose rollback skipped no places is now spared too, which lets a removed device read on. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [`--undo-hours` leaves some of a thief's settings](bug-0.4-undo-misses-settings.md) | not reached |  |
 | [An unevenly slow bucket had files refused](bug-0.4-uneven-bucket-refuses-files.md) | not reached |  |
