@@ -6,4 +6,6 @@
 
 **Cause.** The store notes that a member has never connected only if its link is new.
 
-**Fix and test.** There are none yet.
+**Fix.** Noting returned links too mends this case, but would discount an owner's real sleeping devices after a restore. So we did not keep that.
+
+**Test.** `known_issue_two_abandoned_links_that_were_given_back_do_not_tie_the_vote`.

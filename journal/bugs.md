@@ -323,7 +323,6 @@
 - [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md)
 - [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md)
 - [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md)
-- [A copy of a home refused a key that another had saved](bug-0.4-copy-refuses-a-saved-key.md)
 - [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md)
 - [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md)
 - [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md)
@@ -345,6 +344,7 @@
 - [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md)
 - [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
 - [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md)
+- [<<<<< HEAD](bug-0.4-first-backup-is-called-unfinished.md)
 - [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md)
 - [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md)
 - [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
@@ -376,6 +376,7 @@
 - [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md)
 - [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md)
 - [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md)
+- [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md)
 - [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md)
 - [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md)
 - [A late bar became final within hours](bug-0.4-late-bar.md)
@@ -428,6 +429,7 @@
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
 - [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md)
+- [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md)
 - [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md)
 - [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md)
 - [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md)
@@ -451,7 +453,7 @@
 - [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md)
 - [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
 - [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md)
-- [The rule for newcomers stops an only device, and forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md)
+- [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md)
 - [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
 - [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md)
 - [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md)
@@ -464,6 +466,7 @@
 - [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md)
 - [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
+- [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md)
 - [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md)
 - [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md)
 - [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
@@ -479,9 +482,12 @@
 - [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md)
 - [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md)
 - [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md)
-- [`--undo-hours` leaves some of a thief's settings](bug-0.4-undo-misses-settings.md)
-- [An unevenly slow bucket had files refused](bug-0.4-uneven-bucket-refuses-files.md)
+- [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md)
+- [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md)
+- [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md)
+- [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md)
 - [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md)
+- [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md)
 - [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md)
 - [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md)
 - [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md)

@@ -510,3 +510,15 @@ One fix came after that commit: a device that lacks its account's newest key no 
 | Outside check, all faults, five nodes, seed 20455 | `d3a3e009` | 50 held and none broke, in 55,711 saved messages. O1 was not exercised. |
 | Soak run, three nodes, seed 204513 | `d3a3e009` | 64 held and none broke, in 51,912. |
 | Outside check, all faults, three nodes, seed 20453 | `d3a3e009` | 51 held and none broke, in 77,074. It took twice as long, since its recorder kept repeating a thirteenth link, for 75 s each time. |
+
+## A soak on an overloaded machine
+
+A soak of five nodes with every fault ran on a build near `8afec9ea`, on the way to 0.5.0. The machine's load was two to five times its cores.
+It broke four promises, and did not exercise P9. We deleted its record by mistake, so none of these has been traced.
+
+| Promise | Times | What happened |
+|---|---|---|
+| P4 | 11 | After restores, `watch` lacked groups' messages for 30 calm seconds, or for good. The quarantine may be the cause. |
+| C4 | 3 | `reply`, `edit` or `delete` took 34 to 37 s, with a timeout of 3 s. |
+| C8 | 1 | A command failed because its home was open in another process. |
+| W1 | 1 | `watch --after` said `current` 0.3 s before it showed a message whose sender was being removed. |

@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 124 | 23 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 146 | 38 | 0 | 0 | 12 | 196 |
-| All faults of the product | 344 | 90 | 0 | 0 | 14 | 448 |
+| Found after 0.4.0 | 148 | 41 | 1 | 0 | 12 | 202 |
+| All faults of the product | 346 | 93 | 1 | 0 | 14 | 454 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -358,7 +358,6 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md) | partly fixed | The loss goes unnoticed if eight facts are added before a device with the secrets connects: *not reached*. |
 | [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md) | fixed |  |
 | [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
-| [A copy of a home refused a key that another had saved](bug-0.4-copy-refuses-a-saved-key.md) | fixed |  |
 | [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md) | partly fixed | The wait stays after a kill during a send, after a reboot, and in a browser: *not reached*. |
 | [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
 | [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The page, `watch` and the library's local status lag some seconds, and a device of 0.4.0 is not told. |
@@ -380,6 +379,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
+| [<<<<< HEAD](bug-0.4-first-backup-is-called-unfinished.md) | not reached |  |
 | [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md) | fixed |  |
 | [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md) | not reached |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
@@ -411,6 +411,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
 | [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | not reached | The changelog has a step that avoids it. |
+| [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed |  |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
@@ -463,6 +464,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
 | [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
+| [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md) | partly fixed | It still can't if its last recovery or policy came before `cluster upgrade`: *not reached*. |
 | [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md) | fixed |  |
 | [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
 | [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
@@ -483,10 +485,10 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
-| [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | not reached |  |
+| [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | tried and failed | The fix would also discount real devices that sleep. |
 | [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | fixed | A change from before the admin joined needs a member who has it. |
 | [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
-| [The rule for newcomers stops an only device, and forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | not reached |  |
+| [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | not reached |  |
 | [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
 | [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
 | [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md) | partly fixed | It still can in a chat that was blocked and unblocked before `cluster upgrade`: *not reached*. |
@@ -499,6 +501,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
+| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | fixed |  |
 | [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
 | [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | not reached |  |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
@@ -514,9 +517,12 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
 | [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose rollback skipped no places is now spared too, which lets a removed device read on. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
-| [`--undo-hours` leaves some of a thief's settings](bug-0.4-undo-misses-settings.md) | not reached |  |
-| [An unevenly slow bucket had files refused](bug-0.4-uneven-bucket-refuses-files.md) | not reached |  |
+| [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
+| [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | partly fixed | A setting that arrives after the command takes a repeat: *not reached*. |
+| [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | not reached |  |
+| [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md) | partly fixed | A repeat on another device counts from its own time: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
+| [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | not reached |  |
 | [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md) | fixed |  |
 | [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
 | [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
