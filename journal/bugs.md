@@ -344,9 +344,8 @@
 - [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md)
 - [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
 - [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md)
-- [<<<<< HEAD](bug-0.4-first-backup-is-called-unfinished.md)
+- [A first backup with an unreadable object was called unfinished](bug-0.4-first-backup-is-called-unfinished.md)
 - [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md)
-- [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md)
 - [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
 - [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
 - [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md)
@@ -386,6 +385,7 @@
 - [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md)
 - [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md)
 - [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md)
+- [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md)
 - [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md)
 - [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md)
 - [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md)

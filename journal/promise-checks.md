@@ -513,7 +513,7 @@ One fix came after that commit: a device that lacks its account's newest key no 
 
 ## A soak on an overloaded machine
 
-A soak of five nodes with every fault ran on a build near `8afec9ea`, on the way to 0.5.0. The machine's load was two to five times its cores.
+A soak of five nodes with every fault ran on a build near `dca26487`, on the way to 0.5.0. The machine's load was two to five times its cores.
 It broke four promises, and did not exercise P9. We deleted its record by mistake, so none of these has been traced.
 
 | Promise | Times | What happened |

@@ -21,10 +21,10 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 |---|---|---|---|---|---|---|
 | Known before | 6 | 3 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
-| Found since, up to 0.4.0 | 124 | 23 | 0 | 0 | 0 | 147 |
+| Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 148 | 41 | 1 | 0 | 12 | 202 |
-| All faults of the product | 346 | 93 | 1 | 0 | 14 | 454 |
+| Found after 0.4.0 | 148 | 42 | 1 | 0 | 11 | 202 |
+| All faults of the product | 345 | 95 | 1 | 0 | 13 | 454 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -277,7 +277,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
 | [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md) | fixed |  |
-| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | fixed | A key that the other copy has saved has [its own fix](bug-0.4-copy-refuses-a-saved-key.md). |
+| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | partly fixed | In an outage, one copy refuses a key that the other has saved: *tried and failed*. |
 | [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md) | fixed |  |
 | [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
 | [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
@@ -345,7 +345,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
 | [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed | Muted conversations of two are still not checked. |
 | [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md) | fixed |  |
-| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | partly fixed | `privacy`, `forward` and `send --file` can pass their timeout: *not reached*. |
+| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | partly fixed | Settings can pass their timeout: *tried and failed*. So can `forward` and `send --file`: *not reached*. |
 | [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md) | partly fixed | A browser that is killed while a passphrase is set keeps an open copy until its next start: *not reached*. |
 | [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md) | fixed |  |
 | [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
@@ -379,9 +379,8 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
-| [<<<<< HEAD](bug-0.4-first-backup-is-called-unfinished.md) | not reached |  |
+| [A first backup with an unreadable object was called unfinished](bug-0.4-first-backup-is-called-unfinished.md) | fixed |  |
 | [A first message was refused while its account's keys changed](bug-0.4-first-message-during-a-key-change.md) | fixed |  |
-| [Three fixes of the command line made new faults](bug-0.4-fixes-of-the-command-line-go-wrong.md) | not reached |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
 | [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | partly fixed | A slow leader may still hold the copier up: *not reached*. |
@@ -411,7 +410,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
 | [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | not reached | The changelog has a step that avoids it. |
-| [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed |  |
+| [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed | Such a send now has no line, and must be repeated. |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
@@ -421,6 +420,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if a vote is open before a second device has connected, or if the backup is of version 4: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
+| [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | not reached |  |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
@@ -501,7 +501,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
-| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | fixed |  |
+| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | partly fixed | If its sync fails, a setting still goes by the titles that the device holds: *not reached*. |
 | [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
 | [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | not reached |  |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
