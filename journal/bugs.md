@@ -456,6 +456,7 @@
 - [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md)
 - [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
 - [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md)
+- [A scrub calls sound objects lost](bug-0.4-scrub-calls-sound-objects-lost.md)
 - [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md)
 - [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md)
 - [Reading a log again hid what a restore had lost](bug-0.4-second-reading-hides-a-fork.md)

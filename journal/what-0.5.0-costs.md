@@ -17,6 +17,14 @@ A second set compared it with `d7792115`, which has the quarantine after a resto
 | p50, in ms | 8.7, 8.5, 8.8 | 8.4, 8.9, 8.5 |
 | p99, in ms | 18.8, 17.8, 18.4 | 17.7, 18.4, 17.5 |
 
+A third set ran `b59271ae`, whose replicas all keep the wake-ups that are owed. The machine grew faster with each run, and the new program ran second, so these figures show no cost but no gain either.
+
+| | 0.4.0 (`a1311591`) | `b59271ae` |
+|---|---|---|
+| The nodes' cores | 4.40, 4.33, 3.97 | 4.33, 4.01, 3.82 |
+| p50, in ms | 9.4, 9.2, 8.7 | 9.2, 8.8, 8.4 |
+| p99, in ms | 22.9, 19.9, 18.7 | 19.4, 18.4, 18.1 |
+
 In the first set, the nodes took 1%, 9% and 2% more CPU in the three pairs. These costs were not measured by themselves:
 
 - A long journal takes eight times the round trips, a new connection begins with three reads, and nodes and fronts pace their sockets.

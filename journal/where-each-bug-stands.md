@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 148 | 42 | 1 | 0 | 11 | 202 |
-| All faults of the product | 345 | 95 | 1 | 0 | 13 | 454 |
+| Found after 0.4.0 | 149 | 42 | 1 | 0 | 11 | 203 |
+| All faults of the product | 346 | 95 | 1 | 0 | 13 | 455 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -491,6 +491,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | not reached |  |
 | [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
 | [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
+| [A scrub calls sound objects lost](bug-0.4-scrub-calls-sound-objects-lost.md) | fixed |  |
 | [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md) | partly fixed | It still can in a chat that was blocked and unblocked before `cluster upgrade`: *not reached*. |
 | [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md) | fixed |  |
 | [Reading a log again hid what a restore had lost](bug-0.4-second-reading-hides-a-fork.md) | fixed |  |
