@@ -8,4 +8,4 @@
 
 **Fix and test.** There is no fix. Those seeds show it, but need the released programs.
 
-**How often.** Of the first 120 stories from 0.3.0, 40 have a restore, and eight of those fail. Seeds 75, 81, 90, 93 and 117 end in the same two refusals as 45 and 48, and were not traced by themselves. In seed 24, and in seed 27 from 0.4.0, a returned member keeps a text from before an edit.
+**How often.** On `b59271ae`, 187 of 200 stories agree from 0.2.0, as many from 0.3.0, and 198 from 0.4.0. A third of the stories have a restore, and so has every one that fails but seed 200. Seeds 75, 81, 90, 93, 117 and 132 end in the same two refusals as 45 and 48. In seeds 24 and 200, and in 27 and 177 from 0.4.0, a returned member keeps a text that was edited or deleted. Only 45 and 48 were read through, and 135, 159 and 198 were not looked at.

@@ -522,3 +522,5 @@ It broke four promises, and did not exercise P9. We deleted its record by mistak
 | C4 | 3 | `reply`, `edit` or `delete` took 34 to 37 s, with a timeout of 3 s. |
 | C8 | 1 | A command failed because its home was open in another process. |
 | W1 | 1 | `watch --after` said `current` 0.3 s before it showed a message whose sender was being removed. |
+
+A second run, on `b59271ae` under half that load, broke only P4, 16 times, and again did not exercise P9. We read two of those cases. Both followed a single backup's restore, and both devices said that their account was in quarantine. The soak does not connect every device after a restore, and we have not loosened its judge.
