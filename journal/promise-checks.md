@@ -524,3 +524,8 @@ It broke four promises, and did not exercise P9. We deleted its record by mistak
 | W1 | 1 | `watch --after` said `current` 0.3 s before it showed a message whose sender was being removed. |
 
 A second run, on `b59271ae` under half that load, broke only P4, 16 times, and again did not exercise P9. We read two of those cases. Both followed a single backup's restore, and both devices said that their account was in quarantine. The soak does not connect every device after a restore, and we have not loosened its judge.
+
+## Why the soak seldom exercised P9
+
+Its story had a device remove itself, and then had another account read. But such a removal only takes effect for readers once a remaining device has made a new key, so nothing was held. On five nodes, frozen shards sometimes held a message by luck.
+The story now runs `rotate` on the remaining device, which ends before it can finish the removal, and it counts as not staged unless a `sync` exits 4. P9 was then exercised, and held, on three nodes and on five, and its planted fault was caught.

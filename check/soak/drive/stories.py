@@ -20,6 +20,8 @@ from check.soak.drive.world import Person, World, each, must, succeed
 
 FOLLOWER_LAG_S = 2
 """What a following backup may lack (N3)."""
+HELD = 4
+"""The exit code of a `sync` that can't show some messages yet."""
 
 
 @contextlib.contextmanager
@@ -225,18 +227,25 @@ def half_remove(world: World, dice: random.Random, name: str, ada: Person, phone
     phone.run(*args, removes=[phone.name])
 
 
-def unfinished_removal(world: World, dice: random.Random) -> None:
-    """A removal is left half done, and its author goes offline while another account reads."""
+def read_amid_a_removal(world: World, dice: random.Random) -> bool:
+    """Whether a message was held, which it is not if a slow command finishes the removal."""
     ada, bo, cy = cast(world, "ada", "bo", "cy")
     phone = second_device(world, ada)
     for chat in several_groups(ada, bo, cy):
         phone.send(chat, world.text())
         cy.homes[0].send(chat, world.text())
     half_remove(world, dice, "unfinished_removal", ada, phone)
-    for _ in range(2):
-        bo.homes[0].run("sync", timeout=5, whole=True)
+    ada.homes[0].run("rotate")
+    codes = [bo.homes[0].run("sync", timeout=5, whole=True).code for _ in range(2)]
     people.remove(world, ada, [phone], ada.homes)
     succeed(lambda: bo.homes[0].run("sync"))
+    return HELD in codes
+
+
+def unfinished_removal(world: World, dice: random.Random) -> None:
+    """A removal is left half done, and its author goes offline while another account reads."""
+    if not any(read_amid_a_removal(world, dice) for _ in range(5)):
+        raise SetupError("no removal held a message back")
 
 
 def brief_visits(world: World, dice: random.Random) -> None:
