@@ -71,7 +71,7 @@ pub(crate) enum Space {
     GivenUp = 35,
     /// Nothing: how much of the running time the shard did not serve while a dispute was open.
     Unserved = 36,
-    /// Account, device: true. The device is a member, and has never signed in.
+    /// Account, device: when its link came back after a loss, or 0. It is a member, and has never signed in.
     Unconnected = 38,
     /// Account: what it has used, and its own limits.
     Quota = 40,

@@ -288,8 +288,7 @@ fn describe_waiting(
             all.push(info);
         }
     }
-    let members = journal.members();
-    all.iter_mut().for_each(|info| pending::note_non_voters(info, pending, &members));
+    all.iter_mut().for_each(|info| pending::note_non_voters(info, pending, journal));
     then(env, all)
 }
 

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, Proposal, ProposalId};
+use lanternpost_identity::{
+    AccountId, Change, DeviceId, Journal, MAX_MEMBERS, Proposal, ProposalId,
+};
 use lanternpost_wire::{Ballot, Denial, Pending, PendingRemoval};
 
 use super::backup::report_pending;
@@ -58,14 +60,20 @@ pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInf
     removals.chunk_by(|a, b| state(a) == state(b)).map(describe).collect()
 }
 
-/// Names the `members` whose signatures the cluster would not count for `info`.
-pub(super) fn note_non_voters(info: &mut ProposalInfo, pending: &Pending, members: &[DeviceId]) {
+/// Names the members whose signatures the cluster would not count for `info`.
+pub(super) fn note_non_voters(info: &mut ProposalInfo, pending: &Pending, journal: &Journal) {
     let takes_voters = match info.change {
         ChangeInfo::Remove(_) => !pending.voters.is_empty(),
         _ => pending.grants_wait_ms.is_some(),
     };
     if takes_voters {
-        info.non_voters.extend(members.iter().filter(|it| !pending.voters.contains(it)));
+        // A device counts against the one that let it in alone.
+        let breaks_ties = |it: DeviceId| {
+            let sole = journal.approvers(it).filter(|all| all.len() == 1);
+            sole.is_some_and(|sole| info.change == ChangeInfo::Remove(sole))
+        };
+        info.non_voters = journal.members();
+        info.non_voters.retain(|it| !pending.voters.contains(it) && !breaks_ties(*it));
     }
 }
 

@@ -685,8 +685,7 @@ fn a_third_device_that_is_linked_soon_after_a_restore_has_a_vote() {
 }
 
 #[test]
-#[should_panic(expected = "two votes leave the thief in")]
-fn known_issue_a_device_that_is_linked_after_a_restore_has_a_vote_if_the_thief_votes_first() {
+fn a_device_that_is_linked_after_a_restore_has_a_vote_if_the_thief_votes_first() {
     let (mut world, [a, stolen], _) = ada_with(51);
     world.crash(a);
     let backup = world.back_up_as_follower();
@@ -698,6 +697,20 @@ fn known_issue_a_device_that_is_linked_after_a_restore_has_a_vote_if_the_thief_v
     world.change(&[stolen], Command::Remove(hers));
     world.restart(a);
     world.run_for(5_000);
+    outvote(&mut world, stolen, [a, b]);
+}
+
+/// These are also the steps of a thief with `a`, whose accomplice is `b`.
+#[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn limit_a_device_that_is_linked_after_a_restore_votes_beside_its_approver() {
+    let mut world = World::founded_by(4, 51, Default::default());
+    let a = world.sign_up("ada").0;
+    let stolen = world.link(&[a]);
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(30_000);
+    let b = world.link(&[a]);
     outvote(&mut world, stolen, [a, b]);
 }
 
@@ -730,9 +743,8 @@ fn two_abandoned_links_of_her_own_do_not_tie_the_vote() {
     outvote(&mut world, stolen, [a, b]);
 }
 
-#[test]
-#[should_panic(expected = "two votes leave the thief in")]
-fn known_issue_two_abandoned_links_that_were_given_back_do_not_tie_the_vote() {
+/// Ada has three devices, and two links that never connected and that a restore had lost.
+fn with_two_returned_links() -> (World, [Who; 3]) {
     let (mut world, [a, b, stolen], _) = ada_with(52);
     let backup = world.back_up();
     for _ in 0..2 {
@@ -742,6 +754,29 @@ fn known_issue_two_abandoned_links_that_were_given_back_do_not_tie_the_vote() {
     }
     world.restore(&backup);
     world.run_for(30_000);
+    (world, [a, b, stolen])
+}
+
+/// Until then they may be an owner's sleeping devices, and the two that are barred a thief's.
+#[test]
+fn two_abandoned_links_that_were_given_back_tie_the_vote_for_only_three_days() {
+    let (mut world, [a, b, stolen]) = with_two_returned_links();
+    pending(&mut world, stolen, &[a, b]);
+    let remove = removal(&mut world, stolen);
+    for (wait_ms, is_out) in [(0, false), (lanternpost_wire::limits::REMOVAL_WAIT_MS, true)] {
+        world.skip(wait_ms);
+        world.run_for(5_000);
+        [a, b].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
+        world.run_for(3_000);
+        assert_eq!(world.status(stolen).removed, is_out);
+        assert!(!world.status(a).removed && !world.status(b).removed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn limit_two_abandoned_links_that_were_given_back_do_not_tie_the_vote() {
+    let (mut world, [a, b, stolen]) = with_two_returned_links();
     outvote(&mut world, stolen, [a, b]);
 }
 

@@ -77,6 +77,9 @@ pub(super) struct Dispute {
     /// Those of them that have never even signed in.
     #[serde(skip)]
     unconnected: Vec<DeviceId>,
+    /// The members that one device has let in alone, each with that device.
+    #[serde(skip)]
+    pub sole_approvers: Vec<(DeviceId, DeviceId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,8 +193,16 @@ impl Dispute {
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
+        let breaks_tie = rules >= Rules::V5 && self.has_dissenter(signers, targets);
         voters().filter(|voter| self.is_free(**voter, holders)).count() >= 2
-            || voters().count() * 2 > counted.max(fewest)
+            || voters().count() * 2 + usize::from(breaks_tie) > counted.max(fewest)
+    }
+
+    /// Whether one of `signers` has no vote only because the one target let it in alone. That keeps a
+    /// thief from adding votes for itself, and is no reason to ignore a vote against it.
+    fn has_dissenter(&self, signers: &[DeviceId], targets: &[DeviceId]) -> bool {
+        let mut let_in = self.sole_approvers.iter().filter(|(_, by)| targets == [*by]);
+        let_in.any(|(it, _)| signers.contains(it) && !self.has_voter(*it))
     }
 
     fn has_voted(&self, device: DeviceId) -> bool {

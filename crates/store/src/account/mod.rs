@@ -251,9 +251,8 @@ impl Accounts {
         if let Some(terms) = terms.filter(|it| it.rules >= Rules::V5) {
             let who = |device| Caller { account: *id, device };
             out.clone().for_each(|it| unconnected::remove(&who(*it), kv));
-            let is_new = |it: &_| terms.origin == Origin::New && !holders.contains(it);
-            let joined = journal.members().into_iter().filter(is_new);
-            joined.for_each(|it| unconnected::insert(&who(it), kv));
+            let joined = journal.members().into_iter().filter(|it| !holders.contains(it));
+            joined.for_each(|it| unconnected::insert(&who(it), terms.origin, terms.times, kv));
         }
         let out: Vec<_> = out.map(DeviceId::key).collect();
         account.index = index;

@@ -43,15 +43,19 @@ impl Dispute {
             |&device: &_| sender_sessions::latest(&Caller { account, device }, kv).number == 0;
         let unused = journal.members().into_iter().filter(is_unused);
         dispute.unused = unused.filter_map(|it| Some((it, journal.approvers(it)?))).collect();
-        let is_unconnected = |&device: &_| unconnected::contains(&Caller { account, device }, kv);
+        let is_unconnected =
+            |&device: &_| unconnected::seems_abandoned(&Caller { account, device }, times, kv);
         dispute.unconnected = dispute.unused.iter().map(|it| it.0).filter(is_unconnected).collect();
+        let approver = |it| journal.approvers(it).filter(|all| all.len() == 1)?.pop();
+        let members = journal.members().into_iter();
+        dispute.sole_approvers = members.filter_map(|it| Some((it, approver(it)?))).collect();
         dispute
     }
 
     /// Returns how the bars differ from those that were stored.
     pub fn save(&self, account: &AccountId, kv: &mut Kv) -> Bars {
-        let (unused, unconnected) = (self.unused.clone(), self.unconnected.clone());
-        let old = Self { unused, unconnected, ..Self::load(account, kv) };
+        let Self { unused, unconnected, sole_approvers, .. } = self.clone();
+        let old = Self { unused, unconnected, sole_approvers, ..Self::load(account, kv) };
         if *self != old {
             Space::Dispute.of(account).put(kv, self);
         }

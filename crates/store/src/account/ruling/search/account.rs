@@ -242,6 +242,8 @@ impl Account {
         self.dispute.advance(self.times().now_ms);
         self.has_checked_in &= self.times().is_soon_after_restore();
         self.dispute.unused = vec![(id(NEW), ids(self.approvers))];
+        let sole = each(self.approvers).filter(|_| self.approvers.count_ones() == 1);
+        self.dispute.sole_approvers = sole.map(|it| (id(NEW), id(it))).collect();
     }
 
     fn times(&self) -> Times {
