@@ -42,7 +42,7 @@ mod wakeups;
 pub use account::wakeups::WakeupQuery;
 pub use caller::{Caller, Origin, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
-pub use chat::{Consent, NewFacts, Offered};
+pub use chat::{Consent, NEEDS_SECOND_DEVICE, NewFacts, Offered};
 pub use closure::Closure;
 pub use command::{Command, ROLL_CALL_VERSION};
 pub use device_set::AccountChange;

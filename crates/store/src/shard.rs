@@ -322,7 +322,7 @@ impl Shard {
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };
-                let marker = chats.return_facts(chat, facts, lost, occasion, kv);
+                let marker = chats.return_facts(chat, facts, lost, (occasion, version), kv);
                 cuts.iter().for_each(|cut| chat::keep_lost_chain_end(&chat, cut, kv));
                 (Answer::Done, marker)
             }

@@ -742,8 +742,7 @@ fn a_stolen_device_cannot_give_a_group_to_a_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "one device has given the group away")]
-fn known_issue_a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_was_given_back() {
+fn a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_was_given_back() {
     let (mut world, [ada, bob], chat) = club(37);
     let laptop = world.link(&[ada]);
     let stolen = world.link(&[ada, laptop]);
@@ -755,6 +754,25 @@ fn known_issue_a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_
     world.chat(stolen, appoint(chat, "mal"));
     world.call(stolen, Command::Chat(demote(chat, "ada"))).ok();
     assert_ne!(admins(&mut world, bob, chat), "mal", "one device has given the group away");
+}
+
+#[test]
+fn a_group_that_is_given_back_whole_tells_its_newcomers_from_its_founding_members() {
+    for (heir, is_given) in [("mal", false), ("cyd", true)] {
+        let mut world = World::new(37, 3);
+        let [ada, bob, ..] = ["ada", "bob", "cyd", "dee", "mal"].map(|it| world.sign_up(it).0);
+        world.link(&[ada]);
+        let backup = world.back_up();
+        let chat = world.create_group(ada, "club", &["bob", "cyd", "dee"]);
+        for change in [add(chat, "mal"), remove(chat, "dee")] {
+            world.chat(ada, change);
+        }
+        world.restore(&backup);
+        world.run_for(30_000);
+        world.chat(ada, appoint(chat, heir));
+        world.call(ada, Command::Chat(demote(chat, "ada"))).ok();
+        assert_eq!(admins(&mut world, bob, chat) == heir, is_given, "{heir}");
+    }
 }
 
 #[test]
@@ -798,8 +816,7 @@ fn a_recovered_only_device_can_give_a_group_to_a_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "another of your devices")]
-fn known_issue_an_only_device_gives_a_group_away_after_a_policy_from_before_the_upgrade() {
+fn an_only_device_gives_a_group_away_after_a_policy_from_before_the_upgrade() {
     let mut world = World::founded_by(4, 37, Default::default());
     let [ada, ..] = ["ada", "bob", "eve"].map(|it| world.sign_up(it).0);
     let chat = world.create_group(ada, "club", &["bob"]);

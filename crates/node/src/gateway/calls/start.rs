@@ -270,10 +270,14 @@ impl Gateway {
             {
                 let adder = Adder { account, chat: append.entry.chat, at_ms };
                 let added = plan::group::added(&facts)?;
+                let resigns = added.is_empty() && plan::group::resigns(&facts, &account);
                 let new =
                     NewFacts { facts, era: cx.cluster.era(), limit: self.byte_limit(cx, &account) };
                 let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
-                return Ok(Start::Plan(adder.add(&added, Step::Do(change))));
+                return Ok(Start::Plan(match resigns {
+                    true => plan::group::resign(change, account, adder.chat.shard(shards)),
+                    false => adder.add(&added, Step::Do(change)),
+                }));
             }
             Request::StoreFile { chat, .. }
             | Request::PutPiece { chat, .. }

@@ -7,12 +7,12 @@ use lanternpost_crypto::Secret;
 use lanternpost_group::{Change, Fact, FactId, Signer};
 use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, Outcome, Query};
+use lanternpost_store::{Command, NEEDS_SECOND_DEVICE, Outcome, Query};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldFact};
 
 use super::chat::fetch_device_sets;
-use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
+use super::{Plan, Planned, Step, StepResult, all, answer, each, unexpected};
 use crate::{Config, gateway::receipt};
 
 /// Parses facts that have been through the gate.
@@ -25,6 +25,22 @@ pub(crate) fn added(encoded: &[Bytes]) -> Result<Vec<AccountId>, Denial> {
     let signed = parse(encoded).filter(|fact| fact.signer().is_some());
     let all: BTreeSet<_> = signed.flat_map(|fact| fact.change().joiners().to_vec()).collect();
     if all.len() > MAX_GROUP_ACCOUNTS { Err(Denial::GroupFull) } else { Ok(Vec::from_iter(all)) }
+}
+
+/// Whether new facts give up the seat or post of `account`.
+pub(crate) fn resigns(encoded: &[Bytes], account: &AccountId) -> bool {
+    parse(encoded).any(|fact| fact.losers().contains(account))
+}
+
+/// Makes a `change` that G9 may refuse. The group's `shard` is not told of every change to an account,
+/// so a refusal counts only once it has the present devices. No other resignation waits for those.
+pub(crate) fn resign(change: Command, account: AccountId, shard: ShardId) -> Planned {
+    Step::Do(change.clone()).with_result(move |result| match result {
+        Err(Failure::Denied(Denial::Group(why))) if why == NEEDS_SECOND_DEVICE => {
+            fetch_device_sets(shard, vec![account], Step::Do(change))
+        }
+        result => answer(result?),
+    })
 }
 
 /// Answers `query` with a page of facts, and a receipt for each.

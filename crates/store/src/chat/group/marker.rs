@@ -9,9 +9,9 @@ use bytes::Bytes;
 use lanternpost_group::{Fact, FactId, Group, Signer};
 use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Closing, Entry, Origin};
+use lanternpost_wire::{ChatId, Closing, Entry, Origin, Version};
 
-use super::{Step, fact_key, load_group, may_begin};
+use super::{Newcomers, Step, fact_key, load_group, may_begin};
 use crate::chat::Chats;
 use crate::chat::record;
 use crate::chat::screen::Screen;
@@ -44,7 +44,7 @@ impl Chats {
         chat: ChatId,
         facts: Vec<Bytes>,
         LostSigners { credentials, unproven }: LostSigners,
-        occasion: Occasion,
+        (occasion, version): (Occasion, Version),
         kv: &mut Kv,
     ) -> Option<Change> {
         let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
@@ -95,7 +95,10 @@ impl Chats {
         for Signer { account, device, .. } in BTreeSet::from_iter(admins) {
             self.enrol_signer(&Caller { account, device }, chat, kv);
         }
+        let newcomers = (version >= 5)
+            .then(|| Newcomers::after_return(&step, circle.as_ref(), occasion.at_ms, kv));
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
+        newcomers.into_iter().for_each(|it| it.save(&chat, kv));
         self.growth.push(commit, chat);
         Some(change)
     }

@@ -26,6 +26,7 @@ pub use crate::command::NewFacts;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
+pub use newcomers::NEEDS_SECOND_DEVICE;
 pub(super) use newcomers::Newcomers;
 pub(super) use repeated_chain_ends::{cuts_to_repeat, fact_to_repeat, note_chain_end};
 pub(super) use turns::take_turn;

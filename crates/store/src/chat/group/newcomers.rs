@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_group::{Change, Fact};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
@@ -18,9 +19,10 @@ use crate::chat::device_set::held;
 use crate::chat::state::Circle;
 use crate::keys::Space;
 
-const REFUSAL: &str = "this would give the group to someone who joined in the last three days, which \
-    one device can't do alone; repeat it on another of your devices, or first let an earlier \
-    member be next in line by demoting or removing the newcomer";
+/// Why G9 refuses a resignation.
+pub const NEEDS_SECOND_DEVICE: &str = "this would give the group to someone who joined, or got a lost \
+    seat back, in the last three days, which one device can't do alone; repeat it on another of your \
+    devices, or first let an earlier member be next in line by demoting or removing the newcomer";
 
 /// What has happened to a group's members in the last three days.
 #[derive(Clone, Default, PartialEq, Encode, Decode)]
@@ -57,6 +59,41 @@ impl Newcomers {
         }
     }
 
+    /// What to save with facts that are given back. They count from now, since a thief can misdate its own.
+    pub fn after_return(step: &Step, before: Option<&Circle>, at_ms: u64, kv: &Kv) -> Self {
+        let senior = step.after.state.admins().first().copied();
+        Self::load(&step.chat, at_ms, kv).with(step, before, senior, at_ms)
+    }
+
+    fn with(
+        mut self,
+        step: &Step,
+        before: Option<&Circle>,
+        senior: Option<AccountId>,
+        at_ms: u64,
+    ) -> Self {
+        // Additions that come back together keep their order.
+        let mut next_ms = self.joined_ms.values().map(|it| it + 1).fold(at_ms, u64::max);
+        for fact in after_founding(&step.facts) {
+            match fact.change() {
+                Change::Add(added) => {
+                    for newcomer in
+                        added.iter().filter(|it| !before.is_some_and(|all| all.holds(it)))
+                    {
+                        self.joined_ms.insert(*newcomer, next_ms);
+                        let host = senior.filter(|_| fact.author() == senior);
+                        self.host = host.map(|it| (it, at_ms)).or(self.host);
+                    }
+                    next_ms += 1;
+                }
+                Change::Remove(_) => self.removal_ms = Some(at_ms),
+                _ => {}
+            }
+        }
+        self.joined_ms.retain(|it, _| step.after.state.is_member(it));
+        self
+    }
+
     /// What to save with `step`, unless that takes a second device. It then remembers the first.
     pub fn after(
         step: &Step,
@@ -68,17 +105,7 @@ impl Newcomers {
         let (earlier, state) = (Self::load(&step.chat, at_ms, kv), &step.after.state);
         let imported = || Some(before.members.list.iter().find(|it| it.admin)?.account);
         let is_senior = step.senior_before.or_else(imported) == Some(by.account);
-        let mut row = earlier.clone();
-        let stayers = Vec::from_iter(state.members().filter(|it| before.holds(it)));
-        let joined_ms = |it: &AccountId| Some((*it, *earlier.joined_ms.get(it)?));
-        row.joined_ms = stayers.iter().filter_map(joined_ms).collect();
-        for newcomer in state.members().filter(|it| !before.holds(it)) {
-            row.joined_ms.insert(newcomer, at_ms);
-            row.host = is_senior.then_some((by.account, at_ms)).or(row.host);
-        }
-        if step.facts.iter().any(|it| matches!(it.change(), lanternpost_group::Change::Remove(_))) {
-            row.removal_ms = Some(at_ms);
-        }
+        let row = earlier.clone().with(step, Some(before), is_senior.then_some(by.account), at_ms);
 
         let heir = state.admins().first().copied().filter(|it| is_senior && *it != by.account);
         let others = state.members().filter(|it| *it != by.account);
@@ -96,7 +123,7 @@ impl Newcomers {
             return Ok(Self { refused: None, ..row });
         }
         Self { refused: Some(((by.device, voucher), heir, at_ms)), ..earlier }.save(&step.chat, kv);
-        Err(Denial::Group(REFUSAL.into()))
+        Err(Denial::Group(NEEDS_SECOND_DEVICE.into()))
     }
 
     /// Whether `admin` may have brought `heir` in, and past someone who was there before.
@@ -110,5 +137,16 @@ impl Newcomers {
         joined_ms.is_some()
             && self.host.is_some_and(|it| it.0 == admin)
             && (self.removal_ms.is_some() || members.any(|it| self.joined_ms.get(&it) < joined_ms))
+    }
+}
+
+/// `facts` without those of a founding, which signs a title and an addition in one go.
+fn after_founding(facts: &[Fact]) -> &[Fact] {
+    match facts {
+        [root, signed @ ..] if matches!(root.change(), Change::Create { .. }) => {
+            &signed
+                [signed.iter().take(2).take_while(|it| it.at_ms() == signed[0].at_ms()).count()..]
+        }
+        _ => facts,
     }
 }
