@@ -417,7 +417,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
 | [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
 | [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | partly fixed | A client that has slept can miss a second group of one title: *not reached*. |
-| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if a vote is open before a second device has connected, or if the backup is of version 4: *not reached*. |
+| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none beside its approver if a vote is open before a second device has connected: *impossible*. Nor has it if the backup is of version 4: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | not reached |  |
@@ -464,7 +464,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
 | [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
-| [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md) | partly fixed | It still can't if its last recovery or policy came before `cluster upgrade`: *not reached*. |
+| [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md) | fixed |  |
 | [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md) | fixed |  |
 | [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
 | [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
@@ -485,10 +485,10 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
-| [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | tried and failed | The fix would also discount real devices that sleep. |
+| [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | partly fixed | They tie it for three days, in which they look like devices that sleep: *impossible*. |
 | [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | fixed | A change from before the admin joined needs a member who has it. |
 | [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
-| [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | not reached |  |
+| [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | fixed |  |
 | [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
 | [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
 | [A scrub calls sound objects lost](bug-0.4-scrub-calls-sound-objects-lost.md) | fixed |  |
