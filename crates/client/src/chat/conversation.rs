@@ -13,7 +13,7 @@ use crate::chat::common::tracked::Tracked;
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::Keys;
 use crate::chat::log::Log;
-use crate::chat::membership::{MemberState, Repeat};
+use crate::chat::membership::MemberState;
 
 use crate::calls::{Lane, Purpose};
 use crate::chat::history_checkpoints;
@@ -515,11 +515,7 @@ impl Conversation {
             && self.log.has_control(self.log.head.max(self.members.roster.listed_to()));
         let is_sure = is_read && self.log.head > 0 && self.log.checkpoints.are_sure();
         for repeat in self.members.due_repeats(cx, is_sure, &mut self.alarm) {
-            let task = match repeat {
-                Repeat::Change(change) => Task::Change(Wish::Repeat(change)),
-                Repeat::Leaving(leaving) => Task::GiveBack(leaving),
-            };
-            self.sender(around).add_chore(cx, task);
+            self.sender(around).add_repeat(cx, repeat);
         }
         if !is_read || self.members.roster.facts().is_none() {
             return;

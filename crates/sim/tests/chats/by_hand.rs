@@ -256,9 +256,18 @@ impl OldGroup {
 
     /// Repeats the lost addition that was at `seq`.
     pub fn add_again(self, world: &mut World, admin: Who, who: Who, seq: u64) {
-        let id = MessageId((u128::from(u32::MAX) << 96 | u128::from(seq)).to_be_bytes());
         let account = world.keys(who).0;
-        self.change(world, admin, (vec![account], Vec::new()), Some(id));
+        self.change(world, admin, (vec![account], Vec::new()), Some(Self::repeat_of(seq)));
+    }
+
+    /// Repeats the lost removal that was at `seq`.
+    pub fn remove_again(self, world: &mut World, admin: Who, who: Who, seq: u64) {
+        let account = world.keys(who).0;
+        self.change(world, admin, (Vec::new(), vec![account]), Some(Self::repeat_of(seq)));
+    }
+
+    fn repeat_of(seq: u64) -> MessageId {
+        MessageId((u128::from(u32::MAX) << 96 | u128::from(seq)).to_be_bytes())
     }
 
     pub fn remove(self, world: &mut World, admin: Who, who: Who) {

@@ -338,8 +338,7 @@ fn someone_whose_old_stay_was_lost_leaves_again_when_its_addition_is_repeated() 
 }
 
 #[test]
-#[should_panic = "her return is lost"]
-fn known_issue_an_old_return_outlasts_a_restore_and_an_admins_device_that_saw_only_the_removal() {
+fn an_old_return_outlasts_a_restore_and_an_admins_device_that_saw_only_the_removal() {
     let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(22);
     let tablet = world.link(&[ada]);
     let backup = world.back_up_as_follower();

@@ -169,3 +169,78 @@ fn a_lost_leaving_outlasts_an_old_programs_repeat_of_the_addition() {
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
+
+#[test]
+fn a_member_who_saw_a_departure_that_the_backup_has_writes_once_the_lost_return_is_repeated() {
+    let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(11);
+    old.leave(&mut world, cyd);
+    let backup = world.back_up_as_follower();
+    old.remove(&mut world, ada, dee);
+    world.sync(bob);
+    world.stop(bob);
+    old.add(&mut world, ada, cyd);
+    restore(&mut world, &backup, &[bob]);
+    world.run_for(5_000);
+    wake(&mut world, bob);
+    world.say(bob, "club", "after");
+    assert_eq!(members(&mut world, bob, chat), "ada bob cyd");
+    assert!(reads(&mut world, cyd, "after") && !reads(&mut world, dee, "after"));
+}
+
+/// Each of three devices has seen one change more: cyd's leaving, her return, and perhaps her removal.
+#[test]
+fn the_last_of_someones_lost_comings_and_goings_stands_in_whatever_order_devices_connect() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, is_removed) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(12);
+        let [tablet, laptop] = [cyd, ada].map(|who| world.link(&[who]));
+        let backup = world.back_up_as_follower();
+        old.leave(&mut world, cyd);
+        for who in [tablet, bob] {
+            world.sync(who);
+            world.stop(who);
+        }
+        old.add(&mut world, ada, cyd);
+        world.sync(laptop);
+        world.stop(laptop);
+        if is_removed {
+            old.remove(&mut world, ada, cyd);
+        }
+        world.sync(ada);
+        restore(&mut world, &backup, &[ada, bob, cyd, tablet, laptop]);
+        for who in order.map(|at| [tablet, laptop, ada][at]).into_iter().chain([bob, cyd]) {
+            wake(&mut world, who);
+            world.run_for(5_000);
+        }
+        let expected = if is_removed { "ada bob" } else { "ada bob cyd" };
+        assert_eq!(members(&mut world, bob, chat), expected, "{order:?}");
+        world.say(bob, "club", "after");
+        assert_eq!(reads(&mut world, tablet, "after"), !is_removed, "{order:?}");
+        let end = last_seq(&mut world, ada, chat);
+        world.run_for(30_000);
+        assert_eq!(last_seq(&mut world, ada, chat), end, "{order:?}");
+    }
+}
+
+#[test]
+fn a_lost_return_outlasts_an_old_programs_repeat_of_the_removal() {
+    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(13);
+    let laptop = world.link(&[ada]);
+    let backup = world.back_up_as_follower();
+    world.stop(laptop);
+    old.remove(&mut world, ada, cyd);
+    let removed = last_seq(&mut world, ada, chat);
+    old.add(&mut world, ada, cyd);
+    world.sync(ada);
+    restore(&mut world, &backup, &[ada, laptop]);
+    wake(&mut world, laptop);
+    old.remove_again(&mut world, laptop, cyd, removed);
+    wake(&mut world, ada);
+    world.run_for(5_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob cyd");
+    world.say(bob, "club", "after");
+    assert!(reads(&mut world, cyd, "after"));
+    world.chat(laptop, remove(chat, "cyd"));
+    world.run_for(5_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}

@@ -66,7 +66,7 @@ pub enum Table {
     Overtaken = 58,
     /// By chat and device: the generation in which its live chain began, if that was in the middle.
     Beginnings = 59,
-    /// By chat and account: its latest joining or departure, as versions before 0.4.0 kept it.
+    /// By chat and account: its latest joining or departure from before facts.
     Ledger = 60,
     /// By chat, if it has no facts: its members before a rewind.
     LastMembers = 62,
@@ -133,6 +133,10 @@ pub enum Table {
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's chain end.
     Unproved = 221,
+    /// By chat, device, and fact or entry hash: the lost place as of which a repeat speaks.
+    Repeats = 222,
+    /// By chat and account: the `seq` of an old entry that repeats a departure from before its return.
+    UndoneReturns = 223,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
     /// By chat: the changes to a group that have been undone, until the user is warned of them.

@@ -191,6 +191,12 @@ impl Roster {
         self.accounts.iter().chain(self.former.keys()).copied()
     }
 
+    /// The last generation that seated `account`.
+    pub(super) fn last_seated(&self, account: &AccountId) -> Option<u64> {
+        let past = || Some(self.former.get(account)?.last()?.1);
+        self.is_seated(account).then_some(self.generation).or_else(past)
+    }
+
     /// Whether `account` is in the roster of `generation`, which has been verified.
     pub fn had_seat(&self, account: &AccountId, generation: u64) -> bool {
         let it = self.of(generation);

@@ -10,7 +10,24 @@ use crate::Ctx;
 use crate::chat::membership::Repeat;
 use crate::chat::wait::Waiter;
 
+/// How long one try to repeat a lost change lasts.
+const REPEAT_MS: u64 = 10_000;
+
 impl Sender<'_> {
+    /// Queues a lost change, unless it is queued already.
+    pub fn add_repeat(&mut self, cx: &mut Ctx, repeat: Repeat) {
+        let (id, task) = match repeat {
+            Repeat::Change(it) => {
+                (self.members.id_of_repeat(cx, &it), Task::Change(Wish::Repeat(it)))
+            }
+            Repeat::Leaving(it) => (None, Task::GiveBack(it)),
+        };
+        if !self.outbox.jobs.iter().any(|job| job.task == task) {
+            let id = id.unwrap_or_else(|| self.shared.next_id(cx));
+            self.enqueue(cx, id, task, None, cx.now_ms + REPEAT_MS);
+        }
+    }
+
     /// The entry for the job at `index`. Adds the `facts` that go with it.
     pub(super) fn change(
         &mut self,

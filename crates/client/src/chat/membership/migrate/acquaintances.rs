@@ -10,6 +10,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
+use super::returns::Latest;
 use crate::chat::common::tables::Table;
 use crate::chat::membership::MemberState;
 use crate::chat::membership::evidence::Candidate;
@@ -24,19 +25,22 @@ struct Acquaintances {
     accounts: BTreeSet<AccountId>,
 }
 
-/// How a row of [`Table::Ledger`] begins: a date, whether the account is out, a rank and the account.
-type LedgerRow = (u64, bool, usize, AccountId);
-
 impl MemberState {
     /// `None` if the store has lost nothing that facts don't cover.
     pub fn acquaintances(&mut self, db: &Db) -> Option<BTreeSet<AccountId>> {
         let mut accounts = self.stored_acquaintances(db)?.accounts;
         let is_import_newer = self.is_import_newer(db);
-        for fact in self.held(db).iter().flat_map(|(held, _)| held.group.facts()) {
+        self.held(db);
+        for fact in self.held.iter().flat_map(|held| held.group.facts()) {
             match fact.change() {
                 Change::Import { members, .. } if is_import_newer => accounts.extend(members),
                 Change::Add(added) if fact.author().is_some_and(|it| accounts.contains(&it)) => {
-                    accounts.extend(added)
+                    let as_of = self.place_of_repeat(db, fact);
+                    let has_gone_since = |account| {
+                        let latest = as_of.and_then(|_| self.latest(db, account));
+                        latest.is_some_and(|it| it.is_out && Some(it.first_seq) > as_of)
+                    };
+                    accounts.extend(added.iter().filter(|it| !has_gone_since(it)))
                 }
                 _ => {}
             }
@@ -81,9 +85,9 @@ impl MemberState {
     /// An earlier version was still making up for lost changes in this group.
     pub fn take_over_ledger(&mut self, db: &mut Db) {
         if db.get::<()>(&Table::Replays.of(self.chat)).is_some() {
-            let rows = Table::Ledger.all_of::<LedgerRow>(db, self.chat);
-            let seq = rows.iter().map(|(date, ..)| *date).max().unwrap_or(0);
-            let accounts = rows.iter().filter(|(_, is_out, ..)| !is_out).map(|row| row.3).collect();
+            let rows = Table::Ledger.all_of::<Latest>(db, self.chat);
+            let seq = rows.iter().map(|it| it.first_seq).max().unwrap_or(0);
+            let accounts = rows.iter().filter(|it| !it.is_out).map(|it| it.account).collect();
             self.put_acquaintances(db, &Acquaintances { seq, accounts });
             db.delete(Table::Replays.of(self.chat));
         }

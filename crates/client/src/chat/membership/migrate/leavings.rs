@@ -68,7 +68,9 @@ impl MemberState {
                     self.see_given_back(&mut cx.db, given.account);
                 } else {
                     let (came, went) = (Vec::new(), vec![author.account]);
-                    self.see_old_change(cx, OldChange { seq, first_seq: seq, came, went });
+                    let first_seq =
+                        self.repeated_at(&cx.db, author.device, &leaving.hash.0).unwrap_or(seq);
+                    self.see_old_change(cx, OldChange { seq, first_seq, came, went });
                     self.keep_leaving(&mut cx.db, seq, signed);
                 }
             } else {

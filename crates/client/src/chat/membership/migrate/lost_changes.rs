@@ -2,18 +2,19 @@
 //!
 //! Those have no receipts, and the later facts rest on a first fact that the store no longer agrees
 //! with. So a device keeps what they came to, and signs the difference as far as its account may.
-//! Such a *repeat* has no date. It overrides no dated fact, and among repeats a departure wins.
+//! Such a *repeat* has no date. It overrides no dated fact, and among repeats a departure wins,
+//! unless a [return](super::returns) is known to have followed it.
 //!
 //! A difference alone shows no loss, since the device may only know less than the store. Nothing is
 //! repeated unless the log has forked below the last change that the device knew.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_crypto::Hash;
 use lanternpost_group::{Change, Fact, FactId, State};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{ERA_SHIFT, MessageId, Position, SignedLeaving};
+use lanternpost_wire::{ERA_SHIFT, Position, SignedLeaving};
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
@@ -61,6 +62,9 @@ struct Known {
     /// Whether this account had gone, and a repeat of its addition has seated it again.
     #[n(9)]
     is_reseated: Option<bool>,
+    /// For those who had gone by an old change: the place of the last record that seated them.
+    #[n(10)]
+    last_seated: Option<BTreeMap<AccountId, u64>>,
 }
 
 /// What an old key record or leaving does to the members.
@@ -70,16 +74,6 @@ pub(super) struct OldChange {
     pub first_seq: u64,
     pub came: Vec<AccountId>,
     pub went: Vec<AccountId>,
-}
-
-/// The place of the lost change that an entry repeats, which earlier versions wrote into its id.
-pub(super) fn repeated_seq(id: MessageId) -> Option<u64> {
-    let end = u128::from_be_bytes(id.0) as u64;
-    match id.0 {
-        [0xff, 0xff, 0xff, 0xff, ..] => Some(end),
-        [0xff, 0xff, 0xff, 0xfc, ..] => Some(end & ((1 << 48) - 1)),
-        _ => None,
-    }
 }
 
 /// What a device does about a lost change.
@@ -96,15 +90,29 @@ pub struct Repeating {
     retry: Option<Retry>,
     /// The places of the store's last fact and last old leaving, at the last look.
     seen: (u64, Option<u64>),
+    /// Whether this process has looked for returns that an earlier version saw lost.
+    has_looked: bool,
 }
 
 /// What the store's facts say.
-struct Present {
-    state: State,
-    facts: Vec<Fact>,
+pub(super) struct Present {
+    pub state: State,
+    pub facts: Vec<Fact>,
+    repeats: BTreeMap<FactId, u64>,
 }
 
 impl Present {
+    /// The lost place as of which a repeat speaks, if this device has read its entry.
+    pub fn as_of(&self, fact: &Fact) -> Option<u64> {
+        self.repeats.get(&fact.id()).copied()
+    }
+
+    /// Whether `account` has been added by a decision from after the lost place `seq`.
+    fn is_added_after(&self, account: &AccountId, seq: u64) -> bool {
+        let mut additions = self.facts.iter().filter(|it| it.change().joiners().contains(account));
+        additions.any(|it| it.at_ms() > 0 || self.as_of(it) > Some(seq))
+    }
+
     fn root(&self) -> FactId {
         self.facts[0].id()
     }
@@ -157,7 +165,7 @@ impl Known {
                 true => self.is_lost_in(present.root()) && !self.members.contains(it),
                 false => self.gone.contains(it),
             };
-            has_gone && !present.has_dated(|change| change.joiners().contains(it))
+            has_gone && !present.is_added_after(it, self.seq)
         };
         present.state.members().filter(is_gone).collect()
     }
@@ -248,14 +256,26 @@ impl MemberState {
             }
         }
         self.repeating.retry = self.known(&cx.db).map(|_| Retry::default());
+        self.repeating.has_looked = false;
     }
 
     /// Takes an old change that the store has. If it is the last that was known, or follows that with
     /// no restore between, none is lost. One from after a restore adds to what was known, unless it
     /// begins or ends a time in which this account saw no changes.
     pub(super) fn see_old_change(&self, cx: &mut Ctx, change: OldChange) {
-        let OldChange { seq, first_seq, came, went } = change;
-        let Some(mut known) = self.known(&cx.db).filter(|known| seq >= known.seq) else { return };
+        self.note_latest(&mut cx.db, &change);
+        let OldChange { seq, first_seq, came, mut went } = change;
+        let Some(mut known) = self.known(&cx.db) else { return };
+        if seq < known.seq {
+            // The end of that stay is not lost, so whoever repeats an addition repeats a return.
+            let last_seated = |it: &_| known.last_seated.as_ref()?.get(it).copied();
+            went.retain(|it| last_seated(it).is_some_and(|last| last < seq));
+            if !went.is_empty() && first_seq >= seq {
+                known.gone.retain(|it| !went.contains(it));
+                self.put_known(&mut cx.db, known);
+            }
+            return;
+        }
         let me = cx.me().account;
         if came.contains(&me) && first_seq < known.seq && known.gone.contains(&me) {
             return self.put_known(&mut cx.db, Known { is_reseated: Some(true), ..known });
@@ -264,8 +284,9 @@ impl MemberState {
         if is_own || seq >> ERA_SHIFT == known.seq >> ERA_SHIFT {
             return cx.db.delete(Table::LostChanges.of(self.chat));
         }
+        // What was known covers every earlier change, and may have undone it.
+        went.retain(|it| first_seq > known.seq || !known.members.contains(it));
         went.into_iter().for_each(|it| known.unseat(it));
-        // What was known covers every earlier addition, and may have ended it.
         if first_seq > known.seq {
             came.into_iter().for_each(|it| known.seat(it));
         }
@@ -294,6 +315,27 @@ impl MemberState {
 
     /// What this account should make again, and may.
     pub fn repeats(&mut self, db: &Db, me: &AccountId) -> Vec<Repeat> {
+        let mut repeats = self.known_repeats(db, me);
+        let Some(present) = self.repeating.retry.and_then(|_| self.present(db)) else {
+            return repeats;
+        };
+        let known = self.known(db);
+        let is_in = |it: &AccountId| {
+            known.iter().all(|known| known.members.contains(it) && !known.doubted.contains(it))
+        };
+        // After a leaving that is given back, and before this account gives up its post.
+        let at = usize::from(matches!(repeats.first(), Some(Repeat::Leaving(_))));
+        for account in self.lost_returns(db, &present) {
+            let change = Change::Add(vec![account]);
+            if account != *me && is_in(&account) && present.state.check(me, &change).is_ok() {
+                repeats.retain(|it| *it != Repeat::Change(change.clone()));
+                repeats.insert(at, Repeat::Change(change));
+            }
+        }
+        repeats
+    }
+
+    fn known_repeats(&mut self, db: &Db, me: &AccountId) -> Vec<Repeat> {
         let Some((known, present)) = self.loss(db) else { return Vec::new() };
         let mut changes = known.differences(&present, me);
         let was_out = known.is_reseated == Some(true) || !present.is_imported(me);
@@ -336,6 +378,14 @@ impl MemberState {
 
     /// The [`repeats`](Self::repeats), if it is time to try them and the store's log `is_read`.
     pub fn due_repeats(&mut self, cx: &mut Ctx, is_read: bool, alarm: &mut Alarm) -> Vec<Repeat> {
+        if is_read
+            && cx.restores() > 0
+            && self.roster.is_group()
+            && !std::mem::replace(&mut self.repeating.has_looked, true)
+            && self.latest(&cx.db, &cx.me().account).is_some()
+        {
+            self.repeating.retry.get_or_insert_default();
+        }
         let Some(mut retry) = self.repeating.retry else { return Vec::new() };
         if !is_read {
             // Taking in a page brings no step by itself.
@@ -362,8 +412,13 @@ impl MemberState {
             true => retry.due_ms = u64::MAX,
             false => alarm.set(retry.due_ms),
         }
-        self.repeating.retry = self.known(&cx.db).map(|_| retry);
+        self.repeating.retry = Some(retry);
         changes
+    }
+
+    /// The lost place up to which this device knew the members.
+    pub(super) fn known_as_of(&self, db: &Db) -> Option<u64> {
+        self.known(db).map(|known| known.seq)
     }
 
     fn known(&self, db: &Db) -> Option<Known> {
@@ -386,7 +441,8 @@ impl MemberState {
             Some(import) => vec![import],
             None => self.held(db)?.0.group.facts().cloned().collect(),
         };
-        Some(Present { state, facts })
+        let place = |it: &Fact| Some((it.id(), self.place_of_repeat(db, it)?));
+        Some(Present { state, repeats: facts.iter().filter_map(place).collect(), facts })
     }
 
     fn describe_known(&mut self, db: &Db) -> Option<Known> {
@@ -408,6 +464,9 @@ impl MemberState {
             }
         };
         gone.retain(|it| !members.contains(it));
+        let last_seated = (gone.difference(&demoted))
+            .filter_map(|it| Some((*it, self.record(db, self.roster.last_seated(it)?)?.seq)));
+        let last_seated = Some(last_seated.collect());
         let (doubted, has_forked) = (BTreeSet::new(), Some(false));
         Some(Known {
             root,
@@ -420,6 +479,7 @@ impl MemberState {
             doubted,
             has_forked,
             is_reseated: None,
+            last_seated,
         })
     }
 }

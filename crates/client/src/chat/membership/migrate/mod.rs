@@ -3,7 +3,7 @@
 //! A member follows them in order, with `leavings`. A device that joined late has to start
 //! somewhere: `joining` and `succession` say what it may believe. The group's next key or change
 //! turns its members into a first fact, which `import` checks. If the store loses such changes,
-//! `acquaintances` keeps the device safe, and `lost_changes` makes them again.
+//! `acquaintances` keeps the device safe, and `lost_changes` makes them again, in the order that `returns` knows.
 
 mod acquaintances;
 mod import;
@@ -11,13 +11,15 @@ mod joining;
 mod leavings;
 mod lost_changes;
 mod ratify;
+mod returns;
 mod succession;
 
 use lanternpost_wire::{Members, Origin};
 
-use self::lost_changes::{OldChange, repeated_seq};
+use self::lost_changes::OldChange;
 pub use self::lost_changes::{Repeat, Repeating};
 pub use self::ratify::ratify;
+use self::returns::repeated_seq;
 pub use self::succession::Succession;
 use crate::Ctx;
 use crate::chat::membership::MemberState;
@@ -46,7 +48,8 @@ impl MemberState {
             return Err(Wait::Record);
         }
         let is_kept = |it: &_| record.roster.iter().any(|seat| seat.account == *it);
-        let went = self.roster.accounts.iter().copied().filter(|it| !is_kept(it)).collect();
+        let is_removed = |it: &_| !is_kept(it) && !self.roster.is_absent_before(it, row.seq);
+        let went = self.roster.accounts.iter().copied().filter(is_removed).collect();
         let entry = evidence.keys.unverified(&cx.db, record.generation);
         let first_seq = entry.and_then(|it| repeated_seq(it.id)).unwrap_or(row.seq);
         let came = record.added.clone();
