@@ -30,10 +30,15 @@ def lose_some(story: Story) -> None:
     story.rig.operate("backup", str(story.rig.backup)).check_returncode()
     story.told.append("backup")
     since = len(story.told)
+    unpassed = [(message, dict(message.stale)) for message in story.messages]
     for _ in range(STEPS_LOST):
         story.random.choice([story.say, story.change_group])()
     for message in story.messages:
         message.is_lost = message.changed_at > since
+    # What was passed on to a returning member is lost too, and only a member gets it again.
+    for message, stale in unpassed:
+        members = story.groups.get(message.chat, message.readers)
+        message.stale |= {reader: text for reader, text in stale.items() if reader not in members}
     story.rig.restore()
     story.told.append("restore")
     story.is_restored = True

@@ -585,7 +585,8 @@ impl Conversation {
         let knows_head = around.shared.knows_heads || !self.additions.is_empty();
         let has_read_all = cx.online() && knows_head && self.log.is_caught_up();
         let known = (&mut self.members, &*self.log);
-        for envelope in self.repair.missed.due(cx, known, has_read_all, &mut self.alarm) {
+        let progress = (has_read_all, !around.shared.has_caught_up);
+        for envelope in self.repair.missed.due(cx, known, progress, &mut self.alarm) {
             self.sender(around).add_chore(cx, Task::disclosure(envelope));
         }
     }

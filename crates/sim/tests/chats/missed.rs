@@ -357,3 +357,56 @@ fn a_reaction_that_every_member_read_under_0_4_0_is_passed_on() {
     world.run_for(20_000);
     assert_eq!(held(&mut world, bob, chat), ["at 5".into(), first, last]);
 }
+
+#[test]
+fn a_short_sync_passes_on_an_edit_from_before_the_joining_of_whoever_added_the_member() {
+    let (mut world, [ada, bob], chat) = club(52);
+    let dee = world.sign_up("dee").0;
+    world.say(ada, "club", "at 5");
+    world.chat(ada, remove(chat, "bob"));
+    let last = edit(&mut world, ada, chat, "at 7");
+    world.chat(ada, add(chat, "dee"));
+    world.chat(ada, super::admins::appoint(chat, "dee"));
+    world.stop(ada);
+    world.sync(dee);
+    world.chat(dee, add(chat, "bob"));
+    world.restart(ada);
+    world.run_for(500);
+    world.stop(ada);
+    world.sync(bob);
+    assert_eq!(held(&mut world, bob, chat), ["at 5".into(), last]);
+}
+
+/// Takes the last message that was handed out as a repair out of the inbox, where 0.4.0 never put it.
+fn file_as_history(world: &mut World, who: Who) {
+    use lanternpost_identity::{AccountId, DeviceId};
+    type Row = ((MessageId, AccountId, DeviceId, u64, u64), u64, (u8, Vec<u8>, Vec<u64>), bool);
+    let [(key, row), (block, _)] = [43, 45].map(|table| {
+        let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
+        let rows = world.storage(who).scan(Space::Cache, range, Direction::Forward, 99);
+        rows.expect("it is read").pop().expect("a row")
+    });
+    let (origin, _, text, is_repair) = postcard::from_bytes::<Row>(&row).expect("a message");
+    assert!(is_repair);
+    let batch = [(key, postcard::to_stdvec(&(origin, 0u64, text, false)).ok()), (block, None)];
+    world.storage(who).commit(Space::Cache, batch.into()).expect("it is written");
+}
+
+#[test]
+fn an_edit_that_was_passed_on_under_0_4_0_is_handed_out_once_after_the_update() {
+    let (mut world, [bob, cyd], chat, last) = after_a_return();
+    world.restart(bob);
+    world.run_for(20_000);
+    world.stop(cyd);
+    file_as_history(&mut world, cyd);
+    for _ in 0..2 {
+        make_cache_0_4_0s(&mut world, cyd, chat);
+        world.restart(cyd);
+        world.sync(cyd);
+        let inbox = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 100 });
+        let ChatReply::Messages(inbox) = inbox else { panic!("no inbox") };
+        let inbox = Vec::from_iter(inbox.into_iter().map(|it| (it.content, it.is_repair)));
+        assert_eq!(inbox, [("at 5".into(), false), (last.clone(), true)]);
+        world.stop(cyd);
+    }
+}

@@ -355,6 +355,20 @@ impl History {
         cx.emit(Event::Chat(event(message)));
     }
 
+    /// Hands out the amendment at `at` as a repair, if it was filed as history although the message at
+    /// `on` that it changes was news. Version 0.4.0 did that with all that were passed on.
+    pub fn announce(&mut self, cx: &mut Ctx, at: Position, on: u64) {
+        let row = |seq| cx.db.get::<Row>(&Row::key(Position { seq, ..at }));
+        if let Some(mut amendment) = row(at.seq).filter(|it| it.position == 0)
+            && row(on).is_some_and(|it| it.position > 0)
+        {
+            (amendment.position, amendment.has_moved) = (self.inbox.push(&mut cx.db, at), true);
+            cx.db.put(Row::key(at), &amendment);
+            let message = amendment.message(cx, at);
+            cx.emit(Event::Chat(ChatEvent::Repaired(message)));
+        }
+    }
+
     /// The message that [`History::record`] would store now, if any.
     pub fn preview(
         &mut self,

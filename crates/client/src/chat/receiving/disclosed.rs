@@ -156,7 +156,7 @@ impl Receiver<'_> {
         let readers = (&mut *self.members, generation);
         self.repair.missed.note_received(&mut cx.db, readers, amendment, disclosure);
         let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
-        if next.is_none_or(|held| held.seq != stored.seq) {
+        if next.as_ref().is_none_or(|held| held.seq != stored.seq) {
             self.shared.history.record(
                 cx,
                 self.log,
@@ -165,6 +165,9 @@ impl Receiver<'_> {
                 arrival,
             );
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
+        } else if arrival == Arrival::Late && next.is_some_and(|held| held.id == stored.entry.id) {
+            let at = Position { chat: self.chat, seq: stored.seq };
+            self.shared.history.announce(cx, at, amendment.on);
         }
     }
 }

@@ -10,7 +10,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::{self, Tagged};
 use lanternpost_wire::limits::MAX_CIPHERTEXT_BYTES;
-use lanternpost_wire::{ChatId, Entry, Position, Stored};
+use lanternpost_wire::{Body, ChatId, Entry, Position, Stored};
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
@@ -210,11 +210,12 @@ impl Missed {
     }
 
     /// The envelopes that this device is to send now, if it `has_read_all` that others have sent.
+    /// It `is_starting` until it has first caught up.
     pub fn due(
         &mut self,
         cx: &mut Ctx,
         (members, log): (&mut MemberState, &Log),
-        has_read_all: bool,
+        (has_read_all, is_starting): (bool, bool),
         alarm: &mut Alarm,
     ) -> Vec<Bytes> {
         let generation = members.roster.generation;
@@ -223,7 +224,7 @@ impl Missed {
         }
         let roster = &*members.roster;
         if roster.cohort > roster.first && self.compared != roster.cohort {
-            self.compare(cx, roster, log);
+            self.compare(cx, roster, log, is_starting);
         }
         let is_due = |at_ms| has_read_all && alarm.is_due(cx, at_ms);
         if !self.next_try_ms.is_some_and(is_due) {
@@ -235,21 +236,30 @@ impl Missed {
 
     /// Whoever has seated the member goes first, and the others follow in turn. An account that has
     /// never written there takes no turn, since that would count as its answer to a request.
-    fn compare(&mut self, cx: &mut Ctx, roster: &Roster, log: &Log) {
+    ///
+    /// A process may end before its turn. So one that `is_starting` takes the first turn if whoever
+    /// seated the member was out at the time of an amendment.
+    fn compare(&mut self, cx: &mut Ctx, roster: &Roster, log: &Log, is_starting: bool) {
         self.compared = roster.cohort;
         let (me, key) = (cx.me().account, Table::OwedSince.of(self.chat));
         let since_ms = cx.db.get::<u64>(&key);
-        let is_first = || {
-            let record = Generation::after(&cx.db, self.chat, roster.cohort - 1);
-            record.is_some_and(|(_, it)| it.author.account == me)
-        };
+        let seater =
+            || Some(Generation::after(&cx.db, self.chat, roster.cohort - 1)?.1.author.account);
+        let is_first = || seater() == Some(me);
         let is_owed = roster.is_member(&me) && self.owed(&cx.db, roster).next().is_some();
         if !(is_owed && (log.answered || is_first())) {
             since_ms.inspect(|_| cx.db.delete(key));
             self.next_try_ms = None;
             return;
         }
-        let turn = if is_first() { 0 } else { 1 + roster.accounts.partition_point(|it| *it < me) };
+        let seater_lacks = |row: Row| match (seater(), &row.disclosure.entry.body) {
+            (Some(seater), Body::Message { generation, .. }) => {
+                !roster.had_seat(&seater, *generation)
+            }
+            _ => false,
+        };
+        let goes_first = is_first() || is_starting && self.owed(&cx.db, roster).any(seater_lacks);
+        let turn = if goes_first { 0 } else { 1 + roster.accounts.partition_point(|it| *it < me) };
         let since_ms = since_ms.unwrap_or(log.at_ms).min(cx.now_ms);
         cx.db.put(key, &since_ms);
         self.next_try_ms.get_or_insert(since_ms + turn as u64 * TURN_MS);
