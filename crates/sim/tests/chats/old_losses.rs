@@ -244,3 +244,36 @@ fn a_lost_return_outlasts_an_old_programs_repeat_of_the_removal() {
     world.run_for(5_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
+
+#[test]
+fn a_member_whose_return_was_lost_still_knows_who_had_come_in_its_absence() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(14);
+    let cyd = world.sign_up("cyd").0;
+    old.leave(&mut world, bob);
+    old.add(&mut world, ada, cyd);
+    let backup = world.back_up_as_follower();
+    old.add(&mut world, ada, bob);
+    restore(&mut world, &backup, &[ada]);
+    world.run_for(5_000);
+    wake(&mut world, ada);
+    world.run_for(5_000);
+    world.say(bob, &chat.to_string(), "back");
+    assert!(reads(&mut world, cyd, "back"));
+}
+
+#[test]
+#[should_panic = "her return is lost"]
+fn known_issue_a_return_outlasts_the_loss_of_the_import_that_it_rests_on() {
+    let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(15);
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up_as_follower();
+    old.remove(&mut world, ada, dee);
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(tablet);
+    world.stop(tablet);
+    world.chat(ada, add(chat, "cyd"));
+    restore(&mut world, &backup, &[ada, bob, cyd, tablet]);
+    [tablet, ada, bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
+}

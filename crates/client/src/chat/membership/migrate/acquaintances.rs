@@ -63,11 +63,17 @@ impl MemberState {
         let Some(members) = self.roster.members().filter(|_| self.roster.is_group()) else {
             return;
         };
-        let known = self.acquaintances(db);
-        let accounts = members.list.iter().map(|member| member.account);
-        let accounts = accounts.filter(|it| known.as_ref().is_none_or(|known| known.contains(it)));
+        let members = BTreeSet::from_iter(members.list.iter().map(|member| member.account));
+        let mut accounts = self.acquaintances(db).unwrap_or_else(|| members.clone());
+        // The store's members lack those whose joinings it has lost.
+        let before_loss = self.known_members(db);
+        let was_in = |it: &AccountId| match &before_loss {
+            Some(all) => all.contains(it),
+            None => self.latest(db, it).is_some_and(|it| !it.is_out),
+        };
+        accounts.retain(|it| members.contains(it) || was_in(it));
         let seq = self.stored_acquaintances(db).map_or(0, |it| it.seq).max(self.roster.seq);
-        self.put_acquaintances(db, &Acquaintances { seq, accounts: accounts.collect() });
+        self.put_acquaintances(db, &Acquaintances { seq, accounts });
     }
 
     /// Once the facts seat no stranger, they alone keep the group safe.

@@ -421,6 +421,10 @@ impl MemberState {
         self.known(db).map(|known| known.seq)
     }
 
+    pub(super) fn known_members(&self, db: &Db) -> Option<Vec<AccountId>> {
+        self.known(db).map(|known| known.members)
+    }
+
     fn known(&self, db: &Db) -> Option<Known> {
         db.get(&Table::LostChanges.of(self.chat)).map(|Tagged(known)| known)
     }
