@@ -262,8 +262,7 @@ fn a_member_whose_return_was_lost_still_knows_who_had_come_in_its_absence() {
 }
 
 #[test]
-#[should_panic = "her return is lost"]
-fn known_issue_a_return_outlasts_the_loss_of_the_import_that_it_rests_on() {
+fn a_return_outlasts_the_loss_of_the_import_that_it_rests_on() {
     let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(15);
     let tablet = world.link(&[ada]);
     let backup = world.back_up_as_follower();
@@ -276,4 +275,38 @@ fn known_issue_a_return_outlasts_the_loss_of_the_import_that_it_rests_on() {
     [tablet, ada, bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
+}
+
+#[test]
+fn a_member_whose_whole_stay_was_lost_writes_after_returning() {
+    let (mut world, [ada, _], old @ OldGroup(chat)) = OldGroup::club(2);
+    let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+    let backup = world.back_up_as_follower();
+    old.add(&mut world, ada, eve);
+    old.leave(&mut world, eve);
+    world.sync(eve);
+    restore(&mut world, &backup, &[eve]);
+    old.add(&mut world, ada, dee);
+    world.chat(ada, add(chat, "eve"));
+    wake(&mut world, eve);
+    world.say(eve, &chat.to_string(), "back");
+    assert!(reads(&mut world, dee, "back"));
+}
+
+#[test]
+fn a_member_whose_whole_stay_was_lost_writes_to_no_one_whom_it_saw_go() {
+    let (mut world, [ada, _, cyd], old @ OldGroup(chat)) = OldGroup::club(16);
+    let eve = world.sign_up("eve").0;
+    let backup = world.back_up_as_follower();
+    old.add(&mut world, ada, eve);
+    old.remove(&mut world, ada, cyd);
+    old.leave(&mut world, eve);
+    world.sync(eve);
+    restore(&mut world, &backup, &[ada, cyd, eve]);
+    world.rebuild(ada);
+    world.sync(ada);
+    world.chat(ada, add(chat, "eve"));
+    wake(&mut world, eve);
+    let status = world.send(eve, &chat.to_string(), "secret").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@cyd")), "{status:?}");
 }

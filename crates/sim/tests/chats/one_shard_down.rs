@@ -135,3 +135,33 @@ fn known_issue_a_new_member_reads_a_group_whose_founders_shard_is_down() {
     assert!(failed.get() > 0);
     assert_eq!(world.shown(bob), ["from cyd"], "it waits for the founder");
 }
+
+#[test]
+fn a_new_member_needs_only_one_replica_of_the_founders_shard() {
+    const SHARDS: u16 = 16;
+    let mut judged = 0;
+    for seed in 0..12 {
+        let mut world = World::with(seed, Setup { nodes: 7, shards: SHARDS, ..<_>::default() });
+        let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+        let shards = [ada, bob, cyd].map(|who| world.keys(who).0.shard(SHARDS));
+        world.stop(bob);
+        let chat = world.create_group(ada, "club", &["bob", "cyd"]);
+        world.sync(cyd);
+        world.say(cyd, &chat.to_string(), "from cyd");
+        let voters = |shard| {
+            let all = world.node(world.leader(shard).unwrap()).unwrap().host().status().shards;
+            all.into_iter().find(|it| it.shard == shard).unwrap().voters
+        };
+        let down = Vec::from_iter(voters(shards[0]).into_iter().take(2));
+        let is_up = |it: &_| !down.iter().all(|node| voters(*it).contains(node));
+        if [shards[1], shards[2], chat.shard(SHARDS)].iter().all(is_up) {
+            down.into_iter().for_each(|node| world.kill_node(node));
+            world.restart(bob);
+            world.run_for(20_000);
+            assert_eq!(world.shown(bob), ["from cyd"], "{seed}");
+            world.say(bob, &chat.to_string(), "from bob");
+            judged += 1;
+        }
+    }
+    assert!(judged > 0);
+}

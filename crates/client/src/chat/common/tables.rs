@@ -66,7 +66,7 @@ pub enum Table {
     Overtaken = 58,
     /// By chat and device: the generation in which its live chain began, if that was in the middle.
     Beginnings = 59,
-    /// By chat and account: its latest joining or departure from before facts.
+    /// By chat and account: its latest joining or departure, in a group that is older than facts.
     Ledger = 60,
     /// By chat, if it has no facts: its members before a rewind.
     LastMembers = 62,

@@ -51,10 +51,13 @@ impl MemberState {
     /// Whether the group was imported while this account was out, with nothing lost that it had seen.
     /// The line of admins has then proved the members who came in its absence.
     fn is_import_newer(&self, db: &Db) -> bool {
+        let root = self.roster.facts().and_then(|view| view.root);
+        self.was_out_at_import() && root.is_some_and(|root| !self.has_lost_old_changes(db, root))
+    }
+
+    pub(super) fn was_out_at_import(&self) -> bool {
         self.roster.facts().is_some_and(|view| {
-            let was_out = view.listing.stays.iter().all(|&(joined, _)| joined > 0);
-            let is_whole = view.root.is_some_and(|root| !self.has_lost_old_changes(db, root));
-            view.listing.first_seq > 0 && was_out && is_whole
+            view.listing.first_seq > 0 && view.listing.stays.iter().all(|&(joined, _)| joined > 0)
         })
     }
 

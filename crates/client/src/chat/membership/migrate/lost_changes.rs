@@ -65,6 +65,12 @@ struct Known {
     /// For those who had gone by an old change: the place of the last record that seated them.
     #[n(10)]
     last_seated: Option<BTreeMap<AccountId, u64>>,
+    /// The place of the last change that it covers, if that is not `seq`.
+    #[n(11)]
+    as_of: Option<u64>,
+    /// Whether this account had gone, and so missed whatever followed.
+    #[n(12)]
+    was_out: Option<bool>,
 }
 
 /// What an old key record or leaving does to the members.
@@ -99,6 +105,8 @@ pub(super) struct Present {
     pub state: State,
     pub facts: Vec<Fact>,
     repeats: BTreeMap<FactId, u64>,
+    /// Whether this account was out at the import.
+    was_out: bool,
 }
 
 impl Present {
@@ -131,6 +139,10 @@ impl Present {
 }
 
 impl Known {
+    fn as_of(&self) -> u64 {
+        self.as_of.unwrap_or(self.seq)
+    }
+
     /// Whether the store's first fact, `root`, shows that changes are lost. Two imports differ only
     /// after a loss, whereas members that were never imported may just be out of date.
     fn is_lost_in(&self, root: FactId) -> bool {
@@ -160,12 +172,14 @@ impl Known {
 
     /// Those whom the store lists although they have gone.
     fn gone(&self, present: &Present) -> Vec<AccountId> {
+        // It takes the admin's word for all whom it did not see go.
+        let is_joiner = self.was_out == Some(true) && present.was_out;
         let is_gone = |it: &AccountId| {
-            let has_gone = match present.is_imported(it) {
+            let has_gone = match present.is_imported(it) && !is_joiner {
                 true => self.is_lost_in(present.root()) && !self.members.contains(it),
                 false => self.gone.contains(it),
             };
-            has_gone && !present.is_added_after(it, self.seq)
+            has_gone && !present.is_added_after(it, self.as_of())
         };
         present.state.members().filter(is_gone).collect()
     }
@@ -215,6 +229,8 @@ impl MemberState {
         common: u64,
     ) {
         let now = self.describe_known(&cx.db).map(|mut known| {
+            self.note_dated_facts(&mut cx.db);
+            known.was_out = Some(!known.members.contains(&cx.me().account));
             if let Some(doubt) = self.doubt(cx, chains, Warrant::OwnSight) {
                 known.doubted =
                     doubt.accounts.unwrap_or_else(|| known.members.iter().copied().collect());
@@ -241,6 +257,9 @@ impl MemberState {
             now.gone.extend(earlier.gone.iter().filter(|it| !now.members.contains(it)));
             earlier.gone(&present).into_iter().for_each(|it| now.unseat(it));
             return Known { has_forked: earlier.has_forked, ..now };
+        }
+        if now.gone.iter().any(|it| present.has_unseated(it)) {
+            earlier.as_of = Some(earlier.as_of().max(now.as_of()));
         }
         let gone = now.gone.into_iter().filter(|it| present.has_unseated(it));
         gone.for_each(|it| earlier.unseat(it));
@@ -293,9 +312,10 @@ impl MemberState {
         self.put_known(&mut cx.db, known);
     }
 
-    /// Whether the store, whose first fact is `root`, has lost changes that this device saw.
+    /// Whether the store, whose first fact is `root`, has lost changes that this device saw, in a stay
+    /// that had not ended.
     pub(super) fn has_lost_old_changes(&self, db: &Db, root: FactId) -> bool {
-        self.known(db).is_some_and(|known| known.is_lost_in(root))
+        self.known(db).is_some_and(|known| known.is_lost_in(root) && known.was_out != Some(true))
     }
 
     /// Another member has given back a leaving of `account`. If this device had missed that, it must
@@ -418,7 +438,7 @@ impl MemberState {
 
     /// The lost place up to which this device knew the members.
     pub(super) fn known_as_of(&self, db: &Db) -> Option<u64> {
-        self.known(db).map(|known| known.seq)
+        self.known(db).map(|known| known.as_of())
     }
 
     pub(super) fn known_members(&self, db: &Db) -> Option<Vec<AccountId>> {
@@ -446,7 +466,8 @@ impl MemberState {
             None => self.held(db)?.0.group.facts().cloned().collect(),
         };
         let place = |it: &Fact| Some((it.id(), self.place_of_repeat(db, it)?));
-        Some(Present { state, repeats: facts.iter().filter_map(place).collect(), facts })
+        let repeats = facts.iter().filter_map(place).collect();
+        Some(Present { state, facts, repeats, was_out: self.was_out_at_import() })
     }
 
     fn describe_known(&mut self, db: &Db) -> Option<Known> {
@@ -484,6 +505,8 @@ impl MemberState {
             has_forked,
             is_reseated: None,
             last_seated,
+            was_out: None,
+            as_of: self.roster.facts().filter(|it| it.is_listed()).map(|it| it.listing.last_seq),
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Bringing back someone whose departure and return, both from before facts, the store has lost.
+//! Bringing back someone whose departure and return the store has lost, where no fact can be given back.
 //!
 //! A device that saw only the departure repeats it. So each repeat says, in its entry's id, as of which
 //! lost place it speaks, and the later place wins. Versions 0.2.0 and 0.3.0 did the same.
@@ -101,14 +101,24 @@ impl MemberState {
         }
     }
 
+    /// Takes the changes that people have made since the import, since they may be lost with it.
+    pub(super) fn note_dated_facts(&self, db: &mut Db) {
+        let Some((held, view)) = self.held.as_ref().zip(self.roster.facts()) else { return };
+        for fact in held.group.facts().filter(|it| it.at_ms() > 0) {
+            if let Some(seq) = held.seq_of(&fact.id(), &view.listing) {
+                let (came, went) = (fact.change().joiners().to_vec(), leavers(fact).to_vec());
+                self.note_latest(db, &OldChange { seq, first_seq: seq, came, went });
+            }
+        }
+    }
+
     /// Those whom this device saw return, and whom others may take, or have taken, to be out.
     pub(super) fn lost_returns(&self, db: &Db, present: &Present) -> Vec<AccountId> {
         let records = Table::Generations.all_of::<Generation>(db, self.chat);
         let logged = BTreeSet::from_iter(records.into_iter().map(|it| it.seq));
         let mut facts = BTreeMap::<_, Vec<_>>::new();
         for fact in &present.facts[1..] {
-            let losers = fact.losers().iter().filter(|_| fact.change().is_departure());
-            for account in losers.chain(fact.change().joiners()) {
+            for account in leavers(fact).iter().chain(fact.change().joiners()) {
                 facts.entry(account).or_default().push(fact);
             }
         }
@@ -127,4 +137,8 @@ impl MemberState {
         let ledger = Table::Ledger.all_of::<Latest>(db, self.chat);
         ledger.into_iter().filter(is_lost).map(|it| it.account).collect()
     }
+}
+
+fn leavers(fact: &Fact) -> &[AccountId] {
+    if fact.change().is_departure() { fact.losers() } else { &[] }
 }
