@@ -10,4 +10,4 @@ The random stories of released programs found at seed 51 that she still stayed i
 
 **Cost.** If she had been added once more without her device seeing it, she is now out until an admin adds her again.
 
-**Left open.** A lost removal and a lost return still end with the person out, if a device saw only the removal. Repeats carry no date, so the departure wins. An admin can add the person again. No fix was tried.
+A lost removal and a lost return also ended with the person out, if a device saw only the removal. [Repeats now have an order](bug-0.4-old-restore-loses-a-leaving-and-return.md). The test is `an_old_return_outlasts_a_restore`.

@@ -10,4 +10,4 @@ A model that tested upgrades found the first three faults after [the earlier fix
 | A member whose whole stay was lost came back as an admin, and undid later changes. | The loss was real, but the device could not see what followed it. | An account that had left, and is not in the import, repeats nothing. | `a_member_whose_whole_stay_was_lost` |
 | A second, older restore brought back someone who was removed after the first. | The note was never brought up to date. | Each new reading adds the departures since. | `a_second_restore_repeats_no_addition` |
 
-The cost is that such a note can stay for good, and its group is then loaded at each start. That was not timed. In the fourth case the device still refuses to send to members whom it never knew, since it can't tell them from members whose removal was lost.
+The cost is that such a note can stay for good, and its group is then loaded at each start. That was not timed. In the fourth case the device also refused to send to members whom it never knew. But it knows no less of them than a new member does, so it now takes the admin's word for all whom it did not see go. The tests are `a_member_whose_whole_stay_was_lost_writes`.

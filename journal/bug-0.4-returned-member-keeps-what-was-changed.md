@@ -13,3 +13,11 @@ The random stories of released programs found one more gap: a member who had its
 **Test.** The tests in `crates/sim/tests/chats/missed.rs`.
 
 **Cost.** A return costs one entry for each reaction that was missed. A device of 0.4.0 ignores those.
+
+## Two more stories
+
+Seed 200 of 0.3.0 failed although three members had the deletion. The admin lacked it, and each of the others ran only short commands, which ended before its turn. With a pause of 12 s the story agreed.
+A process that finds the return in its first backlog now takes the first turn, if whoever seated the member was out at the time of the change. Two that start together may both send it, which does no harm.
+The test is `a_short_sync_passes_on_an_edit`. Seeds 24 and 27 agreed when they were run again on a busier machine, without the fix, which fits that cause.
+
+In seed 177 of 0.4.0, a restore lost a return, the deletion that was passed on, and a second leaving. The rebuilt device of that past member showed the text. It lacked what the backup lacked, so the story's model was wrong, and now knows that.

@@ -310,3 +310,24 @@ fn a_member_whose_whole_stay_was_lost_writes_to_no_one_whom_it_saw_go() {
     let status = world.send(eve, &chat.to_string(), "secret").status;
     assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@cyd")), "{status:?}");
 }
+
+#[test]
+#[should_panic = "her return is lost"]
+fn known_issue_a_lost_return_outlasts_a_leaving_that_0_4_0_repeats() {
+    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(17);
+    let backup = world.back_up_as_follower();
+    old.leave(&mut world, cyd);
+    old.add(&mut world, ada, cyd);
+    let all = [ada, bob, cyd].map(|who| world.keys(who).0);
+    restore(&mut world, &backup, &[ada]);
+    let origin = Origin::Group { creator: all[0], nonce: [7; 16] };
+    let import = Fact::import(&Members::founded(origin, &all[0], &all).unwrap()).unwrap();
+    let pen = super::by_hand::Pen::of(&mut world, cyd);
+    let leaving = pen.fact(&import, lanternpost_group::Change::Leave);
+    let append = pen.append(&mut world, chat, Body::Group { heads: vec![leaving.id()] });
+    let facts = vec![import.bytes().clone(), leaving.bytes().clone()];
+    ask_as(&mut world, cyd, Request::ChangeGroup { append, facts });
+    wake(&mut world, ada);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
+}
