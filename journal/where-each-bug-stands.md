@@ -399,7 +399,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md) | partly fixed | After a restart, a stopped follower's long hold still costs the backlog: *not reached*. |
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
 | [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | A group that was given to an earlier member, or with a second device, does not return: *tried and failed*. |
-| [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
+| [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | fixed |  |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
 | [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed | A device of 0.4.0 stays with its node. |
 | [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md) | fixed |  |
@@ -443,7 +443,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | fixed |  |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
 | [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that stopped unseen less than a day ago begins none: *not reached*. |
-| [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | not reached |  |
+| [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | partly fixed | A departure that a device of 0.4.0 repeats still wins, since it names no place. |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
 | [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | [Some other mentions](bug-0.4-small-finds-that-were-seen-once.md) are misread: *not reached*. |
@@ -481,7 +481,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md) | fixed |  |
 | [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md) | fixed |  |
 | [A restore overlooked a cluster that only the backup had seen](bug-0.4-restore-beside-unknown-nodes.md) | partly fixed | A silent node that only the backup knows need not be declared off: *not reached*. |
-| [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | partly fixed | Someone whose whole stay was lost can't send there after returning: *not reached*. |
+| [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | fixed |  |
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
@@ -523,7 +523,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | not reached |  |
 | [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md) | partly fixed | A repeat on another device counts from its own time: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
-| [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | not reached |  |
+| [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | fixed | The first commands after the update can still wait. |
 | [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md) | fixed |  |
 | [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
 | [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
