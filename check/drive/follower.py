@@ -45,6 +45,14 @@ class Follower:
             self._process = None
             self._record.add(Followed(now(), "dead"))
 
+    def outlast(self) -> None:
+        """Kills it once it has seen the cluster stop, so that a restore begins no quarantine."""
+        began, manifest = now(), self.folder / "backup.json"
+        while not (noted := "is_followed" in manifest.read_text()) and now() < began + WHOLE_S:
+            time.sleep(0.1)
+        self._record.add(Task(now(), began, "have the follower see the cluster stop", noted))
+        self.kill()
+
     def verify(self) -> None:
         """The folder passes while it grows. A copy with one bit of its log flipped does not."""
         ran = self._operator.operate("verify", str(self.folder))

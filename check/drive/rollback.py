@@ -35,8 +35,8 @@ class Rollback:
     def play(self, follower: Follower) -> None:
         kept = self._change_and_put_back()
         self._expect_a_stop()
-        follower.kill()
         self._cluster.lose()
+        follower.outlast()
         self._cluster.restore(follower.folder, now())
         ann, bob, _ = self._people
         self._expect_both_out("after the restore", must_save=True)

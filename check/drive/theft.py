@@ -71,6 +71,7 @@ def voteless_accomplice(ann: Bystander, _bob: Bystander, cluster: Cluster) -> No
     try:
         follower.start()
         cluster.lose()
+        follower.outlast()
     finally:
         follower.kill()
     cluster.restore(follower.folder, began)

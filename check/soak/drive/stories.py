@@ -46,7 +46,8 @@ def backed_up(world: World, name: str, follow: bool) -> Iterator[Callable[[], No
             for node in cluster.nodes:
                 node.kill()
             facts["until"] = now()
-            follower.kill()
+            if follow:
+                follower.outlast()
             cluster.restore(folder, facts["since"])
 
         yield lose_and_restore

@@ -27,7 +27,8 @@ pub struct ConsistentCut {
     pub points: Vec<Point>,
     /// The shards that had no leader, so that their last entries may be missing.
     pub behind: Vec<ShardId>,
-    /// Whether the cluster was confirming changes only once this backup had them. From version 5.
+    /// Whether the cluster was confirming changes only once this backup had them, and its follower then
+    /// saw every shard stop. From version 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_followed: bool,
 }

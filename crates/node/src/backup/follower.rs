@@ -12,6 +12,7 @@ use lanternpost_store::Copier;
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
+use super::coverage::STOPPED_MS;
 use super::{
     Answer, Ask, Catalog, Commit, ConsistentCut, Fetch, Fetched, Fork, Head, LogLimit, Marker,
     Note, Pin, Point, Reader, Saved, Stretch, Want,
@@ -125,6 +126,8 @@ pub struct Follower {
     /// When the last round began that found a leader for every shard.
     whole_ms: Option<u64>,
     leaderless: Vec<ShardId>,
+    /// Up to when the cut is known to have every change that the cluster has confirmed.
+    complete_ms: Option<u64>,
     is_ready: bool,
     actions: VecDeque<Action>,
 }
@@ -195,6 +198,7 @@ impl Follower {
             saved: None,
             whole_ms: None,
             leaderless: Vec::new(),
+            complete_ms: None,
             is_ready: false,
             actions: VecDeque::new(),
         }
@@ -593,14 +597,12 @@ impl Follower {
         let nodes_know = self.saved.as_ref().is_some_and(|it| it.round > 1 && it.behind.is_empty());
         let cut = self.cut(&shards, &ends, now_ms);
         let is_cut = cut.is_some();
-        if let Some(mut cut) = cut {
-            cut.is_followed = self.round.follows
-                && (self.is_ready || nodes_know)
-                && self.catalog.active_version >= Some(lanternpost_store::ROLL_CALL_VERSION);
+        if let Some(cut) = cut {
             let (behind, punctual) = (cut.behind.clone(), notes.keys().copied().collect());
             self.saved = Some(Saved { round: self.round.number, behind, punctual });
             self.catalog.set_cut(cut);
         }
+        self.judge_cut(is_cut && self.round.follows && (self.is_ready || nodes_know), now_ms);
         if is_cut || self.catalog != self.on_disk {
             self.on_disk = self.catalog.clone();
             self.actions
@@ -621,6 +623,25 @@ impl Follower {
         let gap_ms = if is_short && round.has_grown { 0 } else { ROUND_MS };
         (round.phase, round.deadline_ms) = (Phase::Resting, round.began_ms + gap_ms);
         round.awaited.clear();
+    }
+
+    /// Sets [`ConsistentCut::is_followed`] at the end of a round, which may have made a cut that
+    /// changes wait for. A cluster that serves can go on without this follower at any moment.
+    fn judge_cut(&mut self, has_awaited_cut: bool, now_ms: u64) {
+        let has_stopped = self.leaderless.len() == self.catalog.heads.len();
+        let recent_ms = self.complete_ms.filter(|ms| now_ms < ms + STOPPED_MS);
+        self.complete_ms = if has_awaited_cut && self.leaderless.is_empty() {
+            Some(self.round.began_ms)
+        } else if has_awaited_cut || has_stopped {
+            recent_ms.map(|_| now_ms)
+        } else {
+            recent_ms
+        };
+        if let Some(cut) = &mut self.catalog.cut {
+            cut.is_followed = has_stopped
+                && self.complete_ms.is_some()
+                && self.catalog.active_version >= Some(lanternpost_store::ROLL_CALL_VERSION);
+        }
     }
 
     /// The cut of this round, if the backup holds it. `ends` are the leaders' notes.

@@ -118,8 +118,8 @@ impl World {
         self.back_up_into(None).0
     }
 
-    /// As [`back_up`](Self::back_up), like a follower that stops there unnoticed. Its restore begins
-    /// no quarantine, whatever it lacks.
+    /// As [`back_up`](Self::back_up), like a follower that is then cut off from every node. Its restore
+    /// begins no quarantine, whatever it lacks.
     pub fn back_up_as_follower(&mut self) -> Backup {
         let mut backup = self.back_up();
         backup.catalog.cut.iter_mut().for_each(|cut| cut.is_followed = true);
@@ -180,6 +180,13 @@ impl World {
         self.note(format_args!("the follower is killed"));
         let run = self.backups.following.take()?;
         Some(self.backups.running.remove(&run)?.folder)
+    }
+
+    /// Kills every node, and then the follower, once that has noticed. Returns what it had saved.
+    pub fn stop_nodes_then_follower(&mut self) -> Backup {
+        self.node_ids().into_iter().for_each(|id| self.kill_node(id));
+        self.run_for(5_000);
+        self.stop_following().expect("a backup follows")
     }
 
     /// Tells one node to retire the followers that it has not heard lately.

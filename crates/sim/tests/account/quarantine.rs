@@ -1,7 +1,7 @@
 //! After a restore that may lack changes, old rights wait for a roll call (S10).
 
 use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, SendStatus};
-use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Call, FromNode, Request};
 
@@ -120,9 +120,7 @@ fn a_device_in_quarantine_bars_another() {
 fn a_followers_backup_begins_no_quarantine_and_ends_none() {
     let (mut world, [phone, ..], _) = with_a_sleeper(4);
     for is_over in [false, true] {
-        world.follow();
-        let backup = world.stop_following().unwrap();
-        restore(&mut world, &backup);
+        restore_from_a_follower(&mut world);
         assert_eq!(has_read(&mut world, phone, "after"), is_over);
         assert_eq!(is_saved(&mut world, phone, "@bob", "reply"), is_over);
         world.skip(REMOVAL_WAIT_MS);
@@ -309,7 +307,7 @@ fn trust_disk_holds_no_account_whose_shard_lost_nothing() {
 
 fn restore_from_a_follower(world: &mut World) {
     world.follow();
-    let backup = world.stop_following().expect("it follows");
+    let backup = world.stop_nodes_then_follower();
     restore(world, &backup);
 }
 
@@ -518,14 +516,41 @@ fn known_issue_a_quarantine_holds_back_a_removed_device_that_is_the_backups_only
 }
 
 #[test]
+fn the_backup_of_a_follower_that_stopped_lately_keeps_a_removed_device_out() {
+    restore_a_follower_that_missed_a_removal(World::stop_following);
+}
+
+#[test]
+fn a_follower_that_stopped_after_an_outage_was_over_keeps_a_removed_device_out() {
+    restore_a_follower_that_missed_a_removal(|world| {
+        (1..=3).for_each(|node| world.kill_node(node));
+        world.run_for(5_000);
+        (1..=3).for_each(|node| world.start_node(node));
+        world.run_for(10_000);
+        world.stop_following()
+    });
+}
+
+#[test]
 #[should_panic = "the removed device reads on"]
-fn known_issue_the_backup_of_a_follower_that_stopped_lately_keeps_a_removed_device_out() {
+fn known_issue_the_backup_of_a_follower_that_was_cut_off_keeps_a_removed_device_out() {
+    restore_a_follower_that_missed_a_removal(|world| {
+        (1..=3).for_each(|node| world.delay_backups(node, 600_000));
+        world.run_for(10_000);
+        None
+    });
+}
+
+/// `lose_follower` gives the folder, unless the follower runs on.
+fn restore_a_follower_that_missed_a_removal(lose_follower: fn(&mut World) -> Option<Backup>) {
     let (mut world, [phone, stolen], _) = ada_with(22);
     let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
     world.stop(stolen);
-    let backup = world.back_up_as_follower();
-    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.follow();
+    let folder = lose_follower(&mut world);
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::ConfirmedWithoutBackup);
     world.crash(phone);
+    let backup = folder.unwrap_or_else(|| world.stop_nodes_then_follower());
     restore(&mut world, &backup);
     world.say(bob, "@ada", "secret");
     world.restart(stolen);
