@@ -89,15 +89,10 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
-                // With one fact, no call of a sync tells that the device has given anything back.
-                let is_unchanged = welcome.facts == 1;
                 let owes_groups = welcome.attendance.is_some_and(|it| it.owes_groups);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
                 if owes_groups {
                     self.check_in_if_silent(cx, conn, CheckIn::Groups);
-                }
-                if is_unchanged {
-                    self.check_in_if_silent(cx, conn, CheckIn::Account);
                 }
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);
@@ -182,6 +177,21 @@ impl Gateway {
         };
         if is_due {
             self.run_plan(cx, Owner::Nobody, plan::check_in(who, subject, true, shards));
+        }
+    }
+
+    /// With one fact, no call of a sync tells that a device of 0.4.0 has nothing to give back. Its
+    /// first change does, and may need that check-in at once.
+    pub(super) fn check_in_before_first_change(
+        &mut self,
+        cx: &mut Context,
+        conn: ConnId,
+        shards: u16,
+    ) {
+        let user = self.sessions.user(conn);
+        if let Some(user) = user.filter(|it| it.is_silent && it.owes_check_in && it.facts == 1) {
+            let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
+            self.run_plan(cx, Owner::Nobody, plan::check_in(who, CheckIn::Account, false, shards));
         }
     }
 

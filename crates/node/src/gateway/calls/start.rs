@@ -185,6 +185,8 @@ impl Gateway {
         let silent = self.sessions.user(caller.conn).filter(|it| it.is_silent);
         if silent.is_some_and(|it| stands_for_check_in(&request, it.account)) {
             self.check_in_if_silent(cx, caller.conn, CheckIn::Account);
+        } else if matches!(request, Request::Submit(_)) {
+            self.check_in_before_first_change(cx, caller.conn, shards);
         }
         let times = cx.cluster.times();
         let at_ms = cx.cluster.date()?;
