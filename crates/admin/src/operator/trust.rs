@@ -27,6 +27,13 @@ impl ClusterStatus {
         eras.max_by_key(|era| lanternpost_wire::era_rank(*era)).unwrap_or(0)
     }
 
+    /// Whether trusting the disks would put every shard in quarantine, although all serve.
+    fn doubts_all(&self) -> bool {
+        let trusted_era = Some(self.present_era()).filter(|era| *era != self.era);
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        lanternpost_node::Briefing::doubts_all(self.unavailable > 0, trusted_era, unix_ms)
+    }
+
     /// What an operator should know before trusting the disks, a line at a time.
     pub fn evidence(&self) -> Vec<String> {
         let waits = self.nodes.iter().flat_map(|node| {
@@ -42,7 +49,12 @@ impl ClusterStatus {
                 .into(),
             _ => backup.to_string(),
         });
-        [self.summary()].into_iter().chain(waits).chain(gone).chain(advice).collect()
+        let doubt = self.doubts_all().then(|| {
+            "No shard waits, so go on only if disks were put back: every shard will be taken to \
+             have lost data"
+                .into()
+        });
+        [self.summary()].into_iter().chain(waits).chain(gone).chain(advice).chain(doubt).collect()
     }
 }
 
@@ -135,8 +147,8 @@ impl Operator {
         let is_founded = status.nodes.iter().any(NodeStatus::is_in_cluster);
         ensure!(is_founded, "no node that answers has any data, so there is no disk to trust");
         // The operator may have taken long over the evidence.
-        let mut serving =
-            if status.serving.is_empty() { Vec::new() } else { self.status()?.serving };
+        let spares_none = status.serving.is_empty() || status.doubts_all();
+        let mut serving = if spares_none { Vec::new() } else { self.status()?.serving };
         serving.retain(|shard| status.serving.contains(shard));
         let lines = nodes.into_iter().map(|node| self.call(&node.info.addr, ORDER_TIMEOUT));
         let lines: Vec<_> = lines.collect::<Result<_>>()?;

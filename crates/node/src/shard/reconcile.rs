@@ -14,6 +14,8 @@ use crate::errand::{Errand, ErrandId};
 
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
+/// For how long after a `trust-disk` another is taken for its repeat.
+const REPEAT_MS: u64 = 3_600_000;
 
 /// What an operator tells every node just before it trusts the disks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Encode, Decode)]
@@ -27,6 +29,15 @@ pub struct Briefing {
     /// The shards that serve, and so lose nothing by the trust.
     #[n(2)]
     pub serving: Vec<ShardId>,
+}
+
+impl Briefing {
+    /// Whether shards that serve may have lost something too. If none waits, the only reason to trust
+    /// disks is that they were put back unnoticed, unless the command repeats that of `trusted_era`.
+    pub fn doubts_all(has_waiting_shard: bool, trusted_era: Option<u64>, unix_ms: u64) -> bool {
+        let is_repeated = |era| unix_ms < lanternpost_wire::restored_ms(era) + REPEAT_MS;
+        !has_waiting_shard && !trusted_era.is_some_and(is_repeated)
+    }
 }
 
 #[derive(Debug, Default)]

@@ -259,6 +259,7 @@ impl World {
     pub fn brief_nodes(&mut self) -> u64 {
         let next = self.present_era + (1 << lanternpost_wire::ERA_SHIFT | 1);
         let era = next + (self.unix_ms() / 1000).saturating_sub((next as u32).into());
+        let trusted = Some(self.present_era).filter(|it| *it != self.era);
         self.present_era = era;
         self.note(format_args!("an operator trusts the disks"));
         let nodes = self.node_ids().into_iter().filter_map(|id| self.node(id));
@@ -267,7 +268,11 @@ impl World {
             it.role == lanternpost_replica::Role::Leader
                 && it.healthy_voters.min(running) * 2 > it.voters.len()
         });
-        let serving = serving.map(|it| it.shard).collect();
+        let mut serving = Vec::from_iter(serving.map(|it| it.shard));
+        let waits = (0..self.setup.shards).any(|shard| !serving.contains(&shard));
+        if lanternpost_node::Briefing::doubts_all(waits, trusted, self.unix_ms()) {
+            serving.clear();
+        }
         let briefing = lanternpost_node::Briefing { era, closures: self.closures.clone(), serving };
         for id in self.node_ids() {
             let briefing = briefing.clone();

@@ -2,6 +2,7 @@
 
 use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, SendStatus};
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
+use lanternpost_store::Placed;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Call, FromNode, Request};
 
@@ -186,8 +187,7 @@ fn a_device_whose_removal_trusted_disks_lack_gets_nothing() {
 }
 
 #[test]
-#[should_panic = "assertion failed: !has_read"]
-fn known_issue_trust_disk_keeps_a_removed_device_out_after_a_rollback_that_skips_nothing() {
+fn trust_disk_keeps_a_removed_device_out_after_a_rollback_that_skips_nothing() {
     trust_disks_that_lack_a_removal(World::roll_back);
 }
 
@@ -277,6 +277,26 @@ fn status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch() {
     restore(&mut world, &backup);
     world.say(bob, "@ada", "secret");
     connect_once(&mut world, stolen);
+    run_status_of_0_4_0(&mut world, phone);
+    world.restart(stolen);
+    assert!(!has_read(&mut world, stolen, "secret"), "the thief is let in");
+}
+
+#[test]
+fn status_of_0_4_0_does_not_vouch_for_the_replaced_shares_of_an_unchanged_account() {
+    let (mut world, [phone], leaked) = ada_with(24);
+    let backup = world.back_up();
+    world.replace_shares(phone, &leaked).unwrap();
+    world.crash(phone);
+    restore(&mut world, &backup);
+    run_status_of_0_4_0(&mut world, phone);
+    world.filter(|_, _| Verdict::Pass);
+    let thief = world.recover(&leaked);
+    assert!(world.replace_shares(thief, &leaked).is_err(), "the thief has the account");
+}
+
+/// Signs in, and gives nothing back.
+fn run_status_of_0_4_0(world: &mut World, who: Who) {
     world.filter(|_, frame| {
         let Frame::Up(Call { request, .. }) = frame else { return Verdict::Pass };
         match request {
@@ -289,20 +309,40 @@ fn status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch() {
         }
         Verdict::Pass
     });
-    connect_once(&mut world, phone);
+    connect_once(world, who);
     world.run_for(180_000);
-    world.restart(stolen);
-    assert!(!has_read(&mut world, stolen, "secret"), "the thief is let in");
+}
+
+#[test]
+fn the_only_device_of_0_4_0_of_an_unchanged_account_replaces_its_shares() {
+    let (mut world, [phone], shares) = ada_with(25);
+    let backup = world.back_up();
+    age(&mut world);
+    restore(&mut world, &backup);
+    world.replace_shares(phone, &shares).unwrap();
 }
 
 #[test]
 fn trust_disk_holds_no_account_whose_shard_lost_nothing() {
-    let (mut world, [phone, laptop], _) = ada_with(9);
+    let mut world = World::new(9, 5);
+    let phone = world.sign_up("ada").0;
+    let laptop = world.link(&[phone]);
     world.sign_up("bob");
     world.crash(laptop);
-    world.trust_disks(&[]);
-    world.run_for(20_000);
-    assert!(is_saved(&mut world, phone, "@bob", "hello"), "her account waits");
+    let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+    let hers = &placement[usize::from(world.keys(phone).0.shard(placement.len() as u16))];
+    let mut gone =
+        placement.iter().find(|it| it.iter().any(|n| !hers.contains(n))).unwrap().clone();
+    gone.sort_by_key(|node| hers.contains(node));
+    gone.truncate(2);
+    gone.iter().for_each(|node| world.kill_node(*node));
+    world.run_for(5_000);
+    assert!(!world.is_serving());
+    for run in ["the command", "its repeat"] {
+        world.trust_disks(&gone);
+        world.run_for(20_000);
+        assert!(is_saved(&mut world, phone, "@bob", run), "her account waits after {run}");
+    }
 }
 
 fn restore_from_a_follower(world: &mut World) {
