@@ -11,4 +11,6 @@ which would take `seq`s of the lost history.
 
 Nodes at first held the closings in memory, and now save them in their logs (`a_node_that_restarts_during_trust_disk_keeps_its_closings`).
 
-**Left open.** A node that peers reach but the operator doesn't can lead without them until the command's last step, which still repeats them.
+A node that peers reached but the operator didn't could still lead without them. If the folder has any closing, the command now refuses while such a node runs (`disks_are_not_trusted_while_a_node_that_runs_cannot_be_told_of_a_closing`).
+
+**Left open.** By reading, a node that starts during the command can lead without them until the command's last step, which still repeats them.

@@ -13,3 +13,5 @@
 A model that tested these fixes found two faults. An account of one fact makes no such call, so its device of 0.4.0 never checked in. Its sign-in counts again (`the_only_device_of_0_4_0`).
 And removing the second of two witnesses ended no quarantine, since two still had to check in. Only a replacement of the shares now needs that (`a_device_whose_link_was_lost_helps`).
 It also found that a group kept waiting for an admin whose devices of 0.4.0 stayed connected, since nothing told them that their account's wait was over. Gateways now ask once a minute (`an_admins_devices_of_0_4_0`).
+
+Counting that sign-in let `status` on 0.4.0 vouch for shares whose replacement was lost, and a thief could then replace them for good. The check-in was needed only for the account's first change, so that change now stands for it, and counts at once (`status_of_0_4_0_does_not_vouch_for_the_replaced_shares`).

@@ -13,7 +13,7 @@ But waiting is right in both cases. The rule is [S10](../crates/identity/README.
 | What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
 | What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
 | Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |
-| Which restores? | Those whose last cut no ready follower made, and `trust-disk` | All: a follower's backup has every confirmed change. |
+| Which restores? | All but those from a follower that saw the cluster stop, and `trust-disk` | All: a follower's backup has every confirmed change. |
 | A replacement of the shares | It is refused until the account is vouched for | A provisional one. Two replacements void each other (J4), so the store would have to take a fact out of a journal, and a contact who had fetched it could never write to that account again. |
 
 The rejected options were reasoned through, and not built.
@@ -37,7 +37,7 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 - Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
 - An owner who has only leaked shares can't replace them in the three days.
 - Whoever stays away for three days is not protected.
-- A follower's folder that is under a day old begins no quarantine if no command of the operator's saw that follower silent.
+- A follower's folder that is under a day old begins no quarantine if that follower lost sight of every shard, and no command of the operator's saw them serve afterwards.
 - A device of 0.4.0 checks in for its account's groups by signing in.
 - In the moment of `trust-disk`, a replica that has not heard of it can still answer a sign-in.
 - A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.

@@ -116,9 +116,7 @@ impl Operator {
             (contact, roster) = self.survey()?;
         }
         let first = contact.status(&roster);
-        if !first.serving.is_empty() {
-            self.note_serving(&first.followers);
-        }
+        self.note_if_serving(&first);
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
         // Replicas answer at different moments, so a busy cluster's never agree within one look.
         std::thread::sleep(holdings::HEARING);

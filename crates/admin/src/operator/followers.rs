@@ -10,7 +10,7 @@ use lanternpost_server::control::{Order, Report};
 use lanternpost_server::files;
 use serde::{Deserialize, Serialize};
 
-use super::{ORDER_TIMEOUT, Operator};
+use super::{ClusterStatus, ORDER_TIMEOUT, Operator};
 
 /// A backup that has followed the cluster, and has not been retired.
 #[derive(Clone, Debug, Serialize)]
@@ -50,7 +50,7 @@ const LAST_SERVED: &str = "last-served.json";
 /// A follower that runs is taken to have made a cut within this time.
 const MOST_LAG_S: u64 = 600;
 
-/// The last time that shards were seen to serve while any follower was listed.
+/// The last time that shards were seen to serve in a cluster that a backup has followed.
 #[derive(Serialize, Deserialize)]
 struct LastServed {
     at_s: u64,
@@ -59,14 +59,21 @@ struct LastServed {
 }
 
 impl Operator {
-    /// Notes that shards serve. No command fails for want of that note.
-    pub(super) fn note_serving(&self, followers: &[FollowerStatus]) {
-        if !followers.is_empty() {
-            let running = followers.iter().filter(|it| it.running).map(|it| it.folder.number);
-            let at_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let note = LastServed { at_s, running: running.collect() };
-            files::write_json(&self.dir.join(LAST_SERVED), &note).ok();
+    /// Notes which followers the cluster goes on with, if any shard serves.
+    pub(super) fn note_if_serving(&self, status: &ClusterStatus) {
+        if !status.serving.is_empty() && (status.backup.is_some() || !status.followers.is_empty()) {
+            // A follower that fails at each start still speaks.
+            let has_stopped = status.backup.is_some_and(|it| it.stopped_shards == status.shards);
+            self.note_serving(if has_stopped { &[] } else { &status.followers });
         }
+    }
+
+    /// No command fails for want of this note.
+    fn note_serving(&self, followers: &[FollowerStatus]) {
+        let running = followers.iter().filter(|it| it.running).map(|it| it.folder.number);
+        let at_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let note = LastServed { at_s, running: running.collect() };
+        files::write_json(&self.dir.join(LAST_SERVED), &note).ok();
     }
 
     /// Notes that the follower of `dir` is ready, and so has replaced any of those `listed` at its path.
@@ -117,6 +124,7 @@ impl Operator {
             !silent.is_empty() || is_retired,
             "the follower of {path:?} has spoken in the last 8 s; stop it, and then try again"
         );
+        self.note_serving(&status.followers);
         for node in status.nodes.iter().filter(|node| node.report.is_some()) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for follower in &silent {

@@ -146,6 +146,15 @@ impl Operator {
         }
         let is_founded = status.nodes.iter().any(NodeStatus::is_in_cluster);
         ensure!(is_founded, "no node that answers has any data, so there is no disk to trust");
+        let is_gone = |node: &NodeStatus| status.gone().any(|it| it.info.id == node.info.id);
+        if let Some(node) = status.nodes.iter().find(|it| it.report.is_none() && !is_gone(it)) {
+            ensure!(
+                self.closures()?.is_empty(),
+                "{} runs, but does not answer this machine, so it could serve closed accounts. \
+                 Nothing was changed. Reach it or stop it, and repeat this",
+                node.info.name
+            );
+        }
         // The operator may have taken long over the evidence.
         let spares_none = status.serving.is_empty() || status.doubts_all();
         let mut serving = if spares_none { Vec::new() } else { self.status()?.serving };

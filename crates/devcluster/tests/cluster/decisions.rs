@@ -1,10 +1,11 @@
 //! What the operator has decided holds after `trust-disk`.
 
+use lanternpost_admin::{Operator, RestoreOptions};
 use lanternpost_client::{Client, Options, SignUp};
 
 use crate::commands::{Shell, free_addr};
 use crate::founding::{copy_operator, site};
-use crate::world::{Cluster, PATIENCE, People, read_cluster_file};
+use crate::world::{Cluster, PATIENCE, People, read_cluster_file, wait_until};
 
 #[test]
 fn a_repeated_closing_outranks_a_reopening_that_had_not_arrived() {
@@ -69,4 +70,45 @@ fn a_name_that_spells_anothers_id_closes_only_its_own_account() {
     cluster.operator().close_account(&format!("@{name}")).unwrap();
     assert!(cluster.operator().account(&format!("@{name}")).unwrap().closed);
     assert!(!cluster.operator().account(&victim.name).unwrap().closed);
+}
+
+#[test]
+fn disks_are_not_trusted_while_a_node_that_runs_cannot_be_told_of_a_closing() {
+    let cluster = Cluster::new(3);
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let name = cluster.operator().accounts(1).unwrap().0.remove(0).name;
+    cluster.operator().close_account(&name).unwrap();
+    let mut status = cluster.status().unwrap();
+    let hidden = status.nodes[2].info.id;
+    status.nodes[2].report = None;
+    for report in status.nodes.iter_mut().flat_map(|node| &mut node.report) {
+        report.status.peers = vec![(hidden, lanternpost_replica::Liveness::Up)];
+    }
+    let refusal = cluster.operator().trust_disks(&status).unwrap_err().to_string();
+    assert!(refusal.contains("n3 runs, but"), "{refusal}");
+}
+
+#[test]
+fn a_follower_that_was_retired_after_a_power_cut_is_restored_with_a_quarantine() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let (folder, away) = (cluster.backup_dir(), cluster.dir().join("away"));
+    let sites = [site("new", &cluster.nodes()[0].addr)];
+    let options = RestoreOptions { missed: Some(0), ..Default::default() };
+    let begins_quarantine = |operator: &Operator| {
+        operator.restore_with(&away, &sites, &options).unwrap().begins_quarantine
+    };
+    // Changes wait for it from its third cut.
+    (0..3).for_each(|_| cluster.follow(PATIENCE).unwrap());
+    let manifest = || std::fs::read_to_string(folder.join("backup.json")).unwrap();
+    cluster.kill(0).unwrap();
+    wait_until("it has seen the stop", || manifest().contains("is_followed"));
+    cluster.kill_follower().unwrap();
+    std::fs::rename(&folder, &away).unwrap();
+    assert!(!begins_quarantine(&copy_operator(&cluster, &shell.path("other"))));
+
+    cluster.reboot(0).unwrap();
+    cluster.restart(0).unwrap();
+    wait_until("it is retired", || cluster.operator().retire_backup(&folder).is_ok());
+    cluster.kill(0).unwrap();
+    assert!(begins_quarantine(cluster.operator()));
 }
