@@ -351,7 +351,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
 | [The chat list hid a chat, or a mention](bug-0.4-chat-list-hides-a-chat-or-a-mention.md) | fixed |  |
 | [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md) | fixed |  |
-| [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that the operator can't reach can serve that account until the command's last step: *not reached*. |
+| [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that starts during the command can serve that account until the command's last step: *not reached*. |
 | [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
 | [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | partly fixed | A false warning of `download` was seen once: *not reached*. |
 | [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
@@ -442,7 +442,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
 | [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | fixed |  |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
-| [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that stopped unseen less than a day ago begins none: *not reached*. |
+| [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that lost sight of a cluster which then served begins none for a day: *not reached*. |
 | [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | partly fixed | A departure that a device of 0.4.0 repeats still wins, since it names no place. |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
@@ -516,7 +516,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | `--undo-hours` ends it. Ending it by default: *tried and failed*. Read marks and accepted groups stay: *not reached*. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
-| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose rollback skipped no places is now spared too, which lets a removed device read on. |
+| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose rollback skipped no places is spared while another waits, or in a repeat of the command. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
 | [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | partly fixed | A setting that arrives after the command takes a repeat: *not reached*. |

@@ -183,22 +183,33 @@ fn devices_of_0_4_0_end_a_quarantine_by_syncing() {
 
 #[test]
 fn a_device_whose_removal_trusted_disks_lack_gets_nothing() {
-    trust_disks_that_lack_a_removal(World::roll_back_and_skip);
+    trust_disks_that_lack_a_removal(false, World::roll_back_and_skip);
 }
 
 #[test]
 fn trust_disk_keeps_a_removed_device_out_after_a_rollback_that_skips_nothing() {
-    trust_disks_that_lack_a_removal(World::roll_back);
+    trust_disks_that_lack_a_removal(false, World::roll_back);
+}
+
+#[test]
+#[should_panic = "assertion failed: !has_read"]
+fn known_issue_a_trust_disk_that_seems_a_repeat_keeps_a_removed_device_out() {
+    trust_disks_that_lack_a_removal(true, World::roll_back);
 }
 
 fn trust_disks_that_lack_a_removal(
+    is_repeat: bool,
     roll_back: fn(&mut World, Vec<lanternpost_replica::MemoryDisk>),
 ) {
     let (mut world, [phone, stolen], _) = ada_with(7);
+    if is_repeat {
+        world.trust_disks(&[]);
+        world.run_for(20_000);
+    }
     let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
     world.crash(stolen);
     let disks = world.copy_disks();
-    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    assert_eq!(world.change(&[phone], remove) != ChangeStatus::Confirmed, is_repeat);
     world.crash(phone);
     roll_back(&mut world, disks);
     world.restart(stolen);
