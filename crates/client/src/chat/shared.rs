@@ -38,6 +38,9 @@ pub struct Questions {
     pub complete: u64,
     /// Refused, since the account is suspended.
     pub denied: u64,
+    /// The serial at which the latest was asked, and that of the latest which had any answer.
+    pub asked_at: u64,
+    pub heard_at: u64,
 }
 
 pub struct Shared {
@@ -71,6 +74,8 @@ pub struct Shared {
     pub blocked: Arc<[AccountId]>,
     /// The latest hints that were found not to be met, each with the head from which it may be.
     void_hints: VecDeque<(DeviceId, Target, u64)>,
+    /// The serial at which pushes were last interrupted.
+    interrupted_at: u64,
     last_serial: u64,
     last_id: u128,
 }
@@ -94,6 +99,7 @@ impl Shared {
             has_forked: false,
             blocked: Arc::default(),
             void_hints: VecDeque::new(),
+            interrupted_at: 0,
             last_serial: 0,
             last_id: 0,
         }
@@ -105,7 +111,13 @@ impl Shared {
             && self.questions.answered == self.questions.complete
     }
 
+    /// Whether pushes from before `serial` may have been missed, and the store has said nothing since.
+    pub fn has_slept_before(&self, serial: u64) -> bool {
+        self.questions.heard_at < self.interrupted_at.min(serial)
+    }
+
     pub fn on_interruption(&mut self) {
+        self.interrupted_at = self.next_serial();
         self.knows_heads = false;
         self.titles_asked.clear();
     }

@@ -158,3 +158,23 @@ fn a_title_waits_for_the_devices_own_renamings_and_foundings() {
     world.sync(cyd);
     assert_eq!(world.shown(cyd), ["secret"]);
 }
+
+#[test]
+fn a_sleeper_hears_of_a_second_group_of_one_title_before_it_sends() {
+    for seed in 0..12 {
+        let (mut world, [phone, bob], chat) = club(seed);
+        let laptop = world.link(&[phone]);
+        world.say(laptop, "Club", "before");
+        world.check_current(false);
+        world.drop_silently(laptop);
+        world.create_group(phone, "club", &[]);
+        let (to, content) = ("Club".parse().unwrap(), "secret".into());
+        let sent =
+            world.call(laptop, Command::Chat(ChatCommand::Send { chat: to, content, key: None }));
+        assert!(
+            matches!(&sent, Err(why) if why.to_string().contains("several")),
+            "{seed}: {sent:?}"
+        );
+        assert_eq!(world.texts(bob, &chat.to_string()), ["before"]);
+    }
+}

@@ -186,6 +186,7 @@ impl Names<'_> {
         if intent != Intent::Read
             && (titles::seek_renamings(cx, self.scheduler)
                 || titles::may_lack_groups(self.scheduler)
+                || !self.is_over && self.scheduler.shared.has_slept_before(self.serial)
                 || self.is_moving(title))
         {
             return Err(Halt::Lookup);

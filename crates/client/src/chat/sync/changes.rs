@@ -187,6 +187,7 @@ impl Heads {
             let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
             let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
             scheduler.shared.questions.asked += 1;
+            scheduler.shared.questions.asked_at = scheduler.shared.next_serial();
             cx.request(Tag::ChangesSince { resets: self.resets }, request);
         }
     }
@@ -229,6 +230,7 @@ impl Heads {
         }
         scheduler.shared.has_heard_heads = true;
         let questions = &mut scheduler.shared.questions;
+        questions.heard_at = questions.asked_at;
         if complete && !self.first_heads.is_taking {
             (questions.answered, questions.complete) = (questions.asked, questions.asked);
         }
