@@ -5,7 +5,6 @@ use std::borrow::Cow;
 use lanternpost_client::Error;
 
 use crate::index::Walk;
-use crate::unicode::fold;
 use crate::{App, Event, Line, Out, Outcome, Search};
 
 /// How many characters an excerpt has, and how many of them come before the match.
@@ -56,6 +55,11 @@ impl App {
     }
 }
 
+/// Keyboards differ in the apostrophes and quotation marks that they type.
+fn fold(text: &str) -> String {
+    crate::unicode::fold(text).replace(['‘', '’', '‚', 'ʼ'], "'").replace(['“', '”', '„'], "\"")
+}
+
 /// The part of `text` around the first `word`, which is folded.
 fn excerpt(text: &str, word: &str) -> String {
     // Folding changes lengths, so the match is found by bisection over the text itself.
@@ -72,6 +76,13 @@ fn excerpt(text: &str, word: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn straight_and_curly_marks_find_each_other() {
+        for curly in ["“don’t”", "„don‘t“", "\"donʼt\""] {
+            assert_eq!(fold(curly), fold("\"don't\""));
+        }
+    }
 
     #[test]
     fn an_excerpt_holds_the_match_wherever_it_is() {

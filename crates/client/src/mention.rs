@@ -36,6 +36,7 @@ fn around_link(run: &str) -> [&str; 2] {
     let end = signs.find(|(link, _)| {
         link.ends_with(['.', '!', '?', ';', '\'', '"'])
             && !OPENERS.iter().any(|it| link.ends_with(it))
+            && !(link.ends_with("...") && link.contains('/'))
     });
     [before, end.map_or("", |(_, after)| after)]
 }
@@ -48,16 +49,56 @@ fn words_of_run(text: &str) -> impl Iterator<Item = &str> {
     text.match_indices('@').chain(text.match_indices('＠')).filter_map(move |(at, sign)| {
         let rest = &text[at + sign.len()..];
         let (word, after) = rest.split_at(rest.find(|it| !is_in_name(it)).unwrap_or(rest.len()));
-        // A slash comes between two names, or else in a link's path.
-        let is_in_path = text[..at].ends_with('/') && first == Some(at);
-        (!text[..at].ends_with(joins) && !is_in_path && !after.starts_with(is_accented))
-            .then_some(word)
+        let before = text[..at].trim_end_matches('_');
+        let host = after.strip_prefix('@').and_then(|it| it.split(|it| !is_in_name(it)).next());
+        let is_part = before.ends_with(joins)
+            || first == Some(at) && is_in_path(before, after)
+            || after.starts_with(is_accented)
+            || host.is_some_and(|it| bare(it).contains('.'));
+        // Underscores on both sides are emphasis.
+        let emphasis = Some(&text[before.len()..at]).filter(|it| !it.is_empty());
+        (!is_part).then(|| emphasis.and_then(|it| bare(word).strip_suffix(it)).unwrap_or(word))
+    })
+}
+
+/// A slash after one word, as in `w/@bo`, makes no path.
+fn is_in_path(before: &str, after: &str) -> bool {
+    before.strip_suffix('/').is_some_and(|word| {
+        let goes_on = after.strip_prefix('/').is_some_and(|it| !it.starts_with(['@', '＠']));
+        word.is_empty() || word.contains(['.', '/', ':']) || goes_on
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn emphasis_and_shorthand_mention_someone_and_handles_and_paths_do_not() {
+        for text in [
+            "_@bo_",
+            "__@bo__, look",
+            "(_@bo._)",
+            "_@bo look_",
+            "w/@bo",
+            "me and/@bo",
+            "@al/@bo/@cy",
+        ] {
+            assert!(mentions(text, "bo"), "{text}");
+        }
+        assert!(mentions("_@bo__", "bo_") && !mentions("_@bo_", "bo_"));
+        for text in [
+            "@bo@example.org",
+            "first_@bo",
+            "a.example/@bo",
+            "/@bo",
+            "src/lib/@bo",
+            "modules/@bo/core",
+            "https://x.example/compare/a...@bo",
+        ] {
+            assert!(!mentions_anyone(text), "{text}");
+        }
+    }
 
     #[test]
     fn a_name_counts_as_people_type_it_and_not_inside_an_address() {
