@@ -431,3 +431,18 @@ fn a_title_is_not_given_to_one_group_while_the_accounts_message_in_another_is_un
     assert!(world.texts(bob, "club").is_empty());
     assert!(error.is_some_and(|error| error.to_string().contains("several groups")));
 }
+
+#[test]
+fn a_leaving_can_be_repeated_after_a_kill_at_any_moment() {
+    for after_ms in (0..60).step_by(3) {
+        let (mut world, [_, bob], chat) = club(43);
+        let leave = || ChatCommand::LeaveGroup(chat.into());
+        world.sync(bob);
+        world.start(bob, lanternpost_client::Command::Chat(leave()));
+        world.run_for(after_ms);
+        world.crash(bob);
+        world.run_for(1_000);
+        world.restart(bob);
+        world.chat(bob, leave());
+    }
+}

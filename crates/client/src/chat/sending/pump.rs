@@ -15,7 +15,7 @@ use crate::chat::common::timing::Retry;
 
 use crate::calls::{Purpose, SentCopy};
 use crate::error::refusal;
-use crate::storage::Table;
+use crate::storage::{Key, Table};
 use crate::{CommandId, Ctx, Error, Reply};
 
 /// The most sends that wait in one conversation.
@@ -25,6 +25,8 @@ const CHORE_MS: u64 = 10_000;
 
 /// An out device, and the fact that its first chain end named.
 type NamedFact = (DeviceId, GroupFactId);
+/// The era, and where the account joined a group.
+type Stay = (u64, Option<u64>);
 
 impl Sender<'_> {
     pub fn enqueue(
@@ -48,6 +50,9 @@ impl Sender<'_> {
                 return answer(cx, Sent::new(id, chat, SendStatus::Unconfirmed));
             }
             settle::reopen(&mut cx.db, chat, id);
+        }
+        if task == Task::Change(Wish::Leave) {
+            self.recall_leaving(cx);
         }
         let mut job =
             Job::new(self.shared.next_serial(), id, task, command, (cx.now_ms, deadline_ms));
@@ -203,11 +208,29 @@ impl Sender<'_> {
         }
     }
 
+    /// Tells this account's present stay in the group from its others.
+    fn stay(&self, cx: &Ctx) -> Stay {
+        (cx.era(), self.members.roster.joined_by(u64::MAX))
+    }
+
+    /// Where the stay is noted while a leaving is on its way.
+    fn sent_leaving_key(&self) -> Key {
+        Table::Leaving.key().bytes(&self.chat.0).bytes(b"sent")
+    }
+
+    /// A leaving that was sent and never ended, as after a kill, is unconfirmed.
+    fn recall_leaving(&self, cx: &mut Ctx) {
+        if let Some(stay) = cx.db.get::<Stay>(&self.sent_leaving_key()) {
+            cx.db.put(Table::Leaving.key().bytes(&self.chat.0), &stay);
+        }
+    }
+
     /// A repeat resumes this device's unconfirmed leaving. No other leaving will do, since the store
     /// may have lost a later joining, which will be given back.
     fn finish_leaving(&mut self, cx: &mut Ctx, outcome: Outcome) -> Outcome {
         let (key, roster) = (Table::Leaving.key().bytes(&self.chat.0), &self.members.roster);
-        let stay = (cx.era(), roster.joined_by(u64::MAX));
+        let stay = self.stay(cx);
+        cx.db.delete(self.sent_leaving_key());
         let Outcome::Refused(why) = &outcome else {
             cx.db.put(key, &stay);
             return outcome;
@@ -303,6 +326,10 @@ impl Sender<'_> {
     }
 
     fn transmit(&mut self, cx: &mut Ctx, index: usize, draft: &Draft) {
+        if self.outbox.jobs[index].task == Task::Change(Wish::Leave) {
+            let stay = self.stay(cx);
+            cx.db.put(self.sent_leaving_key(), &stay);
+        }
         let (round, job) = (self.outbox.round, &mut self.outbox.jobs[index]);
         let mut append = draft.append.clone();
         append.attempt = self.log.attempt;
