@@ -284,6 +284,8 @@ impl Account {
                 );
             } else if cx.member().is_some() {
                 cx.signals.push_back(Signal::Resume(id, deadline_ms, Box::new(parked.command)));
+            } else if self.own.closed_round >= round {
+                cx.reply(id, Err(Error::refused(Denial::Closed)));
             } else if self.own.declined && unapproved {
                 let why = "a device of the account declined this one; to have it approved after all, link it again";
                 cx.reply(id, Err(Error::refused(why)));

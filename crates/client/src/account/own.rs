@@ -95,6 +95,8 @@ pub(super) struct Own {
     pub(super) due: Due,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
+    /// The latest round in which it was said that the account is closed.
+    pub(super) closed_round: u64,
     /// Whether the last sign-in left it open that ballots are to be exchanged or renewed.
     pub(super) reviews_ballots: bool,
     /// The targets of the votes that the user has taken back since the device was opened, in order.
@@ -156,6 +158,7 @@ impl Own {
             finishing: Arc::default(),
             due: Due::default(),
             unapproved_round: 0,
+            closed_round: 0,
             reviews_ballots: false,
             spared: Vec::new(),
             crowded_out: BTreeSet::new(),
@@ -428,6 +431,7 @@ impl Own {
             // It keeps trying, since the operator may open the account again.
             Err(Lost::Failed(Failure::Denied(denial @ Denial::Closed))) => {
                 let closed = Error::refused(denial);
+                self.closed_round = self.begun;
                 if cx.session_state.lost.replace(closed.clone()).is_none() {
                     cx.emit(Event::Warning(Warning::Failed(closed)));
                 }

@@ -104,3 +104,20 @@ fn a_node_that_restarts_during_trust_disk_keeps_its_closings() {
     world.run_for(10_000);
     assert!(world.ask(3, account, &keys, Request::Ping).is_err(), "the closed account is served");
 }
+
+#[test]
+fn a_device_that_has_yet_to_hear_of_its_approval_is_told_of_the_closing() {
+    let world = &mut World::new(5, 3);
+    let ada = world.sign_up("ada").0;
+    let (account, (new, code)) = (world.keys(ada).0, world.offer("ada"));
+    world.crash(new);
+    world.change(&[ada], Command::Approve { code });
+    assert!(world.set_closed(account, "ada", true));
+    world.restart(new);
+    for _ in 0..3 {
+        let error = world.call(new, Command::Status).unwrap_err();
+        assert_eq!(error.to_string(), Denial::Closed.to_string());
+    }
+    assert!(world.set_closed(account, "ada", false));
+    world.sync(new);
+}
