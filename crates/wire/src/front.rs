@@ -37,6 +37,11 @@ impl WebAddress {
         }
     }
 
+    /// Whether it is below the root of its host.
+    pub fn has_path(&self) -> bool {
+        self.0.split('/').nth(3).is_some()
+    }
+
     /// The scheme, host and port of its tunnels.
     pub fn tunnel_origin(&self) -> String {
         self.0.splitn(4, '/').take(3).collect::<Vec<_>>().join("/").replacen("http", "ws", 1)

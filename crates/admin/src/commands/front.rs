@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use lanternpost_server::front_key;
 use lanternpost_wire::WebAddress;
@@ -35,10 +35,14 @@ pub(super) fn mention_replaced_key(operator_dir: &Path) {
 
 impl Address {
     pub(super) fn run(&self, operator: &Operator, json: bool) -> Result<()> {
+        let app = self.app.as_ref().unwrap_or(&self.url);
+        ensure!(
+            !app.has_path(),
+            "the web app can't run at {app}; give it an address without a path, if need be with --app"
+        );
         if self.new_key {
             operator.replace_front_key()?;
         }
-        let app = self.app.as_ref().unwrap_or(&self.url);
         let link = operator.set_front(self.url.clone(), app.clone())?.to_string();
         let (cluster, key) = (operator.cluster_file(), operator.front_key_file());
         let (option, export) = match &self.app {

@@ -297,3 +297,14 @@ fn a_front_key_that_has_been_replaced_no_longer_counts() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn only_a_front_that_does_not_serve_the_app_may_have_a_path() -> Result<()> {
+    let public = Public::new("http", |_| {})?;
+    let (root, path) = ("https://app.example.net", "https://chat.example.org/lp");
+    for args in [&["front", path][..], &["front", root, "--app", path]] {
+        let error = operate(&public.stage, args).err().map(|it| format!("{it:?}"));
+        assert!(error.is_some_and(|it| it.contains("without a path")), "{args:?}");
+    }
+    operate(&public.stage, &["front", path, "--app", "https://app.example.net/"]).map(drop)
+}
