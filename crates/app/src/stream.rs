@@ -16,7 +16,7 @@ use lanternpost_client::{
 use lanternpost_platform::{Instant, sleep, sleep_until};
 use tokio::sync::watch;
 
-use self::aside::{Aside, List, set_aside};
+use self::aside::{Aside, List, Passed, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::{ToldHeld, is_quarantine};
 use crate::index::Index;
@@ -435,9 +435,16 @@ impl<'a> Reader<'a> {
                 Error::Invalid("--after takes `start`, or the `position` field of a line".into())
             })?;
             let mut aside = Aside::new();
-            for back in typed.trim().split('-').skip(2).filter_map(|it| it.parse().ok()) {
-                let first = reader.inbox((number - 1).saturating_sub(back), 1).await?;
-                aside.extend(first.iter().map(|it| (it.account, it.position.min(number))));
+            for part in typed.trim().split('-').skip(2) {
+                let (back, further) = part.split_once('x').unwrap_or((part, "0"));
+                let (Ok(back), Ok(further)) = (back.parse(), further.parse()) else { continue };
+                for it in reader.inbox((number - 1).saturating_sub(back), 1).await? {
+                    let next = it.position.min(number);
+                    aside.insert(
+                        it.account,
+                        Passed { first: next.saturating_sub(further).max(1), next },
+                    );
+                }
             }
             match reader.inbox(number - 1, 1).await?.first() {
                 Some(last) if last.position == number && position(last, &aside) == typed.trim() => {
@@ -592,7 +599,7 @@ impl<'a> Reader<'a> {
                     || self.told.as_ref().is_some_and(|it| it.doubted.contains(&message.account)));
             undecided.extend(may_be_lifted.then_some(message));
             if index.blocks(&message.account) {
-                set_aside(&mut aside, message.account, message.position);
+                set_aside(&mut aside, message.account, message.position.into());
             }
             lines
                 .push((message.position, self.line(&mut index, message, (message, &aside)).await?));
@@ -760,7 +767,10 @@ impl<'a> Reader<'a> {
 fn position(last: &Message, aside: &Aside) -> String {
     let mark = u128::from_be_bytes(last.id.0) ^ u128::from(last.trail);
     let place = format!("{}-{}", last.position, crate::text::Short(MessageId(mark.to_be_bytes())));
-    aside.values().fold(place, |all, from| format!("{all}-{}", last.position - from))
+    aside.values().fold(place, |all, it| match (last.position - it.next, it.next - it.first) {
+        (back, 0) => format!("{all}-{back}"),
+        (back, further) => format!("{all}-{back}x{further}"),
+    })
 }
 
 #[cfg(test)]

@@ -31,7 +31,7 @@ pub(crate) use self::profiles::{Profiles, Written};
 pub(crate) use self::seen::is_former_mark;
 pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
-pub(crate) use self::table::Row;
+pub(crate) use self::table::{Row, encode};
 pub(crate) use self::version::settings_in;
 use crate::device::{Device, ask_chat};
 pub(crate) use crate::note::HeldShare;

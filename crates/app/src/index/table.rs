@@ -99,7 +99,7 @@ pub(super) async fn clear(device: &Device, prefix: &[u8]) -> Result<(), Error> {
     }
 }
 
-pub(super) fn encode<T: Serialize>(value: &T) -> Bytes {
+pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("rows fit in memory").into()
 }
 

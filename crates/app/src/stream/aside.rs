@@ -12,24 +12,41 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{AccountId, ChatId, Error, Message, MessageId};
+use serde::{Deserialize, Serialize};
 
 use super::{BATCH, Reader};
 use crate::cursor::Edition;
-use crate::index::{Index, Row, Walk};
+use crate::index::{Index, Row, Walk, encode};
 use crate::note::{MarkKind, Note};
 use crate::shown::Shown;
 
+/// It has each account's `next`, and the whole list is written with it, under [`WHOLE`].
 const KEY: &[u8] = b"aside2";
+const WHOLE: &[u8] = b"passed1";
 const UNDECIDED: &[u8] = b"undecided1";
 
 /// For each account, the first and last positions that were passed over while its block was in doubt.
 type Undecided = BTreeMap<AccountId, (u64, u64)>;
 
-/// For each account, the position from which its messages have been passed over.
-pub(super) type Aside = BTreeMap<AccountId, u64>;
+/// The positions from which an account's messages have been passed over.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Passed {
+    pub first: u64,
+    /// Those before this one are printed or hidden for good.
+    pub next: u64,
+}
 
-pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
-    all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
+impl From<u64> for Passed {
+    fn from(first: u64) -> Self {
+        Self { first, next: first }
+    }
+}
+
+pub(super) type Aside = BTreeMap<AccountId, Passed>;
+
+pub(super) fn set_aside(all: &mut Aside, account: AccountId, more: Passed) {
+    let it = all.entry(account).or_insert(more);
+    *it = Passed { first: it.first.min(more.first), next: it.next.min(more.next) };
 }
 
 /// The message that this one edits or deletes.
@@ -98,7 +115,18 @@ impl Reader<'_> {
         if self.own.is_some() {
             return Ok(List { all: self.aside.clone(), ..List::default() });
         }
-        let (row, (all, edition)) = Row::read(&self.app.device, KEY).await?;
+        let (row, (next, edition)) =
+            Row::read::<(BTreeMap<_, u64>, _)>(&self.app.device, KEY).await?;
+        let whole = match next.is_empty() {
+            true => Aside::new(),
+            false => Row::read(&self.app.device, WHOLE).await?.1,
+        };
+        let all = Aside::from_iter(next.into_iter().map(|(account, next)| {
+            (
+                account,
+                whole.get(&account).copied().filter(|it| it.next == next).unwrap_or(next.into()),
+            )
+        }));
         Ok(List { all, edition, row: Some(row) })
     }
 
@@ -124,7 +152,9 @@ impl Reader<'_> {
             return Ok(false);
         }
         (list.all, list.edition) = (all.clone(), shown.edition);
-        row.replace(&self.app.device, &(all, shown.edition), Vec::new()).await
+        let next = BTreeMap::from_iter(all.iter().map(|(account, it)| (account, it.next)));
+        let whole = vec![(WHOLE.into(), Some(encode(all)))];
+        row.replace(&self.app.device, &(next, shown.edition), whole).await
     }
 
     /// Prints what was set aside for the blocks that have ended. False if nothing more may be printed
@@ -162,7 +192,7 @@ impl Reader<'_> {
             while !out.is_stopped() {
                 let (before, next) = (all.clone(), left.next());
                 all.remove(&account);
-                all.extend(left.peek().map(|next| (account, *next)));
+                all.extend(left.peek().map(|&next| (account, Passed { next, ..from })));
                 let (mut line, mut revealed) = (None, None);
                 if let Some((position, last)) = next.zip(last.as_ref()) {
                     for message in self.inbox(position - 1, 1).await? {
@@ -192,24 +222,24 @@ impl Reader<'_> {
     }
 
     /// Sets a message aside again that was taken and could not be printed.
-    async fn put_back(&mut self, account: AccountId, position: u64) -> Result<(), Error> {
+    async fn put_back(&mut self, account: AccountId, from: Passed) -> Result<(), Error> {
         loop {
             let (mut list, (mut shown, _)) = (self.aside().await?, self.place().await?);
             let mut all = list.all.clone();
-            set_aside(&mut all, account, position);
+            set_aside(&mut all, account, from);
             if self.go_by(&all, &mut list, shown.as_mut()).await? {
                 return Ok(());
             }
         }
     }
 
-    /// The positions of the account's messages that are still to be printed, from `from` up to `place`.
+    /// The positions of the account's messages that are still to be printed, up to `place`.
     /// Each is judged by how things stood when it was saved, so that no later answer hides it.
     async fn passed_over(
         &self,
         index: &Index,
         account: AccountId,
-        mut from: u64,
+        Passed { first: mut from, next }: Passed,
         place: u64,
     ) -> Result<Vec<u64>, Error> {
         let (settings, direct) =
@@ -250,6 +280,7 @@ impl Reader<'_> {
                 }
             }
         }
+        found.retain(|position| *position >= next);
         Ok(found)
     }
 }

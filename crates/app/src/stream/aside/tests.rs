@@ -281,3 +281,47 @@ async fn a_later_setting_does_not_move_the_end_of_a_block() {
         assert_eq!(hellos_after(&[&early, &late, &[]]).await, [expected; 2]);
     }
 }
+
+/// The lines of a reader whose output is closed after `most` of them.
+async fn read_at_most(app: &App, after: Option<String>, most: usize) -> Vec<serde_json::Value> {
+    let (out, mut lines) = Out::channel();
+    let reading = async move {
+        Reader::new(app, Resume { after }, &out).await.unwrap().drain().await.ok();
+    };
+    let printing = async move {
+        let mut printed = Vec::new();
+        while printed.len() < most
+            && let Some(line) = lines.recv().await
+        {
+            printed.push(serde_json::to_value(line).unwrap());
+        }
+        printed
+    };
+    tokio::join!(reading, printing).1
+}
+
+#[tokio::test]
+async fn a_reader_that_is_stopped_amid_an_unblock_prints_no_edit_of_a_hidden_message() {
+    let hidden = in_group(CYDS_GROUP, BOB, 2, "hidden");
+    let on = crate::Target { seq: hidden.seq, id: hidden.id };
+    let edit = Note::Mark { on, kind: MarkKind::Edit, value: "edited".into() };
+    let edit = Message { chat: CYDS_GROUP, ..message(BOB, 6, edit.into()) };
+    for mut place in [None, Some("start".to_owned())] {
+        let mut inbox = vec![setting(1, ContactStatus::Blocked), hidden.clone()];
+        inbox.extend((3..6).map(|position| message(BOB, position, position.to_string().into())));
+        inbox.extend([edit.clone(), message(CYD, 7, "other".into())]);
+        let (home, all) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(inbox)));
+        let (app, mut texts) = (app_with(home.path(), all.clone()), Vec::new());
+        let mut unblock = Some(setting(8, ContactStatus::Stranger));
+        for most in [usize::MAX, 1, usize::MAX] {
+            for line in read_at_most(&app, place.clone(), most).await {
+                place = line["position"].as_str().map(str::to_owned);
+                texts.push(line["text"].clone());
+            }
+            all.lock().unwrap().extend(unblock.take());
+        }
+        // A line at which the output closes may be printed again.
+        texts.dedup();
+        assert_eq!(texts, ["other", "3", "4", "5"]);
+    }
+}
