@@ -247,3 +247,33 @@ async fn attach(
 fn in_use(home: &Path) -> Error {
     Error::HomeInUse(home.display().to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::{Client, Options};
+
+    use super::*;
+
+    /// The client stands for an owner whose lock file has been deleted.
+    #[tokio::test(start_paused = true)]
+    async fn a_command_that_cannot_open_the_device_leaves_the_new_lock_file_to_its_owner() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Secret::generate(&mut rand::rng()));
+        let _owner = Client::open(Options::home(home.path(), key.clone()), |_| {}).unwrap();
+        let (pulse, mut claims) = (watch::Sender::default(), std::collections::BTreeSet::new());
+        // Each claim writes the name of another folder into the file.
+        let counting = async {
+            loop {
+                claims.extend(std::fs::read(home.path().join("owner")));
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            role = attach(home.path(), &key, &pulse, Duration::from_secs(1), false) => {
+                assert!(matches!(role, Err(Error::HomeInUse(_))));
+            }
+            () = counting => {}
+        }
+        assert!((2..=6).contains(&claims.len()), "it took the lock {} times", claims.len());
+    }
+}
