@@ -105,6 +105,17 @@ fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "a stopped command holds its home")]
+fn limit_a_send_gets_past_a_command_that_sigstop_has_stopped() {
+    let World { stage: _stage, alice, .. } = world().unwrap();
+    let owner = watch(&alice).unwrap();
+    signal(&owner, "STOP").unwrap();
+    let sent = alice.run(&["send", "@bob", "hi", "--timeout", "3"]).unwrap();
+    signal(&owner, "CONT").unwrap();
+    assert!(!sent.stderr.contains("another process"), "a stopped command holds its home");
+}
+
 /// Starts a command as a shell starts a job. The system drops Ctrl-Z in some other process groups,
 /// and in a process that has inherited it as ignored from whatever started the tests.
 pub(crate) fn job(home: &Home, args: &[&str]) -> Result<Running> {

@@ -162,10 +162,17 @@ fn a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_sha
 
 #[test]
 fn a_device_that_is_cut_off_from_a_chats_shard_is_not_current() {
-    (0..8).for_each(cut_a_reader_off);
+    (0..8).for_each(|seed| cut_a_reader_off(seed, [3_000, 20_000]));
 }
 
-fn cut_a_reader_off(seed: u64) {
+#[test]
+#[should_panic(expected = "it says that it is current")]
+fn limit_a_device_knows_at_once_that_it_is_cut_off() {
+    (0..8).for_each(|seed| cut_a_reader_off(seed, [0, 1_000]));
+}
+
+/// It waits before and after a message is saved on the other side.
+fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2]) {
     use lanternpost_client::{Command, Reply, SendStatus};
     use lanternpost_sim::{Frame, Verdict};
     use lanternpost_wire::{Answer, FromNode, Notice};
@@ -209,9 +216,9 @@ fn cut_a_reader_off(seed: u64) {
     world.sync(ada);
     world.check_current(false);
     world.partition(&far);
-    world.run_for(3_000);
+    world.run_for(before_ms);
     let is_saved = world.send(bo, &title, "during").status == SendStatus::Saved;
-    world.run_for(20_000);
+    world.run_for(after_ms);
     let is_missed = is_saved && !world.shown(ada).contains(&"during".into());
     let Ok(Reply::Status(status)) = world.call(ada, Command::LocalStatus) else { panic!() };
     assert!(!(is_missed && status.current), "seed {seed}: it says that it is current");
