@@ -4,9 +4,11 @@
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::SignalFd;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::termios::{LocalModes, OptionalActions, Termios, tcgetattr, tcsetattr};
+use rustix::termios::{LocalModes, OptionalActions, Termios, tcdrain, tcgetattr, tcsetattr};
 
 /// These switch "bracketed paste" on and off. What is printed next gets a line of its own.
 const MARKS_ON: &[u8] = b"\x1b[?2004h";
@@ -20,6 +22,8 @@ const PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
 pub(crate) struct Terminal<T> {
     device: T,
     modes: Termios,
+    /// Shows that one of the [`interruptions`] waits.
+    signals: SignalFd,
     latest: [u8; START.len()],
     is_in_paste: bool,
     has_marks: bool,
@@ -32,15 +36,44 @@ impl<T: AsFd> Terminal<T> {
         let terminal = Self {
             device,
             modes,
+            signals: SignalFd::new(&interruptions())?,
             latest: Default::default(),
             is_in_paste: false,
             has_marks: false,
             has_ended: false,
         };
+        terminal.set_up().map(|()| terminal)
+    }
+
+    fn set_up(&self) -> io::Result<()> {
+        // A job in the background stops here, where a signal can still end it.
+        tcdrain(&self.device)?;
+        interruptions().thread_block()?;
         // Otherwise the marks are echoed as text.
-        terminal.set_modes_without(LocalModes::ECHOCTL)?;
-        terminal.tell(MARKS_ON);
-        Ok(terminal)
+        self.set_modes_without(LocalModes::ECHOCTL)?;
+        self.tell(MARKS_ON);
+        Ok(())
+    }
+
+    /// A signal that has come meanwhile then has its usual effect.
+    fn give_back(&self) -> io::Result<()> {
+        self.tell(MARKS_OFF);
+        let restored = self.set_modes_without(LocalModes::empty());
+        interruptions().thread_unblock()?;
+        restored
+    }
+
+    /// A terminal that has hung up has none.
+    fn has_input_within(&self, limit: Option<&Timespec>) -> io::Result<bool> {
+        loop {
+            let mut polled = [self.device.as_fd(), self.signals.as_fd()]
+                .map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+            retry_on_intr(|| poll(&mut polled, limit))?;
+            if polled[1].revents().is_empty() {
+                return Ok(polled[0].revents() == PollFlags::IN);
+            }
+            self.give_back().and_then(|()| self.set_up())?;
+        }
     }
 
     /// Until a terminal has marked a paste, one looks just like typing.
@@ -50,24 +83,23 @@ impl<T: AsFd> Terminal<T> {
 
     /// Drops the rest of a paste, and leaves the terminal as it was.
     pub(crate) fn close(self) -> io::Result<()> {
-        self.close_with(|device, limit| has_input_within(device, limit))
+        self.close_with(Self::has_input_within)
     }
 
     fn close_with(
         mut self,
-        mut has_input: impl FnMut(&T, Option<&Timespec>) -> io::Result<bool>,
+        mut has_input: impl FnMut(&Self, Option<&Timespec>) -> io::Result<bool>,
     ) -> io::Result<()> {
         // Otherwise nothing is seen of a line until its end, and a slow paste looks like a pause.
         self.set_modes_without(LocalModes::ICANON | LocalModes::ECHOCTL)?;
         let mut discard = || {
-            while has_input(&self.device, (!self.is_in_paste).then_some(&PAUSE))?
+            while has_input(&self, (!self.is_in_paste).then_some(&PAUSE))?
                 && self.read(&mut [0; 4096])? > 0
             {}
             Ok(())
         };
         let discarded = discard();
-        self.tell(MARKS_OFF);
-        self.set_modes_without(LocalModes::empty()).and(discarded)
+        self.give_back().and(discarded)
     }
 
     fn set_modes_without(&self, off: LocalModes) -> io::Result<()> {
@@ -84,6 +116,7 @@ impl<T: AsFd> Terminal<T> {
 
 impl<T: AsFd> Read for Terminal<T> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.has_input_within(None)?;
         let length = retry_on_intr(|| rustix::io::read(&self.device, &mut *bytes))?;
         for &byte in &bytes[..length] {
             self.latest[0] = byte;
@@ -101,11 +134,9 @@ pub(crate) fn without_marks(line: &str) -> String {
     line.replace(START, "").replace(END, "")
 }
 
-/// A terminal that has hung up has none.
-fn has_input_within(terminal: impl AsFd, limit: Option<&Timespec>) -> io::Result<bool> {
-    let mut polled = [PollFd::new(&terminal, PollFlags::IN)];
-    retry_on_intr(|| poll(&mut polled, limit))?;
-    Ok(polled[0].revents() == PollFlags::IN)
+/// These wait until the terminal is as it was. The process has only one thread at that time.
+fn interruptions() -> SigSet {
+    Signal::SIGINT | Signal::SIGQUIT | Signal::SIGTERM | Signal::SIGTSTP
 }
 
 #[cfg(test)]
@@ -120,12 +151,12 @@ mod tests {
         let keyboard = openpt(flags).unwrap();
         unlockpt(&keyboard).unwrap();
         let (device, mut parts) = (ioctl_tiocgptpeer(&keyboard, flags).unwrap(), parts.into_iter());
-        let closed = Terminal::open(&device).unwrap().close_with(|device, limit| {
+        let closed = Terminal::open(&device).unwrap().close_with(|terminal, limit| {
             match parts.find(|part| limit.is_some() || !part.is_empty()) {
                 Some([]) | None => Ok(false),
                 Some(part) => {
                     rustix::io::write(&keyboard, part)?;
-                    has_input_within(device, None)
+                    terminal.has_input_within(None)
                 }
             }
         });
