@@ -43,6 +43,8 @@ pub(crate) struct Device {
     handle: Arc<dyn Handle>,
     pulse: watch::Receiver<Pulse>,
     timeout: Duration,
+    /// False once a command has waited for a sync in vain.
+    awaits_syncs: bool,
 }
 
 /// Starts a client as the app needs it, which reports its events to `pulse`.
@@ -62,12 +64,17 @@ impl Device {
         pulse: watch::Receiver<Pulse>,
         timeout: Duration,
     ) -> Self {
-        Self { handle: Arc::new(handle), pulse, timeout }
+        Self { handle: Arc::new(handle), pulse, timeout, awaits_syncs: true }
     }
 
     /// The same device, with another limit on how long a command may take.
     pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// The same device, where a sync is begun and not waited for.
+    pub(crate) fn without_awaiting_syncs(&self) -> Self {
+        Self { awaits_syncs: false, ..self.clone() }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -88,7 +95,9 @@ impl Device {
         &self,
         command: Command,
     ) -> impl Future<Output = Result<WithBackup<Reply>, Error>> + Send + use<> {
-        let reply = self.handle.submit(command, None, self.timeout);
+        let waits = self.awaits_syncs || !matches!(command, Command::Sync);
+        let limit = if waits { self.timeout } else { Duration::ZERO };
+        let reply = self.handle.submit(command, None, limit);
         async { Ok(reply.await?.into()) }
     }
 

@@ -103,6 +103,7 @@ use crate::home::Home;
 use crate::index::Folded;
 pub use crate::labels::default_label;
 pub use crate::line::*;
+use crate::names::Purpose;
 #[cfg(not(target_family = "wasm"))]
 pub use crate::native::{Credentials, Prompt};
 use crate::note::Flag;
@@ -178,6 +179,24 @@ impl App {
         if command.needs_account() && !matches!(command, Command::Send(_) | Command::Watch(_)) {
             self.me().await?;
         }
+        let named = match &command {
+            Command::Mute { chat }
+            | Command::Unmute { chat }
+            | Command::Pin { chat }
+            | Command::Unpin { chat }
+            | Command::Archive { chat }
+            | Command::Unarchive { chat } => Some((chat.as_str(), Purpose::Read)),
+            Command::Accept { chat } => Some((chat.as_str(), Purpose::Accept)),
+            Command::Contact(ContactCommand::Add { .. } | ContactCommand::Remove { .. })
+            | Command::Block { .. }
+            | Command::Unblock { .. }
+            | Command::Safety { verify: true, .. } => None,
+            _ => return self.execute(command, out).await,
+        };
+        Box::pin(self.before_setting(named, out)).await?.execute(command, out).await
+    }
+
+    async fn execute(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
         match command {
             Command::Signup(signup) => self.sign_up(signup, out).await,
             Command::Link(link) => self.link(link, out).await,

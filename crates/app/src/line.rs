@@ -92,6 +92,12 @@ pub enum Line {
     },
     Proposal(Proposal),
     Sent(Sent),
+    /// A send under a key, whose conversation and so whose id could not be found.
+    Unplaced {
+        status: SendStatus,
+        code: Refusal,
+        reason: String,
+    },
     Message(Box<Shown>),
     Downloaded {
         id: MessageId,

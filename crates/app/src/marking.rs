@@ -16,7 +16,7 @@ use crate::index::{Index, ReadMarks, Row, Seen, Walk, is_former_mark};
 use crate::note::{Setting, place};
 use crate::people::after_acting;
 use crate::unread::unread;
-use crate::{App, Line, Out, Outcome, Progress};
+use crate::{App, Event, Line, Out, Outcome, Progress};
 
 const ROW: &[u8] = b"vault/seen1";
 /// How many of a conversation's last messages a send looks at.
@@ -44,7 +44,9 @@ impl App {
         self.save_marks().await.map_err(after_acting)?;
         self.offer_receipts().await;
         if seen.end() < place(seq) {
-            return Err(Error::NotCurrent);
+            let message = "the messages that this device has yet to fetch stay unread; run `sync` to see them";
+            out.emit(Event::Warning { message: message.into() }).await?;
+            return Ok(Outcome::Unconfirmed);
         }
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
     }

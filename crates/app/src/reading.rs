@@ -10,17 +10,21 @@ use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
 use crate::flags::heeded_ms;
+use crate::held::despite_held;
 use crate::index::{Index, Seen, Walk};
 use crate::names::{Circle, Welcome};
+use crate::restore::or_warn;
 use crate::unread::{Unread, unread};
 use crate::{App, Chat, Event, Flags, History, Line, Out, Outcome};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// How many more timeouts a backlog may take to shrink, while a long answer is still coming in.
 const MAX_TRICKLES: u32 = 6;
+/// How often a sync is repeated because the home seems to have changed hands.
+const MAX_TAKEOVERS: u32 = 2;
 /// How long to wait for another member's name. A restore can lose an account, whose name never comes.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
-const SETTINGS_POLL: Duration = Duration::from_millis(100);
+pub(crate) const SETTINGS_POLL: Duration = Duration::from_millis(100);
 const NAME_POLL: Duration = Duration::from_millis(10);
 
 /// The least that each conversation has had left to read, since it was first seen to have any.
@@ -47,12 +51,18 @@ impl Backlogs {
 impl App {
     /// Syncs, and tells the cluster what it lacks. That may unmute conversations, which are then read too.
     pub(crate) async fn catch_up(&self, out: &Out) -> Result<(), Error> {
+        let mut takeovers = 0..MAX_TAKEOVERS;
         loop {
             let synced = self.sync_patiently(out).await;
-            if !matches!(synced, Ok(()) | Err(Error::Held)) || !self.give_back(out).await? {
-                if matches!(synced, Ok(()) | Err(Error::Held)) {
-                    Box::pin(self.offer_receipts()).await;
-                }
+            despite_held(synced.clone())?;
+            let (began, given) = (Instant::now(), self.try_to_give_back().await);
+            // Another process may just have handed the home over, to a device that has yet to connect.
+            let is_sudden = given.is_err() && began.elapsed() < self.device.timeout() / 10;
+            if is_sudden && !self.device.pulse().borrow().has_synced && takeovers.next().is_some() {
+                continue;
+            }
+            if !or_warn(given, out).await? {
+                Box::pin(self.offer_receipts()).await;
                 return synced;
             }
         }

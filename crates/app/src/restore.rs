@@ -14,6 +14,10 @@ impl App {
     /// A failure is only a warning, and the next sync tries again. Returns whether the cluster was
     /// told anything, in which case the caller is to sync, and then to call this again.
     pub(crate) async fn give_back(&self, out: &Out) -> Result<bool, Error> {
+        or_warn(self.try_to_give_back().await, out).await
+    }
+
+    pub(crate) async fn try_to_give_back(&self) -> Result<bool, Error> {
         let (kept, corrected) = (self.send_kept().await, self.correct_stances().await);
         let told = self.tell_news().await;
         if corrected == Ok(true) || told == Ok(true) {
@@ -22,9 +26,7 @@ impl App {
         // The subscription most likely stands, so a failure is worth no warning.
         Box::pin(self.renew_subscription()).await.ok();
         let marked = self.offer_marks().await.and(self.tell_wakeups().await);
-        let Err(error) = kept.and(corrected).and(told).and(marked) else { return Ok(false) };
-        let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
-        out.emit(Event::Warning { message }).await.map(|()| false)
+        kept.and(corrected).and(told).and(marked).map(|()| false)
     }
 
     async fn send_kept(&self) -> Result<(), Error> {
@@ -41,6 +43,12 @@ impl App {
         }
         Ok(())
     }
+}
+
+pub(crate) async fn or_warn(given: Result<bool, Error>, out: &Out) -> Result<bool, Error> {
+    let Err(error) = given else { return given };
+    let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
+    out.emit(Event::Warning { message }).await.map(|()| false)
 }
 
 /// Each part fits in a message. Only a stranger's oversized share fits in none, and is left out.

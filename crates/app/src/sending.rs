@@ -19,7 +19,7 @@ use crate::index::Walk;
 use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
 use crate::{
-    App, Event, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, Target, by_part,
+    App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, Target, by_part,
 };
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -40,22 +40,15 @@ pub(crate) enum Amend {
     Delete,
 }
 
-/// The answer to a send whose conversation was not found. Under a key, an earlier try may have saved it.
-pub(crate) fn unplaced(send: &Send, why: &Error) -> Sent {
-    let refused = Sent::refused(next_id(), why);
-    if send.key.is_some() { Sent { status: SendStatus::Unconfirmed, ..refused } } else { refused }
-}
-
-/// Reports a send whose conversation was not found. One that is in doubt gets no line: its id follows
-/// from the conversation, and this try has left nothing that could be settled.
+/// Reports a send whose conversation was not found. Under a key, an earlier try may have saved it. Its
+/// line then has no id, which follows from the conversation, and this try leaves nothing to settle.
 pub(crate) async fn report_unplaced(send: &Send, why: &Error, out: &Out) -> Result<Outcome, Error> {
-    let sent = unplaced(send, why);
-    if sent.status == SendStatus::Refused {
-        return report(sent, out).await;
+    if send.key.is_none() {
+        return report(Sent::refused(next_id(), why), out).await;
     }
-    let message =
+    let reason =
         format!("nothing was sent, but an earlier send under this key may have been saved: {why}");
-    out.emit(Event::Warning { message }).await?;
+    out.emit(Line::Unplaced { status: SendStatus::Unconfirmed, code: why.into(), reason }).await?;
     Ok(Outcome::Unconfirmed)
 }
 
@@ -83,7 +76,7 @@ impl App {
                 Err(why) => {
                     for input in early.drain(..) {
                         let sent = match input {
-                            Ok(_) => unplaced(&send, &why),
+                            Ok(_) => Sent::refused(next_id(), &why),
                             Err(reason) => Sent::refused(next_id(), &Error::Invalid(reason)),
                         };
                         worst = worst.max(report(sent, &out).await?);
@@ -140,8 +133,18 @@ impl App {
             Ok(ready) => ready,
             Err(why) => return report_unplaced(&send, &why, out).await,
         };
-        let sending = app.submit_message(&to, (text.into(), None), send.key, send.keep_trying);
-        self.report_answer(sending.await?, out).await
+        let submit = |text: &str| {
+            app.submit_message(&to, (text.into(), None), send.key.clone(), send.keep_trying)
+        };
+        let mut sent = submit(&text).await?;
+        // Version 0.4.0 may have saved this input, with bare line feeds.
+        if send.stdin
+            && text.contains("\r\n")
+            && sent.reason == Some(Error::other_text().to_string())
+        {
+            sent = submit(&text.replace("\r\n", "\n")).await?;
+        }
+        self.report_answer(sent, out).await
     }
 
     /// Reports a text's send. If it is saved, what this home has printed of the chat counts as read.
@@ -355,9 +358,12 @@ impl App {
             // Under a key, an earlier try may have saved it.
             Err(why) if send.key.is_none() && refuses_a_lookup(&why) => Ok(Err(why)),
             Err(Error::Unavailable(_)) => Err(Error::NotCurrent),
-            Err(why @ (Error::Restricted(_) | Error::Removed { .. } | Error::Barred { .. })) => {
-                Ok(Err(why))
-            }
+            Err(
+                why @ (Error::Restricted(_)
+                | Error::Removed { .. }
+                | Error::Barred { .. }
+                | Error::AccountLost(_)),
+            ) => Ok(Err(why)),
             to => Ok(Ok((app, to?))),
         }
     }
@@ -587,7 +593,9 @@ mod tests {
         let outcome = app.send(Send { text: Some("hi".into()), ..send }, &out).await;
         assert_eq!(outcome, Ok(Outcome::Unconfirmed));
         drop(out);
-        assert!(matches!(lines.recv().await, Some(Line::Event(Event::Warning { .. }))));
+        let line = serde_json::to_value(lines.recv().await).unwrap();
+        assert_eq!([&line["status"], &line["code"]], ["unconfirmed", "unavailable"]);
+        assert!(line.get("id").is_none());
         assert!(lines.recv().await.is_none());
     }
 

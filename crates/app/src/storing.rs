@@ -2,17 +2,83 @@
 
 use std::time::Duration;
 
-use lanternpost_client::ChatCommand;
-use lanternpost_platform::Instant;
+use lanternpost_client::{ChatCommand, ChatRef};
+use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::ask_chat;
+use crate::names::Purpose;
 use crate::note::{Note, Setting};
-use crate::{App, Error, SendStatus, Sent};
+use crate::reading::SETTINGS_POLL;
+use crate::{App, Error, Out, Outcome, SendStatus, Sent};
 
 /// How long a setting that no one has asked for waits for its shard to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl App {
+    /// Syncs before the user changes a setting, and gives the home in which to go on. If the setting
+    /// names a chat by its title, the device then knows which group has that.
+    ///
+    /// No step that gets answers is cut short, and none waits again for what the sync has lacked.
+    pub(crate) async fn before_setting(
+        &self,
+        named: Option<(&str, Purpose)>,
+        out: &Out,
+    ) -> Result<Self, Error> {
+        let (deadline, app) = (self.deadline(), self.clone().without_sync());
+        let mut syncing = Box::pin(self.try_to_catch_up(out));
+        let synced = match timeout(self.device.timeout() / 2, &mut syncing).await {
+            Ok(synced) => synced?,
+            // It may be waiting for a shard that the setting does not need.
+            Err(_) => {
+                let hurried = self.until(deadline);
+                let (synced, answered, confirmed) = tokio::join!(
+                    syncing,
+                    self.await_own_shard(deadline),
+                    hurried.confirm_title(named)
+                );
+                if synced == Ok(Outcome::Unconfirmed) {
+                    answered.and(confirmed)?;
+                    return Ok(Self { device: app.device.without_awaiting_syncs(), ..app });
+                }
+                synced?
+            }
+        };
+        if !self.syncs || synced != Outcome::Done {
+            app.confirm_title(named).await?;
+        }
+        Ok(app)
+    }
+
+    async fn confirm_title(&self, named: Option<(&str, Purpose)>) -> Result<(), Error> {
+        let Some((typed, purpose)) = named else { return Ok(()) };
+        let Ok(ChatRef::Title(title)) = typed.parse() else { return Ok(()) };
+        let deadline = self.deadline();
+        let chat = self.reach_title(&title, purpose).await?;
+        // One replica may have answered that, and no send follows that would show it to be behind.
+        let read =
+            ask_chat!(self.until(deadline).device, ChatCommand::ReadChat(chat) => OwnChat).await?;
+        if (read.is_current || read.is_held) && self.find_chat(typed, purpose).await?.chat == chat {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "the cluster has not confirmed which group is named {title:?} now; try again, or use the group's id"
+        )))
+    }
+
+    /// Waits for any answer from the shard that has the settings.
+    async fn await_own_shard(&self, deadline: Instant) -> Result<(), Error> {
+        loop {
+            let read = self.read_settings_by(&self.until(deadline).device).await?;
+            if read.is_current || read.is_held || self.are_settings_held().await? {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Unreachable);
+            }
+            sleep(SETTINGS_POLL).await;
+        }
+    }
+
     /// Comes before a setting that no one has asked for, so that an outage leaves no unconfirmed
     /// send which the user has never made.
     pub(crate) async fn check_settings_in_reach(&self) -> Result<(), Error> {

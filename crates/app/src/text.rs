@@ -178,6 +178,7 @@ impl Display for Line {
             }
             Self::Proposal(proposal) => proposal.fmt(f),
             Self::Sent(sent) => sent.fmt(f),
+            Self::Unplaced { reason, .. } => write!(f, "unconfirmed: {}", Safe(reason)),
             Self::Message(shown) => shown.fmt(f),
             Self::Downloaded { path, file, .. } => write!(f, "Saved {file} as {}.", Safe(path)),
             Self::Chat(chat) => chat.fmt(f),

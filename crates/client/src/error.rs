@@ -128,6 +128,13 @@ impl Error {
         self.is_passing() || matches!(self, Self::Restricted(_) | Self::Barred { .. })
     }
 
+    /// Why a send is refused whose key is taken.
+    pub fn other_text() -> Self {
+        Self::refused(
+            "this key has been used for another text in this conversation; give each text its own key",
+        )
+    }
+
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {
         Self::Disk { path: path.to_string(), cause: cause.to_string() }
     }

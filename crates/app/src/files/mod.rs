@@ -35,7 +35,13 @@ impl App {
     ) -> Result<Outcome, Error> {
         let (transfers, total) = (self.transfers(), upload.file.bytes);
         let progress = |done| out.offer(Event::Transfer { done, total });
+        let deadline = self.deadline();
         let failure = transfers.upload(upload, &progress).await.err();
+        // What is left is only to ask how an earlier try ended.
+        let app = match failure.is_some() && !send.keep_trying {
+            true => self.until(deadline.max(Instant::now() + self.device.timeout() / 10)),
+            false => self.clone(),
+        };
         let sent = match failure {
             Some(why @ Error::Invalid(_)) => return Err(why),
             // Under a key, only the conversation can say that no earlier try has saved it.
@@ -44,7 +50,7 @@ impl App {
             }
             _ => {
                 let message = (content.await, Some(upload));
-                let sent = self.submit_message(to, message, send.key, send.keep_trying).await?;
+                let sent = app.submit_message(to, message, send.key, send.keep_trying).await?;
                 match failure.filter(|_| sent.status == SendStatus::Refused && !send.keep_trying) {
                     Some(why) => Sent { chat: sent.chat, ..Sent::refused(sent.id, &why) },
                     None => sent,
@@ -63,21 +69,21 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let send = Send { chat: to, key, ..Send::default() };
-        let (chat, at) = match self.find_as_it_stands(&message, out).await? {
+        let (app, chat, at) = match self.find_as_it_stands(&message, out).await? {
             Ok(found) => found,
             Err(why) => {
                 return report_unplaced(&send, &why, out).await;
             }
         };
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
-        let to = match self.prepare_send(&send).await? {
+        let to = match app.prepare_send(&send).await? {
             Ok((_, to)) => to,
             Err(why) => {
                 return report_unplaced(&send, &why, out).await;
             }
         };
         let Some(original) = self.attachment(chat, at).await? else {
-            let sending = self.submit_message(&to, (text.into(), None), send.key, false);
+            let sending = app.submit_message(&to, (text.into(), None), send.key, false);
             return self.report_answer(sending.await?, out).await;
         };
         let (transfers, file) = (self.transfers(), Arc::new(original.file.clone()));
@@ -86,27 +92,30 @@ impl App {
         let upload = self.transfers().address(&to.chat, described, fetch).await?;
         let file = (*upload.file).clone();
         let copy = Attachment { file, caption: text, reply_to: None, ..original };
-        self.send_upload((send, &to), (&upload, std::future::ready(copy.into())), out).await
+        app.send_upload((send, &to), (&upload, std::future::ready(copy.into())), out).await
     }
 
     /// An old view could spread what has been deleted or edited since, or what a block hides. So the
     /// message's conversation and the settings must be current. The inner error is why they are not.
+    /// It also gives the home in which to go on, with the time that the sync has not lost.
     async fn find_as_it_stands(
         &self,
         message: &MessageRef,
         out: &Out,
-    ) -> Result<Result<(ChatId, Target), Error>, Error> {
+    ) -> Result<Result<(Self, ChatId, Target), Error>, Error> {
         let hurried = self.until(Instant::now() + self.device.timeout() / 2);
-        match despite_held(hurried.catch_up(out).await) {
-            Ok(()) => {}
+        let app = match despite_held(hurried.catch_up(out).await) {
+            Ok(()) => self.clone(),
             // The sync may have lacked only shards that have neither.
-            Err(Error::NotCurrent) if self.is_vouched_for(&message.chat).await == Ok(true) => {}
+            Err(Error::NotCurrent) if self.is_vouched_for(&message.chat).await == Ok(true) => {
+                hurried
+            }
             Err(why) => return Ok(Err(why)),
-        }
+        };
         let synced = self.clone().without_sync();
         let (chat, at, _) = synced.find_message(message, Purpose::Read, out).await?;
         let is_held = self.held().await?.iter().any(|held| held.chat == chat);
-        Ok(if is_held { Err(Error::Held) } else { Ok((chat, at)) })
+        Ok(if is_held { Err(Error::Held) } else { Ok((app, chat, at)) })
     }
 
     /// Whether their own shards vouch for all that the device shows of this chat and of the settings.

@@ -25,14 +25,21 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         // A whole sync would send the receipts that the user may be about to forbid.
-        if self.syncs && !self.read_settings().await?.is_current {
+        let (deadline, mut app) = (self.deadline(), self.clone());
+        if self.syncs
+            && let read = self.read_settings().await?
+            && !read.is_current
+        {
+            if !read.is_held {
+                app = self.until(deadline);
+            }
             let message = "using only what this device holds".into();
             out.emit(crate::Event::Warning { message }).await?;
         }
         let chat = self.own_chat_id().await?;
         for (flag, wanted) in [(Flag::NoReceipts, receipts), (Flag::NoTyping, typing)] {
             if let Some(wanted) = wanted {
-                self.store(Setting::Flag { flag, chat, is_on: wanted == Switch::Off }).await?;
+                app.store(Setting::Flag { flag, chat, is_on: wanted == Switch::Off }).await?;
             }
         }
         let (receipts, typing) =

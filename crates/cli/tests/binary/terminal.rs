@@ -153,3 +153,32 @@ fn a_background_job_that_wants_its_terminal_goes_on_serving_its_home() -> Result
     assert!(job.child.try_wait()?.is_none());
     Ok(())
 }
+
+#[test]
+fn ctrl_c_at_the_prompt_for_shares_leaves_the_terminal_as_it_was() -> Result<()> {
+    let (home, mut shell) = (tempfile::tempdir()?, std::process::Command::new("sh"));
+    let script = r#"trap : INT; was=$(stty -g); env --default-signal "$@"; echo "exit $?."
+        [ "$was" = "$(stty -g)" ] && echo unchanged"#;
+    shell.args(["-c", script, "sh", crate::PROGRAM, "recover", "--cluster", "unread", "--home"]);
+    shell.arg(home.path());
+    let mut session = spawn_command(shell, PATIENCE_MS)?;
+    session.exp_string("Share 1: ")?;
+    session.send_control('c')?;
+    let printed = session.exp_eof()?;
+    for part in ["\x1b[?2004l", "exit 130.", "unchanged"] {
+        assert!(printed.contains(part), "{printed:?}");
+    }
+    Ok(())
+}
+
+/// Version 0.4.0 sent such input with bare line feeds.
+#[test]
+fn a_keyed_text_is_the_same_text_with_crlf() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let send = |text| alice.run_with(&["send", "@bob", "--stdin", "--key", "7"], text);
+    let first = send("one\ntwo")?.done()?;
+    assert_eq!(send("one\r\ntwo\r\n")?.done()?.field("id")?, first.field("id")?);
+    assert_eq!(send("one\r\nthree")?.code, 3);
+    assert_eq!(bob.texts(&["history", "@alice"])?, ["one\ntwo"]);
+    Ok(())
+}

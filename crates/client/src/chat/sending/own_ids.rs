@@ -96,7 +96,7 @@ impl Sender<'_> {
             cx.sender_sessions.has_found_a_copy() || outlives_home && cannot_know && !has_read_all;
         // All that is unread was then sent by this process, which knows the keys that it has used.
         let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
-        *why != other_text()
+        *why != Error::other_text()
             && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
                 || job.id_taken_at.is_some()
                 || may_be_a_copy && !cx.sender_sessions.allow_sending()
@@ -129,10 +129,10 @@ impl Sender<'_> {
         let Some(text) = job.task.keyed_text() else { return Ok(()) };
         if let Some(queued) = self.outbox.message(job.id) {
             let is_same = matches!((&queued.task, &job.task), (Task::Message { envelope: a, .. }, Task::Message { envelope: b, .. }) if a == b);
-            return if is_same { Ok(()) } else { Err(other_text()) };
+            return if is_same { Ok(()) } else { Err(Error::other_text()) };
         }
         match OwnText::load(&cx.db, self.log, job.id) {
-            Some(known) if known.digest != Some(text) => return Err(other_text()),
+            Some(known) if known.digest != Some(text) => return Err(Error::other_text()),
             Some(known) if known.is_in(self.log) && !self.unsettled.contains(job.id) => {
                 (job.maybe, job.noted) = (true, Some(self.log.attempt));
                 settle::note_repeat(cx, self.log, job);
@@ -156,7 +156,7 @@ impl Sender<'_> {
             Some(known) if text.is_some() && known.digest != text => {
                 // No copy of this text can be saved, so none is in doubt.
                 job.maybe = false;
-                return Err(Stop::Denied(other_text()));
+                return Err(Stop::Denied(Error::other_text()));
             }
             Some(known) if known.is_in(self.log) => {
                 if text.is_none() || job.serial < self.checked {
@@ -275,10 +275,4 @@ impl Sender<'_> {
             search.until = if is_last { 0 } else { search.until.min(stored.prev_seq) };
         }
     }
-}
-
-fn other_text() -> Error {
-    Error::refused(
-        "this key has been used for another text in this conversation; give each text its own key",
-    )
 }
