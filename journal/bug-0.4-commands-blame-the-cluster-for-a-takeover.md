@@ -9,7 +9,7 @@ warned that the cluster had not answered. That hit 49 of 400 commands on a sound
 just been opened and had yet to connect.
 
 **Fix.** `receipts` asks the cluster whenever its sync has succeeded. `device list` and `device log` repeat a read that ended
-quickly without the cluster's word. A similar warning of `download`, which was seen once, was not traced.
+quickly without the cluster's word. A similar warning of `download`, which was seen once, [was fixed later](bug-0.4-small-finds-that-were-seen-once.md#fixes-on-devices).
 
 **Test.** `a_read_is_repeated_if_the_home_has_passed_to_a_device_that_has_yet_to_connect`, in `crates/app/src/account.rs`.
 `receipts` was checked with the finder's script.

@@ -16,3 +16,5 @@ Sending `Resync` after 5 s was tried first, since 0.4.0 knows that. But it made 
 
 **The first seconds.** No notice can close that gap, since a device that is cut off hears what an idle one does. So `status --no-sync` now asks the cluster before it says `current`, and still prints what the device held before. That works with nodes of 0.4.0 too, and costs up to the time of a plain `status`.
 The test is `status_without_a_sync_is_current_only_if_the_cluster_says_so`. The page's indicator, the library's local status and `watch`'s `offline` still follow the notice.
+
+`limit_a_device_knows_at_once_that_it_is_cut_off` shows those seconds.

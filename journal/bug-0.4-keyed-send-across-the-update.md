@@ -1,13 +1,13 @@
 # A keyed send of 0.4.0 can be refused when 0.5.0 repeats it
 
-**Found by** a model that tested the clients. It is open.
+**Found by** a model that tested the clients. It is open for files.
 
 **How it showed.** Version 0.4.0 saved `send --key K --file photo.jpg`. After the update, the same command said that the key had
 been used for another text. It takes a file with a place that only 0.5.0 removes, or a text with CRLF on standard input.
 
 **Cause.** A key is compared by the bytes that were sent, and the two versions make different bytes of that input.
 
-**Fix.** None has been tried. To recognise the repeat, the program would have to keep the old way of removing places. To accept
+**Fix.** If input with CRLF is refused as another text, it is tried once more with bare line feeds. For files, none has been tried. To recognise the repeat, the program would have to keep the old way of removing places. To accept
 any text under an old key would call a message saved that never was. Let keyed sends finish before an update, or read `history`.
 
-**Test.** There is none in the repository. The finder's script needs the released program.
+**Test.** `a_keyed_text_is_the_same_text_with_crlf`, and `known_issue_a_keyed_file_that_was_saved_with_its_place_can_be_repeated_without`. In both, today's program sends the earlier bytes.

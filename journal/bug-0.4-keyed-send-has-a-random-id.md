@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](bug-0.4-blocks-deadlines-and-keys.md) stopped calling such a send refused, since an earlier try may have saved it. But a key's id follows from the chat, which the device may not look up, so the fix made one up.
 
-**Fix.** The command still exits 4, but prints no line for the send, as in an outage. A warning names the cause. Undoing the earlier fix would have called a saved key refused again.
+**Fix.** The command still exits 4, and prints an unconfirmed line with a `code` and a `reason`, but no `id`. Our first fix printed only a warning, which left scripts without a `code`. Undoing the earlier fix would have called a saved key refused again.
 
 **Test.** `a_key_whose_chat_may_not_be_looked_up_is_given_no_id`.
 
-**Cost.** A script gets no `code` for such a send, and must repeat it to learn its fate. A send to the chat's id needs no look-up.
+**Cost.** Such a try sends nothing, so nothing settles it, and a script must repeat it. A send to the chat's id needs no look-up.

@@ -10,3 +10,9 @@
 A whole search for groups before each send would have cost 2 s whenever any shard is down, so we did not build that.
 
 **Cost.** One more round trip for a command by title, which commands that wait together share. We did not time it. A send by id pays nothing.
+
+## A second group of one title
+
+A sleeper still sent to the first group if another device had made a second one and renamed nothing. The first group's shard confirmed its title before the store had said what had moved. After any interruption of pushes, a command by title now waits for the store's first answer, as it does in a process that has just started. An interruption after the command does not prolong that, so repeated syncs can't starve it.
+
+The test is `a_sleeper_hears_of_a_second_group_of_one_title_before_it_sends`. It costs up to one round trip after a reconnection or a sync.

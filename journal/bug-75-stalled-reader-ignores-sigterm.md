@@ -39,7 +39,7 @@ shell does. The last row was checked by a script only.
 
 **Still open.** SIGSTOP and a debugger can't be caught, and the stopped process keeps its locks. Taking the device from
 it would let two processes write one home, so no safe fix exists.
-`a_suspended_owner_costs_a_timeout_not_a_hang` shows the wait, and that the error names the process. [A job in the background](bug-0.4-background-job-locks-its-home.md) was fixed later.
+`a_suspended_owner_costs_a_timeout_not_a_hang` and `limit_a_send_gets_past_a_command_that_sigstop_has_stopped` show the wait, and that the error names the process. [A job in the background](bug-0.4-background-job-locks-its-home.md) was fixed later.
 
 ## Attempts to break it
 
