@@ -345,7 +345,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
 | [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed | Muted conversations of two are still not checked. |
 | [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md) | fixed |  |
-| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | partly fixed | Settings can pass their timeout: *tried and failed*. So can `forward` and `send --file`: *not reached*. |
+| [Five faults of the command line](bug-0.4-blocks-deadlines-and-keys.md) | partly fixed | A setting can take twice its timeout while only some shards are down: *tried and failed*. |
 | [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md) | partly fixed | A browser that is killed while a passphrase is set keeps an open copy until its next start: *not reached*. |
 | [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md) | fixed |  |
 | [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
@@ -353,7 +353,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md) | fixed |  |
 | [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that starts during the command can serve that account until the command's last step: *not reached*. |
 | [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
-| [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | partly fixed | A false warning of `download` was seen once: *not reached*. |
+| [Commands blamed the cluster when their home changed hands](bug-0.4-commands-blame-the-cluster-for-a-takeover.md) | fixed |  |
 | [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
 | [Contacts hid a rollback from an account, whose secrets then stayed lost](bug-0.4-contacts-hide-a-rollback-from-the-owner.md) | partly fixed | The loss goes unnoticed if eight facts are added before a device with the secrets connects: *not reached*. |
 | [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md) | fixed |  |
@@ -409,14 +409,14 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md) | fixed |  |
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
-| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | not reached | The changelog has a step that avoids it. |
-| [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed | Such a send now has no line, and must be repeated. |
+| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | partly fixed | A file with a place: *not reached*. The changelog has a step that avoids it. |
+| [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed | Such a send now has no id, and must be repeated. |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
 | [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
 | [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
-| [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | partly fixed | A client that has slept can miss a second group of one title: *not reached*. |
+| [A library's send by title reached the title's old group](bug-0.4-library-sends-to-a-titles-old-group.md) | fixed |  |
 | [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none beside its approver if a vote is open before a second device has connected: *impossible*. Nor has it if the backup is of version 4: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
@@ -446,7 +446,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | partly fixed | A departure that a device of 0.4.0 repeats still wins, since it names no place. |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
-| [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | [Some other mentions](bug-0.4-small-finds-that-were-seen-once.md) are misread: *not reached*. |
+| [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | fixed |  |
 | [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md) | fixed |  |
 | [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
 | [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md) | fixed |  |
@@ -502,9 +502,9 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
-| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | partly fixed | If its sync fails, a setting still goes by the titles that the device holds: *not reached*. |
+| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | fixed |  |
 | [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
-| [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | not reached |  |
+| [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | partly fixed | An account that a restore has lost can't be closed: *not reached*. |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
 | [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
