@@ -184,8 +184,13 @@ impl App {
         if declines {
             let note = |last: &mut Option<ProposalId>| Ok(last.replace(id));
             Row::update(&self.device, DECLINING, note).await?;
+        } else {
+            self.forget_spared(out).await;
         }
         let outcome = self.change(act(id), out).await;
+        if declines && outcome.is_ok() {
+            self.forget_spared(out).await;
+        }
         // Even a call with no answer may have ended it.
         self.note_ended_proposals(|ended| *ended == id).await.ok();
         outcome

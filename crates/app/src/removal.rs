@@ -1,5 +1,6 @@
 //! Removing devices, by id or by label.
 
+mod awaiting;
 mod thefts;
 mod undoing;
 
@@ -39,11 +40,17 @@ impl App {
         if dry_run {
             return self.preview_removal(ids, out).await;
         }
+        if undo_hours.is_some() && ids.contains(&self.me().await?.device) {
+            return Err(Error::Invalid(
+                "a device can undo no settings once it is out; run this on another device, or without --undo-hours".into(),
+            ));
+        }
         let labelled =
             found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
-        if let Some(hours) = undo_hours {
-            self.note_theft(&ids, hours).await?;
+        match undo_hours {
+            Some(hours) => self.note_theft(&ids, hours).await?,
+            None => self.forget_spared(out).await,
         }
         let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
         if undo_hours.is_some() {
@@ -51,8 +58,9 @@ impl App {
                 Outcome::Done => Box::pin(self.undo_settings(&ids, out)).await.map(|()| outcome),
                 _ => Ok(outcome),
             };
+            self.set_awaited(&ids, undone != Ok(Outcome::Done)).await?;
             if undone != Ok(Outcome::Done) {
-                let message = "the device's settings are not undone yet; repeat this command once its removal is confirmed".into();
+                let message = "the device's settings are not undone yet; once its removal is confirmed, `sync` here does that, as does this command on any of your devices".into();
                 out.emit(Event::Warning { message }).await?;
                 return undone;
             }

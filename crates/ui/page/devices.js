@@ -170,7 +170,9 @@ export function devicesPane() {
       remind();
       throw error;
     });
-    if (status === "pending" || status === "removing") remind();
+    if (hours && (status === "pending" || status === "removing")) {
+      notice(`This device will undo the settings that ${label} made, once it is removed.`);
+    }
   };
 
   /** @param {Device} it */

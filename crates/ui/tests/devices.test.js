@@ -99,11 +99,10 @@ test("a pending removal says that it has not undone a thief's settings, and does
   await press(page, "Remove taken");
   await page.getByLabel("how many hours ago").fill("5");
   await press(page.getByRole("dialog"), "Remove");
-  await page.getByText("are not undone yet").waitFor();
+  await page.getByText("will undo the settings").waitFor();
+  assert.match(stage.run("zoe", ["contact", "list"]), /blocked/);
   await useShares(page, shares);
   await page.getByRole("button", { name: "Remove taken" }).waitFor({ state: "detached" });
-  assert.match(stage.run("zoe", ["contact", "list"]), /blocked/);
-  await press(page, "Undo its settings");
   await until(() => !stage.run("zoe", ["contact", "list"]).includes("blocked"));
 });
 

@@ -21,29 +21,48 @@ const SPARED_AFTER_MS: u64 = 2 * REMOVAL_WAIT_MS;
 pub(super) type Stolen = BTreeMap<DeviceId, u64>;
 type Thefts = BTreeMap<DeviceId, Theft>;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Theft {
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Theft {
     /// The hours count from the first command, since its removal may be pending for days.
     reported_ms: u64,
     hours: u32,
     is_out: bool,
+    /// Set while the undoing waits for the removal, to when that was last seen to be asked for.
+    awaited_ms: Option<u64>,
 }
 
 impl Theft {
     fn reported(earlier: Option<&Self>, hours: u32, now_ms: u64) -> Self {
-        let first = Self { reported_ms: now_ms, hours, is_out: false };
+        let first = Self { reported_ms: now_ms, hours, is_out: false, awaited_ms: None };
         Self { hours, ..*earlier.unwrap_or(&first) }
     }
 
     fn since_ms(&self) -> u64 {
         self.reported_ms.saturating_sub(HOUR_MS * u64::from(self.hours))
     }
+
+    /// The time moves in hours, which saves writes.
+    pub fn still_awaited(self) -> Self {
+        Self { awaited_ms: self.awaited_ms.max(Some(now_ms() / HOUR_MS * HOUR_MS)), ..self }
+    }
+
+    pub fn not_awaited(self) -> Self {
+        Self { awaited_ms: None, ..self }
+    }
+
+    /// Whether this home has been away for so long that the device may have been retired in peace.
+    pub fn may_have_been_spared(&self) -> bool {
+        self.awaited_ms.is_some_and(|it| now_ms().saturating_sub(it) > SPARED_AFTER_MS)
+    }
+}
+
+fn now_ms() -> u64 {
+    system_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 impl App {
     pub(super) async fn note_theft(&self, devices: &[DeviceId], hours: u32) -> Result<(), Error> {
-        let now_ms =
-            system_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let now_ms = now_ms();
         let is_old = |it: &Theft| now_ms.saturating_sub(it.reported_ms) > SPARED_AFTER_MS;
         loop {
             let (mut row, mut thefts) = Row::read::<Thefts>(&self.device, ROW).await?;
@@ -59,6 +78,39 @@ impl App {
                 return Ok(());
             }
         }
+    }
+
+    /// Notes whether the undoing for `devices` has yet to be done.
+    pub(super) async fn set_awaited(&self, devices: &[DeviceId], is_so: bool) -> Result<(), Error> {
+        Row::update(&self.device, ROW, |thefts: &mut Thefts| {
+            for (_, theft) in thefts.iter_mut().filter(|(id, _)| devices.contains(id)) {
+                theft.awaited_ms = is_so.then(now_ms);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn awaited_thefts(&self) -> Result<Thefts, Error> {
+        let (_, mut thefts) = Row::read::<Thefts>(&self.device, ROW).await?;
+        thefts.retain(|_, it| it.awaited_ms.is_some());
+        Ok(thefts)
+    }
+
+    /// Changes a theft, unless a command has done so since it was `seen`.
+    pub(super) async fn amend_theft(
+        &self,
+        id: DeviceId,
+        seen: Theft,
+        change: fn(Theft) -> Theft,
+    ) -> Result<(), Error> {
+        Row::update(&self.device, ROW, |thefts: &mut Thefts| {
+            if thefts.get(&id) == Some(&seen) {
+                thefts.insert(id, change(seen));
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Notes that `removed` are out. It returns those that went earlier too, whose settings must not come back.

@@ -21,6 +21,7 @@ mod released;
 mod restore;
 mod shares;
 mod terminal;
+mod thefts;
 mod unsent;
 mod upgrade;
 mod versions;
