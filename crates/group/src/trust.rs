@@ -137,7 +137,22 @@ impl Group {
                 || !matches!(change, Change::Add(_) | Change::Appoint(_))
                 || joinings.iter().all(|&joining| graph.includes(joining, at))
                 || vouchers.iter().any(vouches);
-            let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
+            // An heir's post rests on the departures before it, for which it can't vouch itself.
+            let is_unproved = |&gone: &Index| {
+                let is_vouched = |it: &Voucher| {
+                    Some(it.account) != node.fact.author()
+                        && graph.includes(gone, it.seat)
+                        && doubts.get(it.seat) == Some(&None)
+                        && it.has_judged(self, at)
+                };
+                !sound[gone]
+                    && !graph.nodes[gone].fact.losers().is_empty()
+                    && graph.includes(at, gone)
+                    && !joinings.iter().all(|&joining| graph.includes(joining, gone))
+                    && !vouchers.iter().any(is_vouched)
+            };
+            let usurped = || (0..at).take_while(|_| node.basis.is_accession).find(is_unproved);
+            let inherited = node.basis.grants().find_map(|grant| doubts[grant]).or_else(usurped);
             doubts.push(if is_trusted { inherited } else { Some(at) });
         }
         doubts

@@ -158,6 +158,28 @@ fn limit_a_removed_device_cannot_pass_the_post_on_by_signing_a_leaving() {
     assert!(!fools(lie).1, "the accomplice has a key");
 }
 
+/// This is that true leaving.
+#[test]
+fn an_heir_adds_members_although_the_admins_leaving_came_back_after_its_devices_removal() {
+    let mut world = World::new(34, 3);
+    let [(ada, shares), (bob, _), (cyd, _), (eve, _)] =
+        ["ada", "bob", "cyd", "eve"].map(|it| world.sign_up(it));
+    let chat = world.create_group(ada, "club", &["bob", "cyd"]);
+    world.sync(cyd);
+    let backup = world.back_up_as_follower();
+    world.crash(cyd);
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    restore(&mut world, &backup, &[ada, bob]);
+    world.recover(&shares);
+    wake(&mut world, bob);
+    world.chat(bob, add(chat, "eve"));
+    wake(&mut world, cyd);
+    world.say(cyd, "club", "welcome");
+    world.sync(eve);
+    assert_eq!(world.texts(eve, &chat.to_string()), ["welcome"]);
+}
+
 /// These are also the facts of a member who vouches in good faith. So those three need no leaving.
 #[test]
 #[should_panic(expected = "the accomplice has a key")]
