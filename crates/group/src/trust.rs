@@ -101,14 +101,14 @@ impl Group {
             seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
         let vouchers = self.vouchers(&seats, &sound, witnesses);
 
-        let mut doubts = self.doubts(&sound, &joinings, &vouchers);
+        let mut doubts = self.doubts(me, &sound, &joinings, &vouchers);
         if joinings.len() > 1
             && seats.iter().any(|&(_, seat)| doubts[seat].is_some())
             && let Some(departure) = self.last_real_departure(me, &sound, &doubts)
         {
             joinings.retain(|&joining| !graph.includes(departure, joining));
             if !joinings.is_empty() {
-                doubts = self.doubts(&sound, &joinings, &vouchers);
+                doubts = self.doubts(me, &sound, &joinings, &vouchers);
             }
         }
         let doubted =
@@ -119,6 +119,7 @@ impl Group {
     /// For each fact, the fact in doubt that it is or rests on.
     fn doubts(
         &self,
+        me: &AccountId,
         sound: &[bool],
         joinings: &[Index],
         vouchers: &[Voucher],
@@ -146,7 +147,8 @@ impl Group {
                         && it.has_judged(self, at)
                 };
                 !sound[gone]
-                    && !graph.nodes[gone].fact.losers().is_empty()
+                    && *graph.nodes[gone].fact.change() == Change::Leave
+                    && graph.nodes[gone].fact.author() == Some(*me)
                     && graph.includes(at, gone)
                     && !joinings.iter().all(|&joining| graph.includes(joining, gone))
                     && !vouchers.iter().any(is_vouched)

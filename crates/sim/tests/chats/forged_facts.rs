@@ -171,13 +171,18 @@ fn an_heir_adds_members_although_the_admins_leaving_came_back_after_its_devices_
     world.chat(ada, leave(chat));
     world.sync(bob);
     restore(&mut world, &backup, &[ada, bob]);
-    world.recover(&shares);
+    let ada = world.recover(&shares);
     wake(&mut world, bob);
     world.chat(bob, add(chat, "eve"));
     wake(&mut world, cyd);
     world.say(cyd, "club", "welcome");
+    world.chat(cyd, leave(chat));
+    world.sync(bob);
+    world.chat(bob, add(chat, "ada"));
+    world.sync(ada);
+    world.say(ada, &chat.to_string(), "back");
     world.sync(eve);
-    assert_eq!(world.texts(eve, &chat.to_string()), ["welcome"]);
+    assert_eq!(world.texts(eve, &chat.to_string()), ["welcome", "back"]);
 }
 
 /// These are also the facts of a member who vouches in good faith. So those three need no leaving.
