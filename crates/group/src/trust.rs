@@ -101,14 +101,14 @@ impl Group {
             seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
         let vouchers = self.vouchers(&seats, &sound, witnesses);
 
-        let mut doubts = self.doubts(me, &sound, &joinings, &vouchers);
+        let mut doubts = self.doubts(&sound, &joinings, &vouchers);
         if joinings.len() > 1
             && seats.iter().any(|&(_, seat)| doubts[seat].is_some())
             && let Some(departure) = self.last_real_departure(me, &sound, &doubts)
         {
             joinings.retain(|&joining| !graph.includes(departure, joining));
             if !joinings.is_empty() {
-                doubts = self.doubts(me, &sound, &joinings, &vouchers);
+                doubts = self.doubts(&sound, &joinings, &vouchers);
             }
         }
         let doubted =
@@ -119,7 +119,6 @@ impl Group {
     /// For each fact, the fact in doubt that it is or rests on.
     fn doubts(
         &self,
-        me: &AccountId,
         sound: &[bool],
         joinings: &[Index],
         vouchers: &[Voucher],
@@ -138,23 +137,7 @@ impl Group {
                 || !matches!(change, Change::Add(_) | Change::Appoint(_))
                 || joinings.iter().all(|&joining| graph.includes(joining, at))
                 || vouchers.iter().any(vouches);
-            // An heir's post rests on the departures before it, for which it can't vouch itself.
-            let is_unproved = |&gone: &Index| {
-                let is_vouched = |it: &Voucher| {
-                    Some(it.account) != node.fact.author()
-                        && graph.includes(gone, it.seat)
-                        && doubts.get(it.seat) == Some(&None)
-                        && it.has_judged(self, at)
-                };
-                !sound[gone]
-                    && *graph.nodes[gone].fact.change() == Change::Leave
-                    && graph.nodes[gone].fact.author() == Some(*me)
-                    && graph.includes(at, gone)
-                    && !joinings.iter().all(|&joining| graph.includes(joining, gone))
-                    && !vouchers.iter().any(is_vouched)
-            };
-            let usurped = || (0..at).take_while(|_| node.basis.is_accession).find(is_unproved);
-            let inherited = node.basis.grants().find_map(|grant| doubts[grant]).or_else(usurped);
+            let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
             doubts.push(if is_trusted { inherited } else { Some(at) });
         }
         doubts

@@ -160,7 +160,7 @@ fn limit_a_removed_device_cannot_pass_the_post_on_by_signing_a_leaving() {
 
 /// This is that true leaving.
 #[test]
-fn an_heir_adds_members_although_the_admins_leaving_came_back_after_its_devices_removal() {
+fn an_admin_returns_and_sends_although_its_lost_leaving_came_back_after_a_recovery() {
     let mut world = World::new(34, 3);
     let [(ada, shares), (bob, _), (cyd, _), (eve, _)] =
         ["ada", "bob", "cyd", "eve"].map(|it| world.sign_up(it));

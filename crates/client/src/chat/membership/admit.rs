@@ -222,7 +222,7 @@ impl Listing {
 
 /// Whether a fact gives someone a seat or a post.
 fn is_grant(fact: &Fact) -> bool {
-    *fact.change() == Change::Leave || matches!(fact.change(), Change::Add(_) | Change::Appoint(_))
+    matches!(fact.change(), Change::Add(_) | Change::Appoint(_))
 }
 
 /// Each fact must be listed once, after its parents, and at no earlier a place than the one before.
