@@ -7,7 +7,7 @@ use crate::{World, world};
 
 /// Alice has three devices, and the stolen one has muted her chat with bob.
 struct Theft {
-    _stage: Stage,
+    stage: Stage,
     alice: Home,
     laptop: Home,
     stolen: Home,
@@ -22,7 +22,7 @@ impl Theft {
         alice.send("@bob", "hello")?;
         stolen.run(&["sync"])?.done()?;
         stolen.run(&["mute", "@bob"])?.done()?;
-        Ok(Self { _stage: stage, alice, laptop, stolen, bob })
+        Ok(Self { stage, alice, laptop, stolen, bob })
     }
 
     /// Returns the proposal of a removal with `--undo-hours` that waits for the laptop.
@@ -107,11 +107,33 @@ fn limit_a_plain_removal_undoes_a_thiefs_mute() {
 #[should_panic(expected = "the thief's read mark stays")]
 fn known_issue_a_removal_undoes_a_thiefs_read_mark() {
     let is_unread = || {
-        let Theft { _stage, alice, stolen, bob, .. } = Theft::new()?;
+        let Theft { stage: _stage, alice, stolen, bob, .. } = Theft::new()?;
         bob.send("@alice", "unseen")?;
         stolen.run(&["read", "@bob"])?.done()?;
         alice.run(&["device", "remove", "stolen", "--undo-hours", "1"])?.done()?;
         anyhow::Ok(dbg!(alice.run(&["chats"])?.done()?).lines.iter().any(|it| it["unread"] == 1))
     };
     assert!(is_unread().unwrap(), "the thief's read mark stays");
+}
+
+#[test]
+#[should_panic(expected = "the thief's block stays")]
+fn known_issue_a_removal_undoes_a_thiefs_setting_that_another_device_gives_back_later() {
+    let is_blocked = || {
+        let Theft { mut stage, alice, laptop, stolen, .. } = Theft::new()?;
+        let id = stolen.device()?;
+        let _nodes = crate::restore::restore_after(&mut stage, || {
+            stolen.run(&["block", "@bob"])?.done()?;
+            laptop.run(&["sync"])?.done().map(drop)
+        })?;
+        let remove = ["device", "remove", &id, "--undo-hours", "1"];
+        alice.run(&remove)?;
+        laptop.run(&remove[..3])?.done()?;
+        alice.run(&remove)?.done()?;
+        for home in [&laptop, &alice] {
+            home.run(&["sync"])?.done()?;
+        }
+        anyhow::Ok(alice.run(&["contact", "list"])?.done()?.column("standing") == ["blocked"])
+    };
+    assert!(!is_blocked().unwrap(), "the thief's block stays");
 }
