@@ -231,9 +231,12 @@ impl App {
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::ForwardKey { copy, key } => self.keep_forward_key(&copy, key, out).await,
             Command::Drafts => self.list_drafts(out).await,
-            Command::Sync(from) => for_scripts(|| self.sync(from, out)).await,
-            Command::Watch(from) => for_scripts(|| self.join_and_watch(from, out)).await,
-            Command::Follow => self.follow(out).await,
+            Command::Sync(from) => for_scripts(|| self.sync_and_undo(from, out)).await,
+            Command::Watch(from) => {
+                for_scripts(|| self.undoing_thefts(Box::pin(self.join_and_watch(from, out)), out))
+                    .await
+            }
+            Command::Follow => self.undoing_thefts(Box::pin(self.follow(out)), out).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
             }

@@ -194,16 +194,18 @@ export function stream(command, onLine, signal) {
 }
 
 /**
- * All of a command's lines. Warnings reach the page through `follow` instead.
+ * All of a command's lines. The device's warnings reach the page through `follow` instead.
  * @template T
  * @param {unknown} command
+ * @param {string[]} [said] Gets the warnings, for a command that has some of its own.
  * @returns {Promise<T[]>}
  */
-export async function all(command) {
+export async function all(command, said) {
   /** @type {T[]} */
   const lines = [];
-  await stream(command, (/** @type {T & {event?: string}} */ line) => {
+  await stream(command, (/** @type {T & {event?: string, message: string}} */ line) => {
     if (line.event !== "warning") lines.push(line);
+    else said?.push(line.message);
   });
   return lines;
 }
@@ -215,9 +217,7 @@ export async function all(command) {
 export async function warnings(command) {
   /** @type {string[]} */
   const found = [];
-  await stream(command, (/** @type {{event?: string, message: string}} */ line) => {
-    if (line.event === "warning") found.push(line.message);
-  });
+  await all(command, found);
   return found;
 }
 
@@ -225,11 +225,12 @@ export async function warnings(command) {
  * The line of a command that prints one. Throws if that says that something was not saved.
  * @template T
  * @param {unknown} command
+ * @param {string[]} [said] As for `all`.
  * @returns {Promise<T>}
  */
-export async function one(command) {
+export async function one(command, said) {
   /** @type {T[]} */
-  const [line] = await all(command);
+  const [line] = await all(command, said);
   if (line === undefined) throw new Error("The device gave no answer.");
   checkSaved(/** @type {{}} */ (line));
   return line;

@@ -136,7 +136,12 @@ export function devicesPane() {
     latest = action;
     report(action, "asked", PROGRESS.asked);
     try {
-      const answer = /** @type {Change} */ (await one(command));
+      /** @type {string[]} */
+      const said = [];
+      const answer = /** @type {Change} */ (await one(command, said));
+      // The page has words of its own for a removal that is unfinished.
+      const isOver = answer.status !== "pending" && answer.status !== "removing";
+      if (removes && isOver) for (const warning of said) notice(warning);
       if (isAnswer) report(action, "done", ANSWERED);
       else reportAnswer(action, answer);
       return answer.status;

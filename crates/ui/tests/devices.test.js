@@ -106,6 +106,19 @@ test("a pending removal says that it has not undone a thief's settings, and does
   await until(() => !stage.run("zoe", ["contact", "list"]).includes("blocked"));
 });
 
+test("a removal names the mutes that its device leaves behind", async () => {
+  withThree("una", "spare", "muter");
+  stage.signUp("uli");
+  stage.run("muter", ["send", "@uli", "hello"]);
+  stage.run("muter", ["mute", "@uli"]);
+  stage.run("una", ["sync"]);
+  const page = await stage.open("una");
+  await openDevices(page);
+  await press(page, "Remove muter");
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText("removed device muted 1 of your chats").waitFor();
+});
+
 test("a lone survivor is told what to do, chats meanwhile, and its link completes", async () => {
   const shares = withThree("cyd", "lost", "broken");
   stage.signUp("dee");

@@ -56,7 +56,7 @@ impl App {
         let chats = Vec::from_iter(undoing.into_iter().filter_map(unmuted));
         Ok((!chats.is_empty()).then(|| {
             format!(
-                "a removed device muted {} of your chats, such as {}; if a thief did that, run `device remove {} --undo-hours N`",
+                "a removed device muted {} of your chats, such as {}; if a thief did that, unmute them, or run `device remove {} --undo-hours N`",
                 chats.len(),
                 chats[..chats.len().min(MAX_NAMED)].join(", "),
                 Vec::from_iter(removed.iter().map(|it| format!("{it:.8}"))).join(" ")

@@ -1,5 +1,7 @@
 //! What `device remove --undo-hours` takes back, and when.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use lanternpost::stage::{Home, Stage};
 
@@ -68,8 +70,10 @@ fn a_watch_undoes_a_thiefs_settings_once_its_pending_removal_is_confirmed() -> R
     let watch = theft.alice.spawn(&["watch"])?;
     watch.until(|it| it["event"] == "ready")?;
     theft.sign(&theft.report()?)?;
-    watch.until(|it| it.to_string().contains("are now undone"))?;
-    assert!(!theft.is_muted()?);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while theft.is_muted()? {
+        assert!(Instant::now() < deadline, "the thief's mute stays");
+    }
     Ok(())
 }
 
@@ -109,9 +113,10 @@ fn known_issue_a_removal_undoes_a_thiefs_read_mark() {
     let is_unread = || {
         let Theft { stage: _stage, alice, stolen, bob, .. } = Theft::new()?;
         bob.send("@alice", "unseen")?;
+        stolen.run(&["sync"])?.done()?;
         stolen.run(&["read", "@bob"])?.done()?;
         alice.run(&["device", "remove", "stolen", "--undo-hours", "1"])?.done()?;
-        anyhow::Ok(dbg!(alice.run(&["chats"])?.done()?).lines.iter().any(|it| it["unread"] == 1))
+        anyhow::Ok(alice.run(&["chats"])?.done()?.lines.iter().any(|it| it["unread"] == 1))
     };
     assert!(is_unread().unwrap(), "the thief's read mark stays");
 }
