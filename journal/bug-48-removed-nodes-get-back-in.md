@@ -51,6 +51,7 @@ Since then, [a home can bring its account back with a new invitation](bug-new-ol
 `a_removed_nodes_receipt_makes_no_account` and `an_old_nodes_receipt_makes_no_account_after_a_restore` were expected to fail until then.
 
 The cost is a step for the operator if a backup lacks an account that was made with a code of 0.2.0. Whoever has an old node's key can still use a genuine invitation that no account holds, even one that has expired or whose account has yet to return.
+That key could sign receipts while the invitation was good, so its forgery has the very bytes of a lost account's return. Refusing it would strand every such account again.
 
 ## Still open
 **A node that is in the cluster can change its list of nodes.** We tried having the map's leader refuse every request

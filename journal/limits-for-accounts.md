@@ -82,6 +82,9 @@ not recorded. The lab also counts as refused a send that the cluster could not t
 - The founder's key records count against the 64 MiB. So a group that grows one by one to some hundreds, while no one accepts or writes, would meet it.
 - An accomplice's message makes a group answered, which lifts its 64 MiB bound for all its members.
 - Small changes to an account, and removals, are counted but never refused. Only the rate of signatures bounds them, and a guest has that rate for each connection.
+  No total can bound them while the manual promises that no limit refuses a removal, a rotation or a recovery. Each stores a fact, and an owner's thousandth recovery looks like an abuser's.
+- Strangers can push out offers to link. A new device has no account, so only its address tells it from a flood. We weighed two rules, and built neither. A share of the queue for each address would shorten it for a crowd behind one, and a flood from a few dozen would still win.
+  Evicting from the address that has the most would drop a household's fresh offer ahead of thousands of spent ones. Both would put addresses on the disks and in backups.
 
 ## Measured again with the limit at 100 groups
 One run of each at `0983dcb`, on a machine that was also running tests. A stranger made 100 of 30,000 groups, and a refusal took 81 ms. The victim's `send` took 1.15 times
