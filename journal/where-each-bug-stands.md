@@ -385,7 +385,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
 | [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | partly fixed | A slow leader may still hold the copier up: *not reached*. |
 | [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md) | fixed |  |
-| [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | not reached | A check was weighed and not built, since the same three parties can seat a reader without a leaving. |
+| [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | tried and failed | Both forms of the check stopped honest groups, and the same three parties can seat a reader without a leaving. |
 | [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
 | [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md) | fixed |  |
@@ -520,7 +520,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
 | [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | partly fixed | A setting that arrives after the command takes a repeat: *not reached*. |
-| [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | not reached |  |
+| [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | partly fixed | A setting that is given back after the undoing stays: *not reached*. |
 | [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md) | partly fixed | A repeat on another device counts from its own time: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
 | [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | fixed | The first commands after the update can still wait. |
