@@ -59,7 +59,7 @@ groups:
         annotations:
           summary: No backup follows this cluster.
       - alert: LanternpostFilesAtRisk
-        expr: lanternpost_files_short_shards + lanternpost_files_lost_pieces + lanternpost_files_refused > 0
+        expr: lanternpost_files_short_shards + lanternpost_files_lost_pieces + lanternpost_files_unreadable_pieces + lanternpost_files_refused > 0
         for: 15m
         labels:
           severity: warning
@@ -78,6 +78,20 @@ groups:
           severity: critical
         annotations:
           summary: Removals are confirmed without the backup, so a restore could undo them.
+      - alert: LanternpostBackupLacksFiles
+        expr: max by (job) (lanternpost_backup_files_behind) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: A follower is behind on files, so a restore from it could lose some, and sends of files may fail.
+      - alert: LanternpostFollowerFailing
+        expr: min by (job) (lanternpost_backup_silent_followers) > 0 or min by (job) (lanternpost_backup_slowest_seconds) > 2
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: One of the followers is silent or behind. Shards wait for a silent one after a power cut.
       - alert: LanternpostDiskFilling
         expr: predict_linear(lanternpost_disk_free_bytes[1d], 14 * 86400) < 0
         for: 1h

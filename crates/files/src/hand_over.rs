@@ -80,7 +80,8 @@ impl FileService {
         let read = || self.in_time(self.on_own_disk(name));
         if let Some(bucket) = &self.config.bucket {
             let Some(bytes) = read().await? else { return Ok(true) };
-            return Ok(self.in_time(bucket.put(name, bytes)).await.is_ok());
+            let warn = |error: &_| tracing::warn!(%error, "a piece can't be moved to the bucket");
+            return Ok(self.in_time(bucket.put(name, bytes)).await.inspect_err(warn).is_ok());
         }
         let homes = map.placement.get(usize::from(name.shard));
         let Some(homes) = homes.filter(|it| !it.contains(&self.config.me)) else {

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::service::State;
+use crate::service::{Loss, State};
 use crate::{Call, FileService, LogEnds, PieceDisk, Reply};
 
 /// How long a node is given for the latest files. A busy one is always a little behind.
@@ -35,6 +35,9 @@ pub struct FileStatus {
     pub hand_over_error: Option<String>,
     /// How many pieces it has found that no node has.
     pub lost: usize,
+    /// How many the bucket lists and fails to read. They may be damaged, or only out of reach.
+    #[serde(default)]
+    pub unreadable: usize,
     /// Whether its disk refused the last piece, to keep its reserve.
     pub is_full: bool,
     /// Whether it keeps pieces in a bucket.
@@ -50,6 +53,10 @@ impl State {
                 home.progress.is_some_and(|it| it.held >= end)
                     && home.wanted.keys().next().is_none_or(|name| name.upload >= end)
             })
+    }
+
+    fn count(&self, loss: Loss) -> usize {
+        self.homes.values().flat_map(|home| home.lost.values()).filter(|it| **it == loss).count()
     }
 
     fn short(&self, ends: &LogEnds) -> Vec<ShardId> {
@@ -83,7 +90,8 @@ impl FileService {
                 .keys()
                 .find_map(|it| state.hand_over_errors.get(it))
                 .cloned(),
-            lost: state.homes.values().map(|home| home.lost.len()).sum(),
+            lost: state.count(Loss::Missing),
+            unreadable: state.count(Loss::Unreadable),
             is_full: state.is_full,
             has_bucket: self.config.bucket.is_some(),
             has_files: ends.values().any(|end| *end > 0),
@@ -91,16 +99,26 @@ impl FileService {
     }
 
     /// The homes of these shards that don't say that they hold them. This node may be among them.
-    pub async fn homes_in_doubt(&self, ends: &LogEnds, unasked: &[NodeId]) -> Vec<NodeId> {
+    /// `old_runs` has the present run of each node of 0.4.0.
+    pub async fn homes_in_doubt(
+        &self,
+        ends: &LogEnds,
+        old_runs: &BTreeMap<NodeId, u32>,
+    ) -> Vec<NodeId> {
         let mut questions = BTreeMap::<NodeId, LogEnds>::new();
         for (&shard, &end) in ends.iter().filter(|(_, end)| **end > 0) {
-            for home in self.homes(shard).into_iter().filter(|it| !unasked.contains(it)) {
+            for home in self.homes(shard) {
                 questions.entry(home).or_default().insert(shard, end);
             }
         }
         let ask = |(home, ends)| async move {
-            let reply = self.within(PEER_MS, self.ask(home, Call::Holds(ends))).await;
-            (reply != Some(Reply::Done)).then_some(home)
+            let holds = async {
+                match old_runs.get(&home) {
+                    Some(run) => self.has_shown(home, *run, ends).await,
+                    None => self.ask(home, Call::Holds(ends)).await == Reply::Done,
+                }
+            };
+            (self.within(PEER_MS, holds).await != Some(true)).then_some(home)
         };
         join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{FileEvent, FileLog};
-use lanternpost_wire::{Denial, Failure};
 
-use crate::service::{COPIES, Home, Proof, RETRY_MS, State, in_turn};
+use crate::service::{COPIES, Home, Loss, Proof, RETRY_MS, State, in_turn};
 use crate::{Call, FileService, PieceDisk, PieceName, Progress, Reply};
 
 /// A shard's log is not followed further while this many of its pieces are wanted. As many lost
@@ -175,15 +174,20 @@ impl FileService {
     async fn fetch(&self, stay: Stay, name: PieceName) -> bool {
         let fetched = self.copy_here(name).await;
         let note = |home: &mut Home| match fetched {
-            Ok(()) => home.lost.remove(&name) | home.wanted.remove(&name).is_some(),
-            Err(Failure::Denied(Denial::FileLost)) => {
+            Ok(()) => home.lost.remove(&name).is_some() | home.wanted.remove(&name).is_some(),
+            Err(Some(loss)) => {
                 if home.wanted.remove(&name).is_some() && home.lost.len() < MOST_WANTED {
-                    tracing::error!("no node has the piece {}", name.path());
-                    home.lost.insert(name);
+                    let trouble = match loss {
+                        Loss::Missing => "no node has",
+                        Loss::Unreadable => "the bucket lists and fails to read",
+                    };
+                    tracing::error!("{trouble} the piece {}", name.path());
+                    home.lost.insert(name, loss);
                 }
+                home.lost.entry(name).and_modify(|known| *known = loss);
                 true
             }
-            Err(_) => {
+            Err(None) => {
                 home.wanted.entry(name).and_modify(|tries| *tries += 1);
                 false
             }
@@ -191,18 +195,15 @@ impl FileService {
         self.edit(stay, note).unwrap_or(true)
     }
 
-    async fn copy_here(&self, name: PieceName) -> Result<(), Failure> {
+    async fn copy_here(&self, name: PieceName) -> Result<(), Option<Loss>> {
         if let Ok(Some(_)) = self.on_own_disk(name).await {
             return Ok(());
         }
-        let (bytes, _) = match self.find(name).await {
-            Err(miss) if miss.is_lost => return Err(Denial::FileLost.into()),
-            found => found?,
-        };
+        let (bytes, _) = self.find(name).await.map_err(|miss| miss.loss)?;
         let size = bytes.len();
         let reply = self.answer(Call::Put(name, bytes)).await;
         self.pace_copy(size).await;
-        (reply == Reply::Done).then_some(()).ok_or(Failure::Unknown)
+        (reply == Reply::Done).then_some(()).ok_or(None)
     }
 
     /// A pass begins at each start, from where the last one was interrupted.
@@ -255,7 +256,7 @@ impl FileService {
                 if self.edit(stay, |home| review_scrub(home, is_scrub_due)) == Some(true) {
                     self.advance(stay, |progress| Progress { scrubbed: 0, ..progress }).await;
                 }
-                for name in self.edit(stay, |home| home.lost.clone()).unwrap_or_default() {
+                for (name, _) in self.edit(stay, |home| home.lost.clone()).unwrap_or_default() {
                     self.fetch(stay, name).await;
                 }
             }
@@ -266,10 +267,11 @@ impl FileService {
 fn progress_to_save(home: &Home) -> Option<Progress> {
     let Progress { held, scrubbed, bucket, .. } =
         if home.wanted.is_empty() { home.progress? } else { home.saved };
-    let first_loss = home.lost.first().map_or(u64::MAX, |name| name.upload);
+    let first_loss = home.lost.keys().next().map_or(u64::MAX, |name| name.upload);
     let (held, scrubbed) = (held.min(first_loss), scrubbed.min(first_loss));
     let is_due = |now: u64, saved: u64| now < saved || now / SAVE_EVERY > saved / SAVE_EVERY;
-    let lost = home.lost.first().copied().or(home.saved.lost.filter(|name| held <= name.upload));
+    let lost =
+        home.lost.keys().next().copied().or(home.saved.lost.filter(|name| held <= name.upload));
     (is_due(held, home.saved.held)
         || is_due(scrubbed, home.saved.scrubbed)
         || lost != home.saved.lost)
@@ -294,7 +296,8 @@ mod tests {
     fn a_loss_is_saved_at_once_and_until_the_piece_has_been_seen_again() {
         let name = PieceName { shard: 0, upload: 7, hash: lanternpost_crypto::Hash([1; 32]) };
         let at = |held| Some(Progress { held, ..Progress::default() });
-        let home = Home { progress: at(9), lost: [name].into(), ..Home::default() };
+        let home =
+            Home { progress: at(9), lost: [(name, Loss::Missing)].into(), ..Home::default() };
         let saved = progress_to_save(&home).unwrap();
         assert_eq!((saved.held, saved.lost), (7, Some(name)));
         let restarted = |held| Home { progress: at(held), saved, ..Home::default() };

@@ -10,6 +10,7 @@ use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use crate::old_homes::Shown;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
@@ -86,6 +87,8 @@ pub(crate) struct State {
     pub bucket_path_hangs: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
+    /// What fellow homes of 0.4.0 have shown.
+    pub shown: BTreeMap<(NodeId, ShardId), Shown>,
 }
 
 #[derive(Default)]
@@ -101,8 +104,17 @@ pub(crate) struct Home {
     pub scrub_end: Option<u64>,
     /// Pieces to fetch, with how often that has been tried.
     pub wanted: BTreeMap<PieceName, u64>,
-    /// Pieces that every node has said it lacks.
-    pub lost: BTreeSet<PieceName>,
+    /// Pieces that no node can give.
+    pub lost: BTreeMap<PieceName, Loss>,
+}
+
+/// Why no node can give a piece.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Loss {
+    /// Every node has said that it lacks it.
+    Missing,
+    /// The bucket lists it and fails to read it, which may be damage or an outage.
+    Unreadable,
 }
 
 impl State {
@@ -221,7 +233,9 @@ impl FileService {
                 _ => Reply::Missing,
             },
             Call::Keeps(name, version) if self.keeps(name.shard, version) => {
-                if self.has_sound(&[name]).await? == [true] { Reply::Done } else { Reply::Missing }
+                let on_disk = self.has_sound(&[name]).await?;
+                let has = self.or_in_bucket(vec![name], on_disk, Proof::Contents).await?;
+                if has == [true] { Reply::Done } else { Reply::Missing }
             }
             Call::Keeps(..) => Reply::Failed,
             Call::Seek(name) => {
@@ -248,7 +262,7 @@ impl FileService {
     fn keeps(&self, shard: ShardId, map_version: u64) -> bool {
         let state = self.state();
         state.map.as_ref().is_some_and(|map| map.version == map_version)
-            && self.belongs_here(shard, &state)
+            && state.homes.contains_key(&shard)
             && state.deleting != Some(shard)
     }
 

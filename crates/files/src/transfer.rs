@@ -12,7 +12,7 @@ use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_store::FileStage;
 use lanternpost_wire::{Answer, Denial, Failure, Outage, Piece};
 
-use crate::service::Proof;
+use crate::service::{Loss, Proof};
 use crate::{Bucket, Call, FileService, PieceName, Reply};
 
 /// How long one node is waited for when others could answer.
@@ -20,7 +20,7 @@ const HEDGE_MS: u64 = 250;
 /// How many questions about one file are with the bucket at once.
 const BUCKET_QUESTIONS: usize = 16;
 
-/// How often a listed object must fail to be read before it counts as damaged, and within what time.
+/// How often a listed object must fail to be read before it counts as unreadable, and within what time.
 const FAILED_READS: usize = 3;
 const FAILED_READS_MS: u64 = 5_000;
 /// What is stored and read back to see whether a bucket serves reads. A store may keep smaller objects
@@ -47,8 +47,8 @@ pub(crate) struct Miss {
     failure: Failure,
     /// The nodes that said that they have none.
     lacking: Vec<NodeId>,
-    /// Whether homes and backups count it as lost.
-    pub is_lost: bool,
+    /// `None` if an outage explains it.
+    pub loss: Option<Loss>,
 }
 
 impl From<Miss> for Failure {
@@ -91,17 +91,15 @@ impl FileService {
             }
             (Task::Check(shard, names, _), None) => self.check(shard, names).await,
             (Task::Get(name), _) => Ok(Answer::Piece(self.get(name).await?)),
-            (Task::BackUp(name), bucket) => {
-                self.get(name).await.map(Answer::Piece).or_else(|miss| {
-                    if miss.is_lost && miss.failure != Denial::FileLost.into() {
-                        return Ok(missing([false]));
-                    }
-                    let homes = self.homes(name.shard);
-                    let lacking = homes.iter().filter(|home| miss.lacking.contains(home)).count();
-                    let is_lost = miss.is_lost || bucket.is_none() && lacking * 2 > homes.len();
-                    Err(if is_lost { Denial::FileLost.into() } else { miss.failure })
-                })
-            }
+            (Task::BackUp(name), _) => self.get(name).await.map(Answer::Piece).or_else(|miss| {
+                if miss.loss == Some(Loss::Unreadable) {
+                    return Ok(missing([false]));
+                }
+                let homes = self.homes(name.shard);
+                let lacking = homes.iter().filter(|home| miss.lacking.contains(home)).count();
+                let is_lost = miss.loss.is_some() || lacking * 2 > homes.len();
+                Err(if is_lost { Denial::FileLost.into() } else { miss.failure })
+            }),
         }
     }
 
@@ -191,7 +189,7 @@ impl FileService {
 
     async fn get(&self, name: PieceName) -> Result<Bytes, Miss> {
         let (found, homes) = (self.find(name).await, self.homes(name.shard));
-        if matches!(found, Err(Miss { is_lost: true, .. })) {
+        if matches!(found, Err(Miss { loss: Some(_), .. })) {
             let told = join_all(homes.iter().map(|node| self.ask(*node, Call::Seek(name))));
             self.within(HEDGE_MS, told).await;
         }
@@ -202,20 +200,21 @@ impl FileService {
         Ok(bytes)
     }
 
-    /// Whether operators are to be told of a loss, after a search has failed so. A store that finds damage
-    /// for itself goes on listing the object, and fails each read. That shows damage only while it serves another.
-    /// An outage of a part of the store may still look the same, so readers are not told that it is lost.
-    async fn counts_as_lost(&self, name: PieceName, failure: &Failure) -> bool {
+    /// What operators are to be told, after a search has failed so. A store that finds damage for itself
+    /// goes on listing the object, and fails each read while it serves others. So may one that is partly down.
+    async fn judge_loss(&self, name: PieceName, failure: &Failure) -> Option<Loss> {
+        if *failure == Denial::FileLost.into() {
+            return Some(Loss::Missing);
+        }
         let is_unreadable = async {
             let bucket = self.config.bucket.as_ref()?;
             for _ in 0..FAILED_READS {
                 (bucket.has(name).await.ok()? && bucket.get(name).await.is_err()).then_some(())?;
                 serves_reads(&**bucket).await.then_some(())?;
             }
-            Some(())
+            Some(Loss::Unreadable)
         };
-        *failure == Denial::FileLost.into()
-            || self.within(FAILED_READS_MS, is_unreadable).await.flatten().is_some()
+        self.within(FAILED_READS_MS, is_unreadable).await.flatten()
     }
 
     /// A sound copy from any node, and the nodes that were found to lack one. A former home has
@@ -239,7 +238,7 @@ impl FileService {
             (false, Some(_)) => unavailable(Outage::Bucket),
             (false, None) => unavailable(Outage::NoMajority),
         };
-        Err(Miss { is_lost: self.counts_as_lost(name, &failure).await, failure, lacking })
+        Err(Miss { loss: self.judge_loss(name, &failure).await, failure, lacking })
     }
 
     /// The homes, the other nodes, and the homes again, since a piece may be on its way to them.

@@ -359,6 +359,11 @@ impl Node {
         self.backups.lag(&self.host, self.now_ms())
     }
 
+    /// How far the slowest of the running followers is behind.
+    pub fn slowest_follower_ms(&self) -> u64 {
+        self.backups.slowest_ms(self.now_ms())
+    }
+
     /// The followers that shards wait for after a reboot, each with whether it has spoken here lately.
     pub fn followers(&self) -> Vec<(BackupFolder, bool)> {
         self.backups.followers(&self.host, self.now_ms())

@@ -168,6 +168,8 @@ pub struct BackupSummary {
     pub files_behind_s: Option<u64>,
     /// How many pieces of files it lacks because the cluster had lost them.
     pub lost_pieces: usize,
+    /// How many it lacks because a bucket listed them and failed to read them. They may be sound.
+    pub unreadable_pieces: usize,
     /// How many it lacks because it leaves a bucket out. Only [`verify_backup`] counts them.
     pub pieces_left_out: usize,
 }
@@ -293,6 +295,9 @@ impl Backup {
 
     pub fn summary(&self) -> BackupSummary {
         let copied: u64 = self.copies().flat_map(|copy| &copy.files).map(CopyFiles::bytes).sum();
+        let pieces = Pieces::of(&self.dir);
+        let (unreadable, lost): (Vec<_>, Vec<_>) =
+            pieces.lost().into_iter().partition(|name| pieces.is_unreadable(name));
         BackupSummary {
             bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
             taken_at_s: self.manifest.taken_at_s,
@@ -301,7 +306,8 @@ impl Backup {
             shards_behind: self.cut.behind.clone(),
             files_behind_s: (self.manifest.files.behind_since_s)
                 .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),
-            lost_pieces: Pieces::of(&self.dir).lost().len(),
+            lost_pieces: lost.len(),
+            unreadable_pieces: unreadable.len(),
             pieces_left_out: 0,
         }
     }
@@ -321,6 +327,13 @@ impl Backup {
                 }
             }
         }
+    }
+
+    /// Fails if a restore would lack pieces that the backup should have, and the cluster had not lost.
+    pub fn check_pieces_for_restore(&self) -> Result<()> {
+        let count = self.verify_pieces(self.summary())?.unreadable_pieces;
+        ensure!(count == 0, "the backup lacks {count} pieces that the bucket failed to read");
+        Ok(())
     }
 
     /// Adds each listed piece's `size` to a summary.

@@ -202,6 +202,10 @@ impl Pieces {
         self.root.join(LOST).join(name.path().replace('/', "_"))
     }
 
+    pub fn is_noted(&self, name: &PieceName) -> bool {
+        self.loss_path(name).exists()
+    }
+
     /// Whether a lost piece was only one that the bucket failed to read.
     pub fn is_unreadable(&self, name: &PieceName) -> bool {
         self.loss_path(name).metadata().is_ok_and(|note| note.len() > 0)

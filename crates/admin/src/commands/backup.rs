@@ -96,8 +96,8 @@ fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
     }
 }
 
-pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
-    let now_s = UNIX_EPOCH.elapsed()?.as_secs();
+pub(super) fn verify(dir: &Path, json: bool) -> Result<BackupSummary> {
+    let (now_s, summary) = (UNIX_EPOCH.elapsed()?.as_secs(), verify_backup(dir)?);
     let BackupSummary {
         bytes,
         taken_at_s,
@@ -106,11 +106,15 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
         shards_behind,
         files_behind_s,
         lost_pieces,
+        unreadable_pieces,
         pieces_left_out,
-    } = verify_backup(dir)?;
+    } = summary.clone();
     let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
-    let verdict = match pieces_left_out {
-        0 => "is whole".into(),
+    let verdict = match (pieces_left_out, unreadable_pieces) {
+        (0, 0) => "is whole".into(),
+        (0, _) => format!(
+            "is sound, but lacks {unreadable_pieces} pieces of files, which the bucket failed to read"
+        ),
         _ => format!(
             "is sound, but leaves out {pieces_left_out} pieces of files, which only the bucket has"
         ),
@@ -127,7 +131,8 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
     let line = json!({
         "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
         "shards_behind": shards_behind, "files_behind_s": files_behind_s,
-        "lost_pieces": lost_pieces, "pieces_left_out": pieces_left_out, "era": era
+        "lost_pieces": lost_pieces, "pieces_left_out": pieces_left_out, "era": era,
+        "unreadable_pieces": unreadable_pieces
     });
-    say(json, line, text)
+    say(json, line, text).map(|()| summary)
 }

@@ -125,6 +125,9 @@ enum Command {
     Verify {
         /// The backup's folder
         backup: PathBuf,
+        /// Pass a backup that leaves out the bucket, which has backups of its own
+        #[arg(long)]
+        skip_bucket: bool,
     },
     /// Copy a backup to a new folder, and verify the copy. The backup may be following a cluster
     CopyBackup {
@@ -218,7 +221,8 @@ impl ClusterArgs {
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
                     && status.followers.iter().all(|it| it.running)
-                    && (*give_up_files || !status.has_lost_files());
+                    && (*give_up_files
+                        || !status.has_lost_files() && !status.has_unreadable_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
             Command::Wait { found, patience } => {
@@ -264,10 +268,15 @@ impl ClusterArgs {
                     dir.display()
                 ))?;
             }
-            Command::Verify { backup } => backup::verify(backup, json)?,
+            Command::Verify { backup, skip_bucket } => {
+                let summary = backup::verify(backup, json)?;
+                if summary.unreadable_pieces > 0 || summary.pieces_left_out > 0 && !skip_bucket {
+                    return Ok(UNHEALTHY.into());
+                }
+            }
             Command::CopyBackup { backup, to } => {
                 crate::archive::copy_backup(backup, to)?;
-                backup::verify(to, json)?
+                backup::verify(to, json)?;
             }
             Command::Restore { backup, nodes, options } => {
                 let Restoring { tokens, is_noted, begins_quarantine } =

@@ -195,7 +195,7 @@ impl Operator {
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
-        let mut is_ready = false;
+        let (mut is_ready, mut owes_ready) = (false, false);
         loop {
             if is_ready && watcher.take_if(|it| it.try_recv() == Ok(true)).is_some() {
                 driver.pieces = Some(PieceCopier::start(dir, self.tls.clone(), copier)?);
@@ -204,7 +204,8 @@ impl Operator {
             }
             let limit = driver.resumed.map_or(FILES_LATE, |at| at.elapsed().min(FILES_LATE));
             let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(limit);
-            driver.lacks_files = goal == Goal::Follow && (is_late || driver.inherited_s.is_some());
+            driver.lacks_files = goal == Goal::Follow
+                && (is_late || driver.inherited_s.is_some() || driver.lacks_unreadable());
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
                 is_ready |= matches!(action, Action::Ready);
@@ -225,6 +226,9 @@ impl Operator {
             let file_lag = driver.pieces.as_ref().and_then(PieceCopier::lag);
             if file_lag < waited {
                 driver.note_files_caught_up()?;
+                owes_ready = true;
+            }
+            if !driver.lacks_unreadable() && std::mem::take(&mut owes_ready) {
                 (driver.tell)(BackupEvent::Ready)?;
             }
             let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
@@ -236,7 +240,9 @@ impl Operator {
                 );
             }
             let lags = if has_cut { driver.cut.elapsed() >= LATE } else { is_stuck };
-            let lags = lags || has_cut && file_lag >= Some(FILES_LATE);
+            let lags = lags
+                || has_cut && file_lag >= Some(FILES_LATE)
+                || is_ready && driver.lacks_unreadable();
             if std::mem::replace(&mut is_behind, lags) != lags {
                 let event = if lags {
                     BackupEvent::Behind(driver.trouble())
@@ -347,6 +353,10 @@ impl Driver<'_> {
         Ok(())
     }
 
+    fn lacks_unreadable(&self) -> bool {
+        self.pieces.as_ref().is_some_and(PieceCopier::lacks_unreadable)
+    }
+
     fn note_files_caught_up(&mut self) -> Result<()> {
         (self.awaits_files, self.inherited_s) = (None, None);
         self.writer.cover(self.coverage()?);
@@ -426,7 +436,7 @@ impl Driver<'_> {
         let Catalog { heads, .. } = self.writer.catalog();
         match (self.follower.leaderless().len(), heads.len() - self.writer.catalog().copied()) {
             (0, 0)
-                if self.cut.elapsed() < LATE
+                if (self.cut.elapsed() < LATE || self.lacks_unreadable())
                     && let Some(pieces) = &self.pieces =>
             {
                 pieces.trouble()

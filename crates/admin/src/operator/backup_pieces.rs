@@ -75,6 +75,8 @@ struct State {
     /// The shards whose lost pieces are to be asked for, and when that was last decided.
     seeking: BTreeSet<ShardId>,
     sought: Option<Instant>,
+    /// The pieces that are noted as ones that the bucket fails to read.
+    unreadable: BTreeSet<PieceName>,
     pages: Pace,
     pieces: Pace,
     progressed: Option<Instant>,
@@ -86,7 +88,9 @@ impl PieceCopier {
     pub fn start(backup: &Path, tls: Arc<ClientConfig>, follower: Option<Copier>) -> Result<Self> {
         let pieces = Pieces::of(backup);
         pieces.tidy()?;
-        let (state, changed) = Default::default();
+        let unreadable = pieces.lost().into_iter().filter(|it| pieces.is_unreadable(it)).collect();
+        let (state, changed) =
+            (Mutex::new(State { unreadable, ..State::default() }), Condvar::new());
         let shared = Arc::new(Shared { pieces, follower, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
@@ -176,20 +180,29 @@ impl PieceCopier {
         Ok(())
     }
 
+    /// Whether it has passed over pieces that the cluster may still have.
+    pub fn lacks_unreadable(&self) -> bool {
+        !self.0.state().unreadable.is_empty()
+    }
+
     /// Fails if it lacks pieces that another run may yet get.
     pub fn check_readable(&self) -> Result<()> {
-        let unreadable =
-            self.0.pieces.lost().iter().filter(|it| self.0.pieces.is_unreadable(it)).count();
         ensure!(
-            unreadable == 0,
-            "the backup has all but {unreadable} pieces of files, which the bucket lists and fails to \
-             read; run it again once the store is well. If it has damaged them for good, delete the \
-             objects that the backup's folder files/lost names"
+            !self.lacks_unreadable(),
+            "the backup is unfinished, since {}; run it again to go on",
+            self.trouble()
         );
         Ok(())
     }
 
     pub fn trouble(&self) -> String {
+        let unreadable = self.0.state().unreadable.len();
+        if unreadable > 0 {
+            return format!(
+                "it lacks {unreadable} pieces of files, which the bucket lists and fails to read (if \
+                 they are damaged for good, delete the objects that the backup's folder files/lost names)"
+            );
+        }
         let cause = self.0.state().error.as_ref().map(|error| format!(" ({error})"));
         format!("files are yet to be copied{}", cause.unwrap_or_default())
     }
@@ -205,6 +218,27 @@ impl Drop for PieceCopier {
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn forget_loss(&self, name: &PieceName) {
+        self.pieces.forget_loss(name);
+        self.state().unreadable.remove(name);
+    }
+
+    /// Fails for a new file's unreadable piece, since passing over that would let its message be saved.
+    fn note_loss(&self, name: PieceName, is_unreadable: bool) -> Result<()> {
+        let is_awaited = self.follower.is_some() && self.state().caught_up.contains(&name.shard);
+        ensure!(
+            !is_unreadable || !is_awaited || self.pieces.is_noted(&name),
+            "the bucket lists and fails to read {}",
+            name.path()
+        );
+        self.pieces.note_loss(&name, is_unreadable)?;
+        match is_unreadable {
+            true => self.state().unreadable.insert(name),
+            false => self.state().unreadable.remove(&name),
+        };
+        Ok(())
     }
 
     /// The first shard after `last` that is due and free.
@@ -279,9 +313,7 @@ impl Worker {
                 | FileEvent::Ended(upload)) = &event;
                 for name in PieceName::all(shard, upload) {
                     match event {
-                        FileEvent::Expired(_) | FileEvent::Ended(_) => {
-                            shared.pieces.forget_loss(&name)
-                        }
+                        FileEvent::Expired(_) | FileEvent::Ended(_) => shared.forget_loss(&name),
                         FileEvent::Whole(_)
                             if listed.contains(&name) || self.copy_piece(name)? =>
                         {
@@ -296,7 +328,7 @@ impl Worker {
             let last = copied.last().copied();
             copied.retain(|name| !listed.contains(name) || Some(*name) == last);
             end = shared.pieces.extend(shard, end, &copied, until)?;
-            copied.iter().for_each(|name| shared.pieces.forget_loss(name));
+            copied.iter().for_each(|name| shared.forget_loss(name));
         }
     }
 
@@ -347,7 +379,7 @@ impl Worker {
                 ensure!(!shared.state().has_ended, "the backup has ended");
                 end = shared.pieces.extend(shard, end, &[name], end.position)?;
                 shared.state().ends.insert(shard, end);
-                shared.pieces.forget_loss(&name);
+                shared.forget_loss(&name);
             }
             shared.state().progressed = Some(Instant::now());
         }
@@ -373,7 +405,7 @@ impl Worker {
         }
         let (line, asked) = (self.line()?, Instant::now());
         if let reply @ (Reply::Lost | Reply::Unreadable) = line.ask(&Order::Piece(name))? {
-            self.shared.pieces.note_loss(&name, matches!(reply, Reply::Unreadable))?;
+            self.shared.note_loss(name, matches!(reply, Reply::Unreadable))?;
             return Ok(false);
         }
         let bytes = read_chunk(&mut line.stream)?.unwrap_or_default();

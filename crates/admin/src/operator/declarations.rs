@@ -12,6 +12,8 @@ use super::{Operator, ROSTER, Roster, lock};
 
 /// Copying the folder takes less than this, and founding a cluster takes more.
 const COPYING: Duration = Duration::from_millis(50);
+/// What earlier releases made at `init` beside the authority's key, and never replaced.
+const OTHER_KEYS: [&str; 4] = ["authority.crt", "tls.crt", "tls.key", "invitation.key"];
 
 /// What an operator says to [`Operator::restore_with`].
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -65,12 +67,20 @@ impl Operator {
     }
 
     /// Releases before 0.5.0 note no place. Their commands replace the roster and then the cluster's
-    /// file well after the keys were made, while a copy makes all files at once or in another order.
+    /// file well after the keys were made, while a copy makes all files at once or in another order,
+    /// or dates them back.
     fn was_used_here(&self) -> Option<bool> {
         let made = |path: PathBuf| path.metadata().ok()?.created().ok();
         let roster = made(self.dir.join(ROSTER))?;
         let copied = made(self.dir.join(AUTHORITY_KEY))? + COPYING;
-        Some(copied < roster && roster <= made(self.cluster_file())?)
+        let is_backdated = self.dir.join(ROSTER).metadata().ok()?.modified().ok()? < roster;
+        let has_late_key = OTHER_KEYS.iter().any(|name| made(self.dir.join(name)) > Some(roster));
+        Some(
+            copied < roster
+                && roster <= made(self.cluster_file())?
+                && !is_backdated
+                && !has_late_key,
+        )
     }
 
     /// Takes the operator's word that no other copy of this folder has founded what it is to found.

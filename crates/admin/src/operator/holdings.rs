@@ -41,11 +41,13 @@ impl NodeStatus {
             return Vec::new();
         };
         let files = &report.files;
-        let word = |shard, end| (shard, Holding { end, is_whole: !files.short.contains(&shard) });
+        // A node of 0.4.0 never looks in its bucket.
+        let has_looked = files.log_ends.is_some() || !files.has_bucket || !files.has_files;
+        let word = |shard, end| {
+            (shard, Holding { end, is_whole: has_looked && !files.short.contains(&shard) })
+        };
         match &files.log_ends {
             Some(ends) => ends.iter().map(|(shard, end)| word(*shard, Some(*end))).collect(),
-            // A node of 0.4.0 never looks in its bucket.
-            None if files.has_bucket && files.has_files => Vec::new(),
             None => (report.status.shards.iter())
                 .filter(|it| it.voters.contains(&self.info.id))
                 .map(|it| word(it.shard, None))
@@ -90,7 +92,8 @@ impl ClusterStatus {
         (short > 0).then(|| {
             format!(
                 "only {} may reach files of {short} shards, which the other nodes have yet to find \
-                 in their bucket; check that all have the same [files.s3] settings",
+                 in their bucket; check that all have the same [files.s3] settings, and upgrade any \
+                 of 0.4.0, which never look there",
                 leaver.info.name
             )
         })
@@ -131,7 +134,7 @@ impl ClusterStatus {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_replica::{NodeInfo, NodeState};
+    use lanternpost_replica::{NodeInfo, NodeState, Role, ShardStatus};
     use lanternpost_server::control::Report;
 
     use super::super::status::unasked_node;
@@ -188,6 +191,22 @@ mod tests {
             }
             assert_eq!(status.stranded_files(&[3]).is_none(), is_whole);
         }
+    }
+
+    #[test]
+    fn a_node_with_a_bucket_may_not_go_on_the_word_of_homes_of_0_4_0() {
+        let mut status = status([None; 2]);
+        for node in &mut status.nodes {
+            let report = node.report.insert(Report::default());
+            (report.files.has_bucket, report.files.has_files) = (true, true);
+            let (shard, role, term, applied) = (0, Role::Follower, 1, 0);
+            let (voters, healthy_voters, in_place) = (vec![1, 2], 2, true);
+            report.status.shards =
+                vec![ShardStatus { shard, role, term, applied, voters, healthy_voters, in_place }];
+        }
+        assert!(status.stranded_files(&[3]).is_some());
+        status.nodes[0].report.get_or_insert_default().files.log_ends = Some([(0, 9)].into());
+        assert_eq!(status.stranded_files(&[3]), None);
     }
 
     #[test]

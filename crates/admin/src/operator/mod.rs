@@ -264,7 +264,7 @@ impl Operator {
              two messages one `seq`"
         );
         backup.verify()?;
-        if !give_up_files && let Err(error) = backup.verify_pieces(backup.summary()) {
+        if !give_up_files && let Err(error) = backup.check_pieces_for_restore() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
         // That can take hours, in which nodes may have come back.

@@ -141,7 +141,7 @@ impl NodeStatus {
     }
 
     fn file_problems(&self) -> impl Iterator<Item = String> {
-        let FileStatus { short, handing_over, lost, is_full, .. } =
+        let FileStatus { short, handing_over, lost, unreadable, is_full, .. } =
             self.files().cloned().unwrap_or_default();
         let all = [
             (short.len(), format!("it is fetching the files of {} shards", short.len())),
@@ -158,6 +158,12 @@ impl NodeStatus {
                     .into(),
             ),
             (lost, format!("no node has {lost} pieces of its files")),
+            (
+                unreadable,
+                format!(
+                    "the bucket lists and fails to read {unreadable} pieces of its files; check the store"
+                ),
+            ),
         ];
         all.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| text)
     }
@@ -344,6 +350,11 @@ impl ClusterStatus {
     /// Whether a node has found that no one has some piece of a file.
     pub fn has_lost_files(&self) -> bool {
         self.nodes.iter().filter_map(NodeStatus::files).any(|files| files.lost > 0)
+    }
+
+    /// Whether a node has found a piece that its bucket lists and fails to read.
+    pub fn has_unreadable_files(&self) -> bool {
+        self.nodes.iter().filter_map(NodeStatus::files).any(|files| files.unreadable > 0)
     }
 
     /// Names the nodes that answer the operator, and that `node` doesn't hear.

@@ -87,7 +87,7 @@ impl Drop for Garage {
     }
 }
 
-fn restart_with(cluster: &mut Cluster, nodes: &[usize], s3: &S3Settings) {
+pub fn restart_with(cluster: &mut Cluster, nodes: &[usize], s3: &S3Settings) {
     for &node in nodes {
         cluster.kill(node).unwrap();
         cluster.configure(node, |settings| settings.files.s3 = Some(s3.clone())).unwrap();
@@ -164,17 +164,23 @@ fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
     let blocks = walkdir::WalkDir::new(garage.dir.path().join("data")).min_depth(3);
     blocks.into_iter().for_each(|block| drop(flip_a_bit(block.unwrap().path())));
     uploader.check(&cluster, 0).unwrap_err();
-    wait_until("the loss is counted", || {
+    wait_until("the damage is counted", || {
         uploader.check(&cluster, 0).is_err()
-            && cluster.operator().status().is_ok_and(|it| it.has_lost_files())
+            && cluster.operator().status().is_ok_and(|it| it.has_unreadable_files())
     });
     for _ in 0..2 {
         let error = cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap_err();
         assert!(error.to_string().contains("lists and fails to read"), "{error}");
-        assert!(lanternpost_admin::verify_backup(&cluster.backup_dir()).unwrap().lost_pieces > 0);
+        assert!(
+            lanternpost_admin::verify_backup(&cluster.backup_dir()).unwrap().unreadable_pieces > 0
+        );
     }
-    cluster.follow(PATIENCE).unwrap();
+    cluster.follow(Default::default()).ok();
+    cluster.wait_for_status("a follower lacks them", |status| {
+        status.backup.is_some_and(|it| it.age_ms.is_some() && it.files_behind)
+    });
     uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
+    cluster.follow(PATIENCE).unwrap();
     uploader.check(&cluster, 0).unwrap();
 }
 

@@ -78,6 +78,45 @@ fn a_copy_of_a_folder_that_0_4_0_wrote_is_asked_what_it_has_missed() {
     shell.run(&format!("{restore} --missed 0"));
 }
 
+/// Copies a folder of 0.4.0 slowly, with the `last` files at the end, and has it restore.
+fn restore_with_slow_copy(last: &[&str], keeps_times: bool) {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let (from, to) = (cluster.dir().join("operator"), shell.path("operator"));
+    let mut roster: serde_json::Value = files::read_json(&from.join("roster.json")).unwrap();
+    roster.as_object_mut().unwrap().remove("place").unwrap();
+    files::write_json(&from.join("roster.json"), &roster).unwrap();
+    std::fs::create_dir(&to).unwrap();
+    let mut all = Vec::from_iter(from.read_dir().unwrap().flatten());
+    all.sort_by_key(|file| last.iter().position(|name| file.file_name() == *name));
+    for file in all {
+        let copy = to.join(file.file_name());
+        std::thread::sleep(std::time::Duration::from_millis(60));
+        std::fs::copy(file.path(), &copy).unwrap();
+        if keeps_times {
+            let time = file.metadata().unwrap().modified().unwrap();
+            std::fs::File::open(copy).unwrap().set_modified(time).unwrap();
+        }
+    }
+    let output = shell.output(&format!("cluster restore kept a={}", cluster.nodes()[0].addr));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success(), "the copy has passed for the original");
+    assert!(said.contains("--missed"), "{said}");
+}
+
+#[test]
+fn a_slow_copy_of_an_old_folder_is_known_by_its_kept_times_or_by_any_late_key() {
+    restore_with_slow_copy(&["roster.json", "cluster.json"], true);
+    restore_with_slow_copy(&["roster.json", "cluster.json", "authority.crt"], false);
+}
+
+#[test]
+#[should_panic(expected = "the copy has passed for the original")]
+fn known_issue_a_slow_copy_of_an_old_folder_is_known_in_any_order() {
+    restore_with_slow_copy(&["roster.json", "cluster.json"], false);
+}
+
 #[test]
 fn a_copy_of_the_folder_from_before_the_founding_founds_only_on_the_operators_word() {
     let (shell, addr) = (Shell::new(), free_addr());

@@ -66,6 +66,9 @@ fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated
     cluster.wait_for_status("one is silent", |it| it.followers.iter().any(|it| !it.running));
     let command = format!("cluster --operator {}", folder.display());
     shell.fails(&format!("{command} status"), "");
+    wait_until("a metric counts it", || {
+        crate::raw::metric(&cluster, "lanternpost_backup_silent_followers") == 1.0
+    });
     let retire = format!("{command} retire-backup {}", cluster.backup_dir().display());
     (0..2).for_each(|_| drop(shell.run(&retire)));
     wait_until("all is well", || shell.output(&format!("{command} status")).status.success());

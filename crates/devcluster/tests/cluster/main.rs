@@ -26,5 +26,6 @@ mod raw;
 mod restore;
 mod slow;
 mod tools;
+mod unreadable_objects;
 mod uploader;
 mod world;

@@ -47,6 +47,8 @@ struct Heard {
     ends_ms: u64,
     /// The count of markers at which its last saved cut began here.
     saved: u64,
+    /// When its last cut of all shards began here, or else when it was first heard.
+    whole_ms: u64,
 }
 
 /// A wait for a cut of `shards` that begins after the node's first `markers`.
@@ -74,7 +76,8 @@ impl Coverage {
     /// A follower has begun a round, and counts as running for `lasts_ms` from now.
     pub fn hear(&mut self, run: u64, folder: Option<u64>, now_ms: u64, lasts_ms: u64) {
         self.followers.retain(|_, heard| now_ms < heard.ends_ms);
-        let heard = self.followers.entry(run).or_default();
+        let heard =
+            self.followers.entry(run).or_insert(Heard { whole_ms: now_ms, ..Heard::default() });
         heard.ends_ms = heard.ends_ms.max(now_ms + lasts_ms.min(STOPPED_MS));
         heard.folder = heard.folder.or(folder);
     }
@@ -118,6 +121,16 @@ impl Coverage {
         }
     }
 
+    pub fn saved_all(&mut self, run: u64, began_ms: u64) {
+        self.followers.entry(run).and_modify(|heard| heard.whole_ms = began_ms);
+    }
+
+    /// How far the slowest of the running followers is behind.
+    pub fn slowest_ms(&self, now_ms: u64) -> u64 {
+        let running = self.followers.values().filter(|heard| now_ms < heard.ends_ms);
+        running.map(|heard| now_ms.saturating_sub(heard.whole_ms)).max().unwrap_or(0)
+    }
+
     pub fn lag(&self, shards: ShardId, now_ms: u64) -> Lag {
         let began_ms = (0..shards).map(|shard| self.dated_ms.get(&shard)).min();
         Lag {
@@ -144,5 +157,20 @@ impl Coverage {
 
     fn has_stopped(&self, shard: &ShardId, now_ms: u64) -> bool {
         now_ms >= self.saved.get(shard).map_or(self.expected_ms, |saved| saved.1 + STOPPED_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_that_keeps_up_does_not_hide_one_that_runs_and_is_behind() {
+        let mut coverage = Coverage::default();
+        for (run, began_ms) in [(1, 1_000), (2, 5_000)] {
+            coverage.hear(run, None, 5_000, STOPPED_MS);
+            coverage.saved_all(run, began_ms);
+        }
+        assert_eq!(coverage.slowest_ms(5_100), 4_100);
     }
 }

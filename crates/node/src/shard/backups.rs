@@ -102,6 +102,10 @@ impl Source {
         Some(self.coverage.lag(shards as ShardId, now_ms))
     }
 
+    pub fn slowest_ms(&self, now_ms: u64) -> u64 {
+        self.coverage.slowest_ms(now_ms)
+    }
+
     /// Lists or retires a follower, and tells the peers.
     pub fn list(&mut self, cx: &mut Context, folder: &BackupFolder, is_listed: bool) {
         if let Some(word) = cx.host.followers().change(folder, is_listed) {
@@ -275,6 +279,9 @@ impl Source {
                         (0..map.placement.len() as ShardId).filter(|it| !saved.behind.contains(it));
                     if saved.punctual.contains(&cx.links.me) {
                         self.coverage.date(shards.clone(), began_ms);
+                    }
+                    if saved.behind.is_empty() {
+                        self.coverage.saved_all(marker.run, began_ms);
                     }
                     self.coverage.saved(marker.run, shards, markers, began_ms);
                 }

@@ -74,13 +74,8 @@ async fn file_log_ends(shared: &Shared) -> Result<LogEnds> {
 /// Why some file may need this node. Each home of its shards must say that it has all their pieces.
 async fn files_against_stopping(shared: &Shared) -> Result<Option<String>> {
     let service = &shared.files.wait().service;
-    // A node of 0.4.0 can't be asked, and an upgrade must be able to step back.
-    let unasked = visit(shared, |node| {
-        let members = node.host().map().into_iter().flat_map(|map| map.nodes.keys().copied());
-        Vec::from_iter(members.filter(|id| node.host().version_with(*id) == Some(4)))
-    });
-    let (unasked, ends) = (unasked.await?, file_log_ends(shared).await?);
-    let in_doubt = service.homes_in_doubt(&ends, &unasked).await;
+    let old_runs = visit(shared, |node| node.host().runs_of_peers_that_speak(4)).await?;
+    let in_doubt = service.homes_in_doubt(&file_log_ends(shared).await?, &old_runs).await;
     if service.status().handing_over > 0 {
         return Ok(Some("it is still handing over files".into()));
     }

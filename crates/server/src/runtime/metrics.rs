@@ -50,6 +50,7 @@ impl Timings {
 pub(super) async fn render(shared: &Shared) -> Result<String> {
     let report = health::report(shared).await?;
     let stats = input::visit(shared, |node| node.stats()).await?;
+    let slowest_follower_ms = input::visit(shared, |node| node.slowest_follower_ms()).await?;
     let (status, counters) = (&report.status, &shared.counters);
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
     let peers = |liveness| status.peers.iter().filter(|peer| peer.1 == liveness).count() as u64;
@@ -99,6 +100,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("repairs_waiting", "Replicas with a damaged run of history.", status.awaits_repair as u64),
         ("files_short_shards", "Shards of whose files this node lacks some pieces.", report.files.short.len() as u64),
         ("files_lost_pieces", "Pieces of files that no node has.", report.files.lost as u64),
+        ("files_unreadable_pieces", "Pieces of files that the bucket lists and fails to read.", report.files.unreadable as u64),
         ("files_refused", "Whether the last piece was refused, to keep the disk's reserve.", report.files.is_full.into()),
         ("cache_misses_total", "Reads of state that were left to a reader thread.", status.reads.misses),
         ("cache_waits_total", "Times that a committed entry or a query waited for such reads.", status.reads.waits),
@@ -115,6 +117,9 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("backup_followed", "Whether a backup follows this cluster, or once did.", report.backup.is_some().into()),
         ("backup_age_seconds", "How much a restore from that backup would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
         ("backup_stopped_shards", "Shards whose removals are confirmed without that backup.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
+        ("backup_slowest_seconds", "The age of the last whole cut of the slowest follower that runs.", slowest_follower_ms / 1000),
+        ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
+        ("backup_files_behind", "Whether a follower lacks files that it should have by now.", report.backup_lacks_files.into()),
         ("peak_memory_bytes", "The most resident memory so far.", report.peak_memory_bytes),
     ];
     let mut registry = Registry::default();

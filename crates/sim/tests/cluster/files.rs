@@ -352,6 +352,49 @@ fn pieces_that_vanish_under_a_running_node_are_missed_and_fetched_again() {
     lose_pieces_in_turn(World::empty_pieces);
 }
 
+#[test]
+fn an_upgraded_node_may_stop_only_if_the_nodes_of_0_4_0_reach_their_files() {
+    for bucket in [None, Some(SharedBucket::default())] {
+        let mut world =
+            World::founded_by(4, 1, Setup { bucket: bucket.clone(), ..Setup::default() });
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.say(ada, "@bob", "hello");
+        let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+        let upload = world.new_upload(ada, chat, 3);
+        world.crash(ada);
+        save(&mut world, &upload);
+        world.install(1, 5);
+        restart_all(&mut world);
+        world.run_for(10_000);
+        assert_eq!(world.homes_in_doubt(1), Some(vec![]));
+        world.kill_node(2);
+        world.start_node(2);
+        world.run_for(10_000);
+        world.damage_pieces(2);
+        bucket.iter().for_each(|it| it.state().refused = [2].into());
+        assert_eq!(world.homes_in_doubt(1), Some(vec![2]));
+        bucket.iter().for_each(|it| it.state().refused.clear());
+        let is_mended = |_| {
+            world.run_for(1_000);
+            world.homes_in_doubt(1) == Some(vec![])
+        };
+        assert!((0..5).any(is_mended));
+    }
+}
+
+#[test]
+fn a_node_without_the_bucket_hands_its_pieces_to_homes_that_have_switched() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    world.switch_to_bucket(SharedBucket::default());
+    let new = world.add_node();
+    world.run_for(6_000);
+    world.admin(2, Admin::Drain(1));
+    assert!(world.run_until(30_000, |world| world.pieces_on(1).is_empty()));
+    assert_eq!(upload.fetch(&mut world, new), Ok(()));
+}
+
 fn scene_with_a_bucket() -> (World, Upload, SharedBucket) {
     let bucket = SharedBucket::default();
     let (world, upload, _) = scene(Setup { bucket: Some(bucket.clone()), ..Setup::default() });
@@ -481,9 +524,9 @@ fn a_file_is_saved_halfway_through_the_switch_to_a_bucket() {
 }
 
 #[test]
-fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_can() {
+fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_unreadable_until_it_can() {
     let (mut world, upload, bucket) = scene_with_a_bucket();
-    let lost = |world: &mut World| world.file_status(2).map(|it| it.lost);
+    let counts = |world: &mut World| world.file_status(2).map(|it| (it.lost, it.unreadable));
     save(&mut world, &upload);
     world.run_for(3_000);
     let names = bucket.state().objects.keys().copied().collect();
@@ -492,10 +535,10 @@ fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_c
         bucket.state().refused = refused.into_iter().collect();
         assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::Bucket));
         world.run_for(1_000);
-        assert_eq!(lost(&mut world), Some(count));
+        assert_eq!(counts(&mut world), Some((0, count)));
     }
     bucket.state().damaged.clear();
-    assert!(world.run_until(70_000, |world| lost(world) == Some(0)));
+    assert!(world.run_until(70_000, |world| counts(world) == Some((0, 0))));
 }
 
 #[test]
@@ -518,9 +561,15 @@ fn a_damaged_object_is_counted_before_anyone_reads_it() {
     bucket.state().damaged = names;
     // A start begins a scrub.
     restart_all(&mut world);
-    let is_counted =
-        |world: &mut World| (1..=3).any(|id| world.file_status(id).is_some_and(|it| it.lost > 0));
+    let is_counted = |world: &mut World| {
+        (1..=3).any(|id| world.file_status(id).is_some_and(|it| it.unreadable == 3))
+    };
     assert!(world.run_until(70_000, is_counted), "the damage is not counted");
+    assert_eq!([1, 2, 3].map(|id| world.file_status(id).map(|it| it.lost)), [Some(0); 3]);
+    bucket.state().damaged.clear();
+    bucket.state().objects.clear();
+    let counts = |world: &mut World| world.file_status(1).map(|it| (it.lost, it.unreadable));
+    assert!(world.run_until(70_000, |world| counts(world) == Some((3, 0))));
 }
 
 #[test]
@@ -531,7 +580,7 @@ fn a_bucket_that_fails_every_read_has_lost_nothing() {
     bucket.state().fails_reads = true;
     assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::Bucket));
     world.run_for(1_000);
-    assert_eq!(world.file_status(2).map(|it| it.lost), Some(0));
+    assert_eq!(world.file_status(2).map(|it| it.lost + it.unreadable), Some(0));
 }
 
 fn restart_all(world: &mut World) {
