@@ -331,3 +331,21 @@ fn known_issue_a_lost_return_outlasts_a_leaving_that_0_4_0_repeats() {
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
 }
+
+#[test]
+fn a_lost_leaving_stands_although_an_old_program_was_the_one_that_noticed_the_loss() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(18);
+    let cyd = world.sign_up("cyd").0;
+    let backup = world.back_up_as_follower();
+    old.add(&mut world, ada, cyd);
+    [ada, bob].into_iter().for_each(|who| world.sync(who));
+    [ada, bob].into_iter().for_each(|who| world.stop(who));
+    old.leave(&mut world, cyd);
+    restore(&mut world, &backup, &[ada, bob]);
+    world.stop(cyd);
+    // Such a program keeps only its ledger.
+    let rows = [185, 220].map(|table| ([&[table][..], &chat.0].concat(), None));
+    world.storage(cyd).commit(Space::Cache, rows.into()).expect("it is written");
+    [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}

@@ -255,7 +255,11 @@ impl Receiver<'_> {
             )
         };
         let before @ (_, cohort, leavings, listed_to) = state(self);
-        let mut evidence = Evidence { log: self.log, keys: self.keys, chains: self.chains };
+        let futile = self.holds.get(Waiter::Roster(self.chat)).filter(|it| it.is_answered());
+        let unsupplied =
+            futile.and_then(|it| if let Wait::Facts(of) = it.wait { Some(of) } else { None });
+        let mut evidence =
+            Evidence { log: self.log, keys: self.keys, chains: self.chains, unsupplied };
         let verdict = self.members.verify(cx, &mut evidence);
         let older = self.members.verify_older(cx, &mut evidence);
         let deferred_to = self.members.roster.deferred_to();

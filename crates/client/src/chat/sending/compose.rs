@@ -382,7 +382,10 @@ impl Sender<'_> {
             }
         }
         if !self.outbox.awaited.is_empty() {
-            return Err(Stop::Wait);
+            // If a restore has lost a seat's epoch, the store says that the key is stale.
+            let store = &mut self.outbox.store;
+            let is_futile = std::mem::replace(&mut store.asked_of_seats, true) && !store.opened;
+            return Err(if is_futile { self.ask(cx, Question::State) } else { Stop::Wait });
         }
         let seated = self.members.roster.accounts.clone();
         // An out device may have chosen the key, whatever epochs it seated.

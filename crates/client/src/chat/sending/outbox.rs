@@ -65,6 +65,8 @@ pub struct StoreView {
     pub waited_since_ms: Option<u64>,
     /// Accounts with a fact of a later version, whose facts have been asked for again.
     pub asked_of_version: BTreeSet<AccountId>,
+    /// Whether facts have been fetched for the sake of the present key's seats.
+    pub asked_of_seats: bool,
 }
 
 impl StoreView {

@@ -17,6 +17,7 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ERA_SHIFT, Position, SignedLeaving};
 use minicbor::{Decode, Encode};
 
+use super::returns::Latest;
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::tables::Table;
@@ -345,10 +346,17 @@ impl MemberState {
         };
         // After a leaving that is given back, and before this account gives up its post.
         let at = usize::from(matches!(repeats.first(), Some(Repeat::Leaving(_))));
-        for account in self.lost_returns(db, &present) {
-            let change = Change::Add(vec![account]);
-            if account != *me && is_in(&account) && present.state.check(me, &change).is_ok() {
+        for Latest { account, is_out, .. } in self.overruled(db, &present) {
+            let change = match (is_out, account == *me) {
+                (false, false) if is_in(&account) => Change::Add(vec![account]),
+                // What was known has its own rules for departures.
+                (true, false) if known.is_none() => Change::Remove(vec![account]),
+                (true, true) if known.is_none() => Change::Leave,
+                _ => continue,
+            };
+            if present.state.check(me, &change).is_ok() {
                 repeats.retain(|it| *it != Repeat::Change(change.clone()));
+                let at = if change == Change::Leave { repeats.len() } else { at };
                 repeats.insert(at, Repeat::Change(change));
             }
         }

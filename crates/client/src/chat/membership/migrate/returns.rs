@@ -35,6 +35,13 @@ pub(super) struct Latest {
     seq: u64,
 }
 
+impl Latest {
+    /// Whether it is a joining whose place is known.
+    fn is_joining(&self) -> bool {
+        !self.is_out && self.first_seq > LONG_AGO
+    }
+}
+
 /// The lost place as of which an entry speaks, if it is a repeat.
 pub(super) fn repeated_seq(id: MessageId) -> Option<u64> {
     let end = u128::from_be_bytes(id.0) as u64;
@@ -49,8 +56,12 @@ impl MemberState {
     /// The id for the entry that repeats `change`, if that adds someone or takes someone out.
     pub fn id_of_repeat(&self, cx: &mut Ctx, change: &Change) -> Option<MessageId> {
         let seq = match change.joiners() {
-            [account] => self.latest(&cx.db, account).filter(|it| !it.is_out)?.first_seq,
-            _ => self.known_as_of(&cx.db).filter(|_| change.is_departure())?,
+            [account] => self.latest(&cx.db, account).filter(Latest::is_joining)?.first_seq,
+            _ if change.is_departure() => {
+                let leaver = change.targets().first().unwrap_or(&cx.me().account);
+                self.known_as_of(&cx.db).or_else(|| Some(self.latest(&cx.db, leaver)?.first_seq))?
+            }
+            _ => return None,
         };
         let head = u64::from(u32::MAX) << 32 | u64::from(cx.rng.random::<u32>());
         Some(MessageId((u128::from(head) << 64 | u128::from(seq)).to_be_bytes()))
@@ -112,8 +123,8 @@ impl MemberState {
         }
     }
 
-    /// Those whom this device saw return, and whom others may take, or have taken, to be out.
-    pub(super) fn lost_returns(&self, db: &Db, present: &Present) -> Vec<AccountId> {
+    /// The lost changes that repeats of earlier ones have undone, and the lost returns that they yet may.
+    pub(super) fn overruled(&self, db: &Db, present: &Present) -> Vec<Latest> {
         let records = Table::Generations.all_of::<Generation>(db, self.chat);
         let logged = BTreeSet::from_iter(records.into_iter().map(|it| it.seq));
         let mut facts = BTreeMap::<_, Vec<_>>::new();
@@ -125,17 +136,20 @@ impl MemberState {
         let is_lost = |it: &Latest| {
             let facts = facts.get(&it.account).map_or(&[][..], Vec::as_slice);
             let is_older = |fact: &&Fact| present.as_of(fact).is_some_and(|seq| seq < it.first_seq);
-            let is_missed = if present.state.is_member(&it.account) {
+            let is_member = present.state.is_member(&it.account);
+            let is_missed = if !it.is_joining() {
+                it.is_out && is_member && !facts.is_empty()
+            } else if is_member {
                 !logged.contains(&it.seq)
             } else {
                 // Anything may have followed an old entry while this account was out.
                 let undone = db.get(&Table::UndoneReturns.of(self.chat).bytes(&it.account.0));
                 !facts.is_empty() || undone > self.roster.joined_by(u64::MAX)
             };
-            !it.is_out && it.first_seq > LONG_AGO && is_missed && facts.iter().all(is_older)
+            is_missed && facts.iter().all(is_older)
         };
         let ledger = Table::Ledger.all_of::<Latest>(db, self.chat);
-        ledger.into_iter().filter(is_lost).map(|it| it.account).collect()
+        ledger.into_iter().filter(is_lost).collect()
     }
 }
 
