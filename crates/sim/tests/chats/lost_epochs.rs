@@ -75,16 +75,33 @@ fn a_group_goes_on_although_a_members_rotation_is_lost_for_good() {
 }
 
 #[test]
-fn a_lost_rotation_holds_back_only_its_authors_messages_and_only_until_she_connects() {
+fn senders_are_told_whose_rotation_is_lost_until_she_connects() {
     let (mut world, [ada, _, cyd], _) = after_a_loss(rotate_and_write);
     world.restart(cyd);
-    world.say(cyd, "club", "after");
-    assert_eq!(world.texts_while_holding(cyd, "club"), ["before", "his", "after"]);
+    let status = world.send(cyd, "club", "early").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@ada")), "{status:?}");
+    assert_eq!(world.texts_while_holding(cyd, "club"), ["before", "his"]);
     wake(&mut world, ada);
     world.run_for(20_000);
+    world.say(cyd, "club", "after");
     for who in [ada, cyd] {
         assert_eq!(world.texts(who, "club"), ["before", "hers", "his", "after"]);
     }
+}
+
+#[test]
+fn an_admin_can_remove_a_member_whose_rotation_is_lost() {
+    let (mut world, [_, bob, cyd], _) = after_a_loss(|world, ada, bob| {
+        world.stop(bob);
+        world.change(&[ada], Command::Rotate);
+        world.say(ada, "club", "hers");
+    });
+    [bob, cyd].into_iter().for_each(|who| world.restart(who));
+    let chat = world.send(bob, "club", "early").chat;
+    world.chat(bob, remove(chat, "ada"));
+    world.say(cyd, "club", "after");
+    world.run_for(1_000);
+    assert_eq!(world.texts_while_holding(bob, "club"), ["before", "after"]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use lanternpost_wire::{
 
 use super::Sender;
 use super::job::{Draft, Task};
+use super::key_record::names;
 use super::outbox::{Namesake, RekeyTurn};
 use crate::api::content::{has_mention, has_picture, is_app_note, is_quiet};
 use crate::calls::{Lane, ProofStep, Purpose};
@@ -382,10 +383,14 @@ impl Sender<'_> {
             }
         }
         if !self.outbox.awaited.is_empty() {
-            // If a restore has lost a seat's epoch, the store says that the key is stale.
-            let store = &mut self.outbox.store;
-            let is_futile = std::mem::replace(&mut store.asked_of_seats, true) && !store.opened;
-            return Err(if is_futile { self.ask(cx, Question::State) } else { Stop::Wait });
+            // The lost change may be a removal, so no earlier epoch will do.
+            if std::mem::replace(&mut self.outbox.store.asked_of_seats, true) {
+                self.outbox.obstacle = Error::refused(format!(
+                    "the cluster lacks the latest keys of {}; that ends once that account connects or is recovered",
+                    names(cx, &Vec::from_iter(self.outbox.awaited.iter().copied()))
+                ));
+            }
+            return Err(Stop::Wait);
         }
         let seated = self.members.roster.accounts.clone();
         // An out device may have chosen the key, whatever epochs it seated.
