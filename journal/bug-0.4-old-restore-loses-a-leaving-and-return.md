@@ -12,6 +12,8 @@
 | 48, 75, 90 | Only the return was lost. A member who had missed it took its repeat for that of an earlier joining. | The same order. A device also stops guarding a departure that it finds in the log. | `a_departure_that_the_backup_has` |
 | 117, 135 | At the import, a device forgot every acquaintance whom the restored log had not shown it. | It keeps those who were members before the loss. | `still_knows_who_had_come_in_its_absence` |
 
+Seeds past 200 showed a fourth, at 228. An addition and a leaving were lost, and the leaver had noticed the restore under the old program, so she was added again and stayed. The ledger now decides that too. The test is `the_one_that_noticed_the_loss`.
+
 The place could have gone into the fact's time. That was not built, since a device of 0.4.0 would take such a repeat for a new decision, and write to someone whose later removal was lost.
 
 **Cost.** An old group takes a row for each account, and one for each repeat. In a cluster that has been restored, a process scans such a group's key records when it first loads it, and after each new fact. We did not time that.
