@@ -19,13 +19,18 @@ fn after_a_loss(story: impl FnOnce(&mut World, Who, Who)) -> (World, [Who; 3], V
             (world.sign_up("ada"), ["bob", "cyd"].map(|name| world.sign_up(name).0));
         let chat = world.create_group(bob, "club", &["ada", "cyd"]);
         let [hers, its] = [world.keys(ada).0.shard(SHARDS), chat.shard(SHARDS)].map(|shard| {
-            let all = world.node(world.leader(shard).unwrap()).unwrap().host().status().shards;
-            all.into_iter().find(|it| it.shard == shard).unwrap().voters
+            let all = world
+                .node(world.leader(shard).expect("a leader"))
+                .expect("it runs")
+                .host()
+                .status()
+                .shards;
+            all.into_iter().find(|it| it.shard == shard).expect("a replica").voters
         });
         let are_apart = !hers.iter().any(|node| its.contains(node));
         are_apart.then_some((world, [ada, bob, cyd], shares, hers))
     };
-    let (mut world, all @ [ada, bob, cyd], shares, hers) = (0..).find_map(begin).unwrap();
+    let (mut world, all @ [ada, bob, cyd], shares, hers) = (0..).find_map(begin).expect("a seed");
     world.say(ada, "club", "before");
     world.follow();
     world.sync(cyd);
