@@ -3,6 +3,8 @@
 //! Each is in the vault before its first try, and leaves when it is saved or discarded. Its id never
 //! changes, so however often it is tried, at most one copy is saved.
 
+mod doubt;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -212,11 +214,18 @@ impl App {
         }
         // Composing can wait for the cluster, but sends nothing, so an end during it must leave no doubt.
         let Some(item) = self.change_item(id, |_| {}).await? else { return Ok(()) };
-        let composed = self.compose(&item).await;
+        let unwanted = self.check_wanted(&item).await.err();
+        let composed = match unwanted.clone() {
+            Some(why) => Err(why),
+            None => self.compose(&item).await,
+        };
         let item = self.change_item(id, |tries| tries.flying = !tries.stopped).await?;
         let Some(item) = item.filter(|item| item.tries.flying) else { return Ok(()) };
         let is_new = !is_inherited && !item.tries.in_doubt && item.tries.reason.is_none();
         let sending = async {
+            if let Some(why) = unwanted.filter(|why| item.tries.in_doubt && !why.may_end()) {
+                return self.end_of_tries(&item.message, why).await;
+            }
             let (chat, content) = composed?;
             // Otherwise an earlier try may have saved it, which only the conversation can say.
             if !is_inherited && !item.tries.in_doubt {
@@ -250,16 +259,20 @@ impl App {
         Ok(())
     }
 
+    /// Fails if it would go against something that the user has done since on another device.
+    async fn check_wanted(&self, Item { message, tries }: &Item) -> Result<(), Error> {
+        // Such a try can save nothing, and tells how the earlier ones ended.
+        if tries.in_doubt && self.is_removed().await {
+            return Ok(());
+        }
+        if let ChatRef::Name(name) = self.destination(&message.chat).await? {
+            self.check_not_blocked(&name).await?;
+        }
+        self.check_not_edited(message).await
+    }
+
     async fn compose(&self, Item { message, tries }: &Item) -> Result<(ChatRef, Content), Error> {
         let (chat, text) = (self.destination(&message.chat).await?, message.text.clone());
-        if let ChatRef::Name(name) = &chat
-            && !tries.in_doubt
-        {
-            self.check_not_blocked(name).await?;
-        }
-        if !tries.in_doubt {
-            self.check_not_edited(message).await?;
-        }
         let mut index = self.index().await?;
         let content = match (&message.file, message.edit, message.reply_to) {
             (Some(file), ..) => self.attach(message, file).await?.into(),
@@ -423,9 +436,9 @@ mod tests {
         let (id, chat, text) = (MessageId([1; 16]), "@bob".into(), "my address".into());
         let message = Queued { id, chat, text, reply_to: None, edit: None, file: None };
         let item = Item { message, tries: Tries::default() };
-        assert_eq!(app.compose(&item).await.err(), None);
+        assert_eq!(app.check_wanted(&item).await.err(), None);
         line.store(false, Ordering::Relaxed);
-        assert_eq!(app.compose(&item).await.err(), Some(Error::Unreachable));
+        assert_eq!(app.check_wanted(&item).await.err(), Some(Error::Unreachable));
     }
 
     #[tokio::test]
