@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lanternpost_client::{Command as Ask, Error, Warning};
 use lanternpost_platform::timeout;
+use lanternpost_wire::Outage;
 
 use crate::pulse::Pulse;
 use crate::{App, Event, Line, Out};
@@ -24,6 +25,13 @@ pub(crate) struct Audiences {
     pub commands: Warned,
     /// Any of its pages.
     pub pages: Warned,
+}
+
+/// What one page has been given.
+pub(crate) struct PageWarned {
+    ever: Warned,
+    /// A page takes only these for the reason why its device is behind.
+    while_behind: Warned,
 }
 
 impl Warned {
@@ -55,20 +63,28 @@ impl App {
     }
 
     /// The warnings that a page which opens now does not need: all that others have shown, but the latest.
-    pub(crate) fn old_warnings(&self, pulse: &Pulse) -> Warned {
+    pub(crate) fn old_warnings(&self, pulse: &Pulse) -> PageWarned {
         let unshown = self.warned.pages.take(pulse, |_| true);
         let old = pulse.warnings.iter().rev().skip(1).filter(|(_, text)| !unshown.contains(text));
-        Warned(Mutex::new(old.map(|(id, _)| *id).collect()))
+        let ever = Warned(Mutex::new(old.map(|(id, _)| *id).collect()));
+        PageWarned { ever, while_behind: Warned::default() }
     }
 
     pub(crate) async fn warn_page(
         &self,
-        page: &Warned,
+        page: &PageWarned,
         pulse: &Pulse,
         out: &Out,
     ) -> Result<(), Error> {
         // The page shows such shares itself.
-        self.deliver_warnings(page.take(pulse, |it| !is_about_unshown_shares(it)), out).await?;
+        let mut new = page.ever.take(pulse, |it| !is_about_unshown_shares(it));
+        if pulse.is_withheld && !pulse.caught_up {
+            let quarantine = Outage::AccountInQuarantine.to_string();
+            let reasons = page.while_behind.take(pulse, |it| it.ends_with(&quarantine));
+            new.retain(|it| !reasons.contains(it));
+            new.extend(reasons);
+        }
+        self.deliver_warnings(new, out).await?;
         self.warned.pages.take(pulse, |_| true);
         Ok(())
     }
@@ -89,5 +105,27 @@ impl App {
             self.device.with_timeout(RECEIPT_PATIENCE).call(Ask::WarningsShown(shown)).await.ok();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_page_hears_of_a_quarantine_again_once_it_is_behind() {
+        let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
+        let ((out, mut lines), mut pulse) = (Out::channel(), Pulse::fresh());
+        let page = app.old_warnings(&pulse);
+        (pulse.is_withheld, pulse.warnings) =
+            (true, vec![(1, Outage::AccountInQuarantine.to_string())]);
+        for caught_up in [true, true, false, false] {
+            pulse.caught_up = caught_up;
+            app.warn_page(&page, &pulse, &out).await.unwrap();
+        }
+        drop(out);
+        for is_told in [true, true, false] {
+            assert_eq!(lines.recv().await.is_some(), is_told);
+        }
     }
 }
