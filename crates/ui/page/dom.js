@@ -146,7 +146,16 @@ function addToast(node) {
 /** @param {unknown} message */
 export function toast(message) {
   const node = addToast(h("div", "toast", describe(message)));
-  setTimeout(() => node.remove(), TOAST_MS);
+  inSight().then(() => setTimeout(() => node.remove(), TOAST_MS));
+}
+
+/** Waits until the tab is not hidden. */
+export async function inSight() {
+  while (document.hidden) {
+    await new Promise((done) =>
+      document.addEventListener("visibilitychange", done, { once: true }),
+    );
+  }
 }
 
 /**

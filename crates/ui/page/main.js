@@ -13,7 +13,7 @@ import { takeLink } from "./link.js";
 import { eraseButton, unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, loneRemover, model, modelEvents, nameAt } from "./model.js";
 import { notify, renewWakeups } from "./notify.js";
-import { keepOffline } from "./offline.js";
+import { keepOffline, undoHardReload } from "./offline.js";
 import { peoplePane } from "./people.js";
 import { showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
@@ -113,7 +113,9 @@ async function shell(root) {
     else fill(banner, ...(barred_by ? [barred, ...answer] : [waiting]));
   };
   let notified = model.chats;
+  let isCurrent = false;
   const refreshChats = coalesce(async () => {
+    const wasCurrent = isCurrent;
     await loadChats();
     // A person's alias gives way to the id of their chat, which outlasts a reload.
     const link = model.open && linkTo(model.open);
@@ -127,6 +129,7 @@ async function shell(root) {
     notified = model.chats;
     drawHeld(heldBanner, seen?.held ?? []);
     await pane.refresh("chats");
+    if (wasCurrent && isCurrent) model.isCatchingUp = false;
   });
   const refreshAccount = coalesce(async () => {
     await loadStatus();
@@ -150,7 +153,9 @@ async function shell(root) {
       return offline && drawBanner();
     }
     if (now.caught_up) obstacle = "";
-    if (now.chats !== seen?.chats) refreshChats();
+    isCurrent = now.caught_up;
+    model.isCatchingUp ||= !isCurrent;
+    if (now.chats !== seen?.chats || (isCurrent && model.isCatchingUp)) refreshChats();
     if (now.signals !== seen?.signals) pane.refreshSignals?.();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
     const quotesMayDiffer = now.chats !== seen?.chats && quotesMessages();
@@ -175,8 +180,12 @@ async function shell(root) {
 async function start(root) {
   /** @type {ReturnType<typeof shell> | undefined} */
   let app;
+  if (inBrowser) await undoHardReload().catch(console.warn);
   model.about = await about();
   await unlock(root);
+  // A device without its cache can tell nothing until it has reached the cluster.
+  const waiting = card("Not up to date", h("p", "", "Connecting and catching up…"));
+  setTimeout(() => root.childElementCount || fill(root, waiting), OFFLINE_AFTER_MS);
   let join = () => {};
   /** @param {boolean} member */
   const open = async (member) => {

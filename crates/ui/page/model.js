@@ -14,6 +14,8 @@ export const model = {
   profiles: new Map(),
   /** The name of the chat that is open, or an empty one. */
   open: "",
+  /** Whether what the device missed while it was away may be yet to be drawn. */
+  isCatchingUp: false,
   about: /** @type {import("./types").About} */ ({ command: "lanternpost ui" }),
 };
 

@@ -3,6 +3,7 @@
 import { button, notice, toast } from "./dom.js";
 
 const SCRIPT = "/sw.js";
+const RELOADED = "undid a hard reload";
 const FIRST_PAUSE_MS = 2000;
 const LONGEST_PAUSE_MS = 15 * 60_000;
 
@@ -12,6 +13,26 @@ let registration;
 /** The service worker, once it runs. */
 export function serviceWorker() {
   return registration?.active ? registration : undefined;
+}
+
+/**
+ * A hard reload takes the page's files from the host, while its worker still gets the kept ones, which
+ * may be of another version. A plain reload makes them one again.
+ */
+export async function undoHardReload() {
+  const workers = navigator.serviceWorker;
+  const [arrival] = /** @type {PerformanceNavigationTiming[]} */ (
+    performance.getEntriesByType("navigation")
+  );
+  if (!workers || arrival?.type !== "reload") return;
+  const hasTried = sessionStorage.getItem(RELOADED);
+  sessionStorage.removeItem(RELOADED);
+  if (hasTried || workers.controller) return;
+  const found = await workers.getRegistration();
+  if (found?.active?.state !== "activated" || workers.controller) return;
+  sessionStorage.setItem(RELOADED, "yes");
+  location.reload();
+  await new Promise(() => {});
 }
 
 export async function keepOffline() {

@@ -3,7 +3,7 @@
 import { all } from "./api.js";
 import { h, readAgain, reconcile } from "./dom.js";
 import { changeNode, messageNode, place, rows } from "./message.js";
-import { canWriteIn, chatNamed, model } from "./model.js";
+import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 
 /** @typedef {import("./types").Message} Message */
 
@@ -94,16 +94,23 @@ export class Timeline {
 
   /** Shows the end, or the first unread message if the end would hide it. */
   open() {
-    return this.#inTurn(() => this.#showNew());
+    return this.#inTurn(() => this.#showNew(model.isCatchingUp));
   }
 
-  async #showNew() {
+  /** @param {boolean} mayHaveNews Whether messages may have come since the chats were listed. */
+  async #showNew(mayHaveNews) {
     this.#opening = true;
     try {
-      await this.#showEnd(true);
+      const messages = await this.#read({ last: STEP });
+      if (mayHaveNews) {
+        await loadChats();
+        this.#firstNew = chatNamed(this.chat)?.first_unread ?? this.#firstNew;
+      }
+      this.#drawEnd(messages);
       const line = this.list.querySelector(".new")?.getBoundingClientRect();
       const inSight = line && line.top >= this.node.getBoundingClientRect().top;
-      if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
+      const isRead = mayHaveNews && !chatNamed(this.chat)?.unread;
+      if (this.#firstNew !== null && !inSight && !isRead) await this.#showAround(this.#firstNew);
     } finally {
       this.#opening = false;
     }
@@ -144,7 +151,7 @@ export class Timeline {
       const first = this.messages[0];
       if (document.hidden) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
       // No one is reading along, so the window must not move past what is unread.
-      if (document.hidden && this.atEnd) return this.#showNew();
+      if ((document.hidden || model.isCatchingUp) && this.atEnd) return this.#showNew(true);
       if (this.atEnd || !first) return this.#showEnd(false);
       const most = Math.min(MOST, this.messages.length + STEP);
       const messages = await this.#read({ after: first.seq - 1, first: most });
@@ -160,6 +167,14 @@ export class Timeline {
       this.#hasNewer = true;
       return;
     }
+    const skipsSome =
+      messages.length === STEP && (messages[0]?.seq ?? 0) > (this.messages.at(-1)?.seq ?? 0);
+    if (!force && skipsSome) await this.#showNew(true);
+    else this.#drawEnd(messages);
+  }
+
+  /** @param {Message[]} messages The last ones. */
+  #drawEnd(messages) {
     [this.#hasOlder, this.#hasNewer] = [messages.length === STEP, false];
     this.#draw(messages);
     this.node.scrollTop = this.node.scrollHeight;

@@ -45,7 +45,10 @@ async function start({ id, ended, key, module }) {
   const isNew = store.is_empty();
   try {
     if (!(await store.find_key())) return announce({ phase: "lost" });
-    device = await store.start(key, id, ended);
+    device = await store.start(undefined, id, ended);
+    // A tab can still hold the key of a passphrase that has been removed.
+    if (device) key = undefined;
+    else device = await store.start(key, id, ended);
   } catch (error) {
     if (!isNew) throw error;
     await store.erase();

@@ -1,7 +1,7 @@
 // A real cluster, real devices, and a real browser on their pages.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -124,6 +125,16 @@ export class Stage {
   run(home, args, input = "") {
     const options = { env: this.#env, input, maxBuffer: 1 << 30 };
     return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+  }
+
+  /**
+   * As `run`, for a command that needs a server of this process.
+   * @param {string} home
+   * @param {string[]} args
+   */
+  async runBeside(home, args) {
+    return (await promisify(execFile)(PROGRAM, [...this.#home(home), ...args], { env: this.#env }))
+      .stdout;
   }
 
   /**

@@ -62,6 +62,8 @@ export class Site extends Stage {
   url = "";
   /** How long bytes take between a browser and a front, each way. */
   delayMs = 0;
+  /** @type {"" | "answers" | "all"} What the line loses in silence, until it is next cut or mended. */
+  swallows = "";
   /** Whether the app is exported with the cluster's link. */
   namesCluster = true;
   push = new PushService();
@@ -152,7 +154,9 @@ export class Site extends Stage {
     const carry = (from, to) => {
       /** @param {() => unknown} act */
       const late = (act) => (this.delayMs ? setTimeout(act, this.delayMs) : act());
-      from.on("data", (bytes) => late(() => to.write(bytes)));
+      const isLost = () =>
+        this.swallows === "all" || (this.swallows === "answers" && from === front);
+      from.on("data", (bytes) => isLost() || late(() => to.write(bytes)));
       from.on("close", () => late(() => to.destroy())).on("error", () => {});
     };
     carry(caller, front);
@@ -169,6 +173,7 @@ export class Site extends Stage {
   /** @param {boolean} isCut Whether browsers are to reach no front. They still reach the files. */
   cutOff(isCut) {
     this.#isCut = isCut;
+    this.swallows = "";
     for (const caller of this.#callers) caller.destroy();
     this.#callers.clear();
   }
