@@ -45,10 +45,14 @@ impl App {
         if more.0.is_empty() { Ok(()) } else { Row::update(&self.device, &key(chat), add).await }
     }
 
-    /// A message that was set aside has been printed, as have its sender's earlier ones.
-    pub(crate) async fn note_revealed(&self, message: &Message) -> Result<(), Error> {
+    /// A message that was set aside has been printed, as have its sender's from the `seq` `since` on.
+    pub(crate) async fn note_revealed(&self, message: &Message, since: u64) -> Result<(), Error> {
         let forget = |all: &mut Hidden| {
-            all.0.retain(|device, span| (*device, span.last.0) != (message.device, message.seq));
+            if let Some(span) = all.0.get_mut(&message.device).filter(|it| it.last.0 == message.seq)
+            {
+                span.last.0 = since.saturating_sub(1);
+            }
+            all.0.retain(|_, span| span.first <= span.last.0);
             Ok(())
         };
         Row::update(&self.device, &key(message.chat), forget).await

@@ -192,16 +192,18 @@ impl Reader<'_> {
             while !out.is_stopped() {
                 let (before, next) = (all.clone(), left.next());
                 all.remove(&account);
-                all.extend(left.peek().map(|&next| (account, Passed { next, ..from })));
+                all.extend(left.peek().map(|&(next, _)| (account, Passed { next, ..from })));
                 let (mut line, mut revealed) = (None, None);
-                if let Some((position, last)) = next.zip(last.as_ref()) {
+                if let Some(((position, since), last)) = next.zip(last.as_ref()) {
                     for message in self.inbox(position - 1, 1).await? {
                         line = self.line(&mut index, &message, (last, &all)).await?;
-                        revealed = shown.is_some().then_some(message);
+                        revealed = shown.is_some().then_some((message, since));
                     }
                 }
                 // As with the home's place, a line is taken before it is printed.
-                shown.iter().try_for_each(|it| it.set_printing(line.as_ref().and(next)))?;
+                shown
+                    .iter()
+                    .try_for_each(|it| it.set_printing(line.as_ref().and(next).map(|it| it.0)))?;
                 let is_taken = self.go_by(&all, &mut list, shown.as_mut()).await?;
                 let line = line.filter(|_| is_taken).map(|it| (it, None));
                 let printed = out.deliver(Vec::from_iter(line)).await;
@@ -210,8 +212,8 @@ impl Reader<'_> {
                 }
                 shown.iter().try_for_each(|it| it.set_printing(None))?;
                 printed?;
-                if let Some(message) = revealed.filter(|_| is_taken) {
-                    self.app.note_revealed(&message).await?;
+                if let Some((message, since)) = revealed.filter(|_| is_taken) {
+                    self.app.note_revealed(&message, since).await?;
                 }
                 if !is_taken || left.peek().is_none() {
                     break;
@@ -235,13 +237,14 @@ impl Reader<'_> {
 
     /// The positions of the account's messages that are still to be printed, up to `place`.
     /// Each is judged by how things stood when it was saved, so that no later answer hides it.
+    /// It comes with the `seq` from which none of its device's messages in that chat stays hidden.
     async fn passed_over(
         &self,
         index: &Index,
         account: AccountId,
         Passed { first: mut from, next }: Passed,
         place: u64,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<(u64, u64)>, Error> {
         let (settings, direct) =
             (index.settings(), ChatId::direct(&self.app.me().await?.account, &account));
         let ended_ms = match settings.people.get(&account).filter(|_| !settings.blocks(&account)) {
@@ -258,6 +261,7 @@ impl Reader<'_> {
         let (mut muted, mut found, mut hidden) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
         let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
+        let mut runs = BTreeMap::new();
         while from <= place {
             let page = self.inbox(from - 1, BATCH).await?;
             let Some(last) = page.last() else { break };
@@ -274,13 +278,17 @@ impl Reader<'_> {
                     || message.at_ms >= ended_ms
                     || message.seq < muted_to && !was_accepted(message)
                 {
-                    found.push(message.position);
-                } else if !message.is_repair && message.former_seqs.is_empty() {
+                    let since = runs.entry((message.chat, message.device)).or_insert(message.seq);
+                    found.push((message.position, *since));
+                    continue;
+                }
+                runs.remove(&(message.chat, message.device));
+                if !message.is_repair && message.former_seqs.is_empty() {
                     hidden.insert((message.chat, message.id));
                 }
             }
         }
-        found.retain(|position| *position >= next);
+        found.retain(|(position, _)| *position >= next);
         Ok(found)
     }
 }

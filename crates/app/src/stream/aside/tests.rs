@@ -325,3 +325,25 @@ async fn a_reader_that_is_stopped_amid_an_unblock_prints_no_edit_of_a_hidden_mes
         assert_eq!(texts, ["other", "3", "4", "5"]);
     }
 }
+
+#[tokio::test]
+async fn an_edit_that_an_unblock_prints_leaves_earlier_messages_hidden() {
+    let on = crate::Target { seq: 1, id: MessageId([99; 16]) };
+    let edit = Note::Mark { on, kind: MarkKind::Edit, value: "edited".into() };
+    let inbox = vec![
+        setting(1, ContactStatus::Blocked),
+        in_group(CYDS_GROUP, BOB, 2, "hidden"),
+        Message { chat: CYDS_GROUP, ..message(BOB, 3, edit.into()) },
+        message(BOB, 4, "one".into()),
+        message(BOB, 5, "two".into()),
+    ];
+    let (home, all) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(inbox)));
+    let app = app_with(home.path(), all.clone());
+    read_at_most(&app, None, usize::MAX).await;
+    all.lock().unwrap().push(setting(6, ContactStatus::Stranger));
+    read_at_most(&app, None, usize::MAX).await;
+    for (chat, expected) in [(CYDS_GROUP, vec![(2, 2)]), (ChatId::direct(&ME, &BOB), vec![])] {
+        let spans = app.hidden(chat).await.unwrap().0.into_values();
+        assert_eq!(Vec::from_iter(spans.map(|it| (it.first, it.last.0))), expected);
+    }
+}
