@@ -159,7 +159,8 @@ async fn run(
     command: Command,
     answer: impl Fn(Ask) -> Result<Reply, Error> + std::marker::Send + Sync + 'static,
 ) -> (Result<Outcome, Error>, String) {
-    let mut app = App { syncs: true, ..model::app(Path::new("unused"), answer) };
+    let home = tempfile::tempdir().unwrap();
+    let mut app = App { syncs: true, ..model::app(home.path(), answer) };
     app.device = Device::new(Outage(app.device.clone()), app.device.pulse(), App::TIMEOUT);
     let (out, mut lines) = Out::channel();
     let printing = async {
@@ -299,4 +300,15 @@ async fn known_issue_a_setting_outlasts_its_timeout_if_only_a_later_step_lacks_i
     .await;
     assert!(outcome.is_err());
     assert!(began.elapsed() < App::TIMEOUT * 3 / 2, "it outlasted its timeout");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_profile_is_set_although_an_unrelated_shard_fails_the_sync() {
+    let set = serde_json::from_str(r#"{"profile": {"set": {"name": "Ada"}}}"#).unwrap();
+    let (outcome, _) = run(set, |command| match command {
+        Ask::Sync => Err(Error::NotCurrent),
+        command => with_team(command),
+    })
+    .await;
+    assert_eq!(outcome, Ok(Outcome::Done));
 }

@@ -26,8 +26,15 @@ impl App {
         let line = match command {
             ProfileCommand::Set(new) => {
                 let settings = settings_of(new).await?;
-                despite_held(self.catch_up(out).await)?;
+                let has_synced = match despite_held(self.catch_up(out).await) {
+                    Err(Error::NotCurrent) if self.are_settings_soon_current().await => false,
+                    synced => synced.map(|()| true)?,
+                };
                 self.change_profile(settings).await?;
+                if !has_synced {
+                    // The next sync may find more conversations that are to be told.
+                    self.owe_profile().await?;
+                }
                 Line::Profile(self.profile(&self.index().await?, None).await?)
             }
             ProfileCommand::List => {
@@ -53,6 +60,11 @@ impl App {
             }
         };
         out.finish([line]).await
+    }
+
+    async fn are_settings_soon_current(&self) -> bool {
+        let hurried = self.device.with_timeout(self.device.timeout() / 10);
+        self.read_settings_by(&hurried).await.is_ok_and(|read| read.is_current)
     }
 
     /// This account's comes first. A stranger's has no picture until the user has written to them.

@@ -74,10 +74,15 @@ impl App {
         Ok(())
     }
 
-    async fn store_and_send(&self, settings: Vec<Setting>) -> Result<(), Error> {
+    pub(super) async fn owe_profile(&self) -> Result<(), Error> {
         let (mut row, _) = Row::read::<Sending>(&self.device, ROW).await?;
         row.replace(&self.device, &Sending { is_owed: true, ..Sending::default() }, Vec::new())
-            .await?;
+            .await
+            .map(drop)
+    }
+
+    async fn store_and_send(&self, settings: Vec<Setting>) -> Result<(), Error> {
+        self.owe_profile().await?;
         for setting in settings {
             self.store(setting).await?;
         }
