@@ -1,50 +1,14 @@
 //! The followers that shards wait for after a reboot, and retiring them.
 
-use std::collections::BTreeMap;
-use std::fmt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use lanternpost_replica::BackupFolder;
-use lanternpost_server::control::{Order, Report};
+use lanternpost_server::control::Order;
 use lanternpost_server::files;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterStatus, ORDER_TIMEOUT, Operator};
-
-/// A backup that has followed the cluster, and has not been retired.
-#[derive(Clone, Debug, Serialize)]
-pub struct FollowerStatus {
-    /// Its folder.
-    #[serde(flatten)]
-    pub folder: BackupFolder,
-    /// Whether any node has heard from it lately.
-    pub running: bool,
-}
-
-impl FollowerStatus {
-    pub(super) fn of<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Self> {
-        let mut all = BTreeMap::<_, bool>::new();
-        for (folder, is_heard) in reports.flat_map(|report| &report.followers) {
-            *all.entry(folder.clone()).or_default() |= is_heard;
-        }
-        all.into_iter().map(|(folder, running)| Self { folder, running }).collect()
-    }
-}
-
-impl fmt::Display for FollowerStatus {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let path = &self.folder.path;
-        match self.running {
-            true => write!(f, "a follower of {path:?} runs"),
-            false => write!(
-                f,
-                "a follower of {path:?} is silent, and shards wait for it after a power cut: start it, \
-                 or if its folder is given up, run `cluster retire-backup {path:?}`"
-            ),
-        }
-    }
-}
+use super::{ClusterStatus, FollowerStatus, ORDER_TIMEOUT, Operator};
 
 const LAST_SERVED: &str = "last-served.json";
 /// A follower that runs is taken to have made a cut within this time.
