@@ -21,3 +21,7 @@ A process that finds the return in its first backlog now takes the first turn, i
 The test is `a_short_sync_passes_on_an_edit`. Seeds 24 and 27 agreed when they were run again on a busier machine, without the fix, which fits that cause.
 
 In seed 177 of 0.4.0, a restore lost a return, the deletion that was passed on, and a second leaving. The rebuilt device of that past member showed the text. It lacked what the backup lacked, so the story's model was wrong, and now knows that.
+
+## If no member has the change
+
+This stays open, and neither option was built. Handing each change to every newcomer, sealed for those who are out, would send all such changes again at each addition, and would not cover those who left under an earlier release. Asking past members in their one-to-one chats would tell them of the return, and needs new kinds of entry.

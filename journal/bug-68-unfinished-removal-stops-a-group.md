@@ -39,7 +39,7 @@ be able to read it in the first history (P5), and must not in the second (P6). O
 ## Vouching
 The device can't tell the two histories apart, but its user can ask the admin. The refusal names those in doubt, and `group vouch` with all of those names writes a key record that seats them. That is the record that any member who saw the change
 would write, so it frees the others too, and needs no new format. The names are required so that no one is let in unseen. The test is `a_member_ends_the_wait_for_an_unfinished_removal_by_vouching_for_all_whom_it_added`.
-For a change from before 0.4.0 the device can't name those in doubt, and takes no such word. The page has no control for it yet.
+In a group with no facts yet, those in doubt are all whom the old changes that no one has built on have added. The test is `a_member_can_vouch_for_an_old_addition`. An old change that only removed someone leaves no one to name, and still waits. The page has no control for it yet.
 
 ## A test that raced
 `a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished` failed on one seed of 600, number 385. The removal was sent 10 ms after the change of members.

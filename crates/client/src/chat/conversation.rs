@@ -600,7 +600,9 @@ impl Conversation {
         self.send(cx, around);
         let is_read = self.log.is_caught_up()
             && !self.members.is_behind()
-            && !self.holds.contains(Waiter::Roster(self.chat));
+            && !self.holds.contains(Waiter::Roster(self.chat))
+            && self.holds.hinted_chains().is_empty()
+            && self.holds.unhinted().all(|is_reported| is_reported);
         let owed = match (self.repair.missed.is_idle(), is_read) {
             (true, true) => Owed::Nothing,
             (true, false) => Owed::Unknown,

@@ -410,3 +410,57 @@ fn an_edit_that_was_passed_on_under_0_4_0_is_handed_out_once_after_the_update() 
         world.stop(cyd);
     }
 }
+
+/// Keeps the messages of `chat` from `who` until the filter is replaced.
+fn stall(world: &mut World, who: Who, chat: ChatId) {
+    world.filter(move |reader, frame| match frame {
+        Frame::Up(lanternpost_wire::Call { request: Request::Read(read), .. })
+            if reader == who && read.chat == chat =>
+        {
+            Verdict::Hold
+        }
+        frame => {
+            let backlog = fetched(frame).filter(|_| reader == who);
+            backlog.into_iter().for_each(|all| all.retain(|it| it.entry.chat != chat));
+            Verdict::Pass
+        }
+    });
+}
+
+#[test]
+fn an_addition_waits_for_a_deletion_that_follows_a_backlog_elsewhere() {
+    for has_reacted in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = club(53);
+        world.say(bob, "club", "secret");
+        world.chat(ada, remove(chat, "cyd"));
+        if has_reacted {
+            mark(&mut world, ada, chat, 1, "+");
+        }
+        world.stop(ada);
+        let direct = world.say(bob, "@ada", "first").chat;
+        let deletion = mark(&mut world, bob, chat, 2, "");
+        world.stop(bob);
+        stall(&mut world, ada, direct);
+        world.restart(ada);
+        world.after(700, |world| {
+            world.filter(|_, _| Verdict::Pass);
+            world.release();
+        });
+        world.chat(ada, add(chat, "cyd"));
+        world.crash(ada);
+        world.sync(cyd);
+        assert!(held(&mut world, cyd, chat).contains(&deletion), "{has_reacted}");
+    }
+}
+
+#[test]
+#[should_panic = "it waits for the second reading"]
+fn known_issue_an_updated_home_is_current_before_it_has_read_a_group_again() {
+    let (mut world, [_, cyd], chat, _) = after_a_return();
+    world.stop(cyd);
+    make_cache_0_4_0s(&mut world, cyd, chat);
+    stall(&mut world, cyd, chat);
+    world.restart(cyd);
+    let synced = world.call(cyd, lanternpost_client::Command::Sync);
+    assert!(synced.is_ok(), "it waits for the second reading");
+}

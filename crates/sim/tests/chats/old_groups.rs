@@ -352,3 +352,27 @@ fn an_old_return_outlasts_a_restore_and_an_admins_device_that_saw_only_the_remov
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
 }
+
+#[test]
+fn a_member_can_vouch_for_an_old_addition_whose_devices_removal_is_unfinished() {
+    use lanternpost_client::Command;
+    let (mut world, [phone, bob], old @ OldGroup(chat)) = OldGroup::club(23);
+    let (laptop, cyd) = (world.link(&[phone]), world.sign_up("cyd").0);
+    world.crash(bob);
+    old.add(&mut world, phone, cyd);
+    world.crash(cyd);
+    super::held::remove_without_cuts(&mut world, laptop, phone);
+    world.crash(laptop);
+    world.rebuild(bob);
+    let vouch = |name: &str| {
+        let people = vec![Person::Name(name.into())];
+        Command::Chat(ChatCommand::Vouch { chat: chat.into(), people })
+    };
+    assert!(matches!(world.send(bob, &chat.to_string(), "early").status, SendStatus::Refused(_)));
+    assert!(world.call(bob, vouch("ada")).is_err_and(|why| why.to_string().contains("@cyd")));
+    world.call(bob, vouch("cyd")).expect("it is saved");
+    world.say(bob, &chat.to_string(), "still here");
+    world.restart(cyd);
+    world.run_for(2_000);
+    assert_eq!([cyd, phone].map(|who| world.shown(who).len()), [1, 0]);
+}

@@ -165,7 +165,7 @@ impl Missed {
             return;
         }
         db.put(key, &Tagged(Row { absent, is_deletion, disclosure }));
-        self.compared = 0;
+        (self.compared, self.next_try_ms) = (0, None);
     }
 
     /// Someone has passed an amendment to those with a seat in `generation`.

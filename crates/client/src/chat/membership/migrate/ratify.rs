@@ -1,5 +1,8 @@
 //! Old key records that changed the members on one device's word (D2). They are judged as facts are.
 
+use std::collections::BTreeSet;
+
+use lanternpost_identity::AccountId;
 use lanternpost_wire::{KeyRecord, Origin};
 
 use crate::Ctx;
@@ -41,6 +44,13 @@ impl MemberState {
             }
         }
         None
+    }
+
+    /// Those whom such changes have brought in, if the group has no facts yet.
+    pub fn old_newcomers(&self) -> Option<BTreeSet<AccountId>> {
+        let added = self.roster.unratified.iter().flat_map(|change| &change.added).copied();
+        Some(BTreeSet::from_iter(added))
+            .filter(|it| !it.is_empty() && self.roster.facts().is_none())
     }
 }
 
