@@ -139,8 +139,10 @@ impl Sender<'_> {
         };
         let is_open = |it: &AccountId| state.is_member(it) && !vouched.contains(it);
         // An old change may also have removed someone, so only the user's word lets it pass.
-        let old =
-            self.members.old_newcomers().filter(|all| all.iter().any(|it| state.is_member(it)));
+        let old = self
+            .members
+            .old_newcomers(&cx.db)
+            .filter(|all| all.iter().any(|it| state.is_member(it)));
         let staying =
             doubt.accounts.or(old).map(|all| Vec::from_iter(all.into_iter().filter(is_open)));
         let remedy = match staying {

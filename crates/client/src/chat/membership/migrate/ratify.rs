@@ -11,6 +11,7 @@ use crate::chat::common::facts::{Author, AuthorStatus};
 use crate::chat::keys::generation::Generation;
 use crate::chat::membership::roster::{Roster, UnratifiedChange};
 use crate::chat::membership::{MemberState, Warrant};
+use crate::storage::Db;
 
 impl MemberState {
     /// The latest such change by an out device for which there is no `warrant`.
@@ -46,9 +47,15 @@ impl MemberState {
         None
     }
 
-    /// Those whom such changes have brought in, if the group has no facts yet.
-    pub fn old_newcomers(&self) -> Option<BTreeSet<AccountId>> {
-        let added = self.roster.unratified.iter().flat_map(|change| &change.added).copied();
+    /// Those whom such changes have brought in after this account, if the group has no facts yet.
+    pub fn old_newcomers(&self, db: &Db) -> Option<BTreeSet<AccountId>> {
+        let (roster, first_seq) = (&self.roster, self.record(db, self.roster.first)?.seq);
+        let has_stayed = |it: &AccountId| {
+            (roster.first..=roster.generation).all(|generation| roster.had_seat(it, generation))
+                && self.latest(db, it).is_some_and(|latest| latest.first_seq <= first_seq)
+        };
+        let added = roster.unratified.iter().flat_map(|change| &change.added).copied();
+        let added = added.filter(|it| !has_stayed(it));
         Some(BTreeSet::from_iter(added))
             .filter(|it| !it.is_empty() && self.roster.facts().is_none())
     }
