@@ -113,7 +113,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 65 | [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md) | fixed |  |
 | 66 | [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md) | fixed |  |
 | 67 | [With one shard down, traffic elsewhere kept commands waiting for ever](bug-67-live-traffic-renews-the-wait.md) | fixed |  |
-| 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send until its user vouches: *impossible*. No one can vouch for a change from before 0.4.0: *not reached*. |
+| 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send until its user vouches: *impossible*. No one can vouch for a mere removal from before 0.4.0: *not reached*. |
 | 69 | [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md) | fixed |  |
 | 70 | [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md) | fixed |  |
 | 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |
