@@ -6,17 +6,8 @@ use futures_util::{StreamExt, stream};
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_store::FileEvent;
 
-use crate::service::COPIES;
+use crate::service::{COPIES, Shown};
 use crate::{Call, FileService, LogEnds, PieceName, Reply};
-
-/// What one run of such a home has shown of one shard. The next question goes on from here.
-#[derive(Default)]
-pub(crate) struct Shown {
-    run: u32,
-    /// A position in the file log.
-    until: u64,
-    later: BTreeSet<PieceName>,
-}
 
 impl FileService {
     /// Whether this `run` of `home` has shown all that this node can give, up to these positions.

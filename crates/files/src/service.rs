@@ -10,7 +10,6 @@ use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
-use crate::old_homes::Shown;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
@@ -115,6 +114,15 @@ pub(crate) enum Loss {
     Missing,
     /// The bucket lists it and fails to read it, which may be damage or an outage.
     Unreadable,
+}
+
+/// What one run of a home of 0.4.0 has shown of one shard. The next question goes on from here.
+#[derive(Default)]
+pub(crate) struct Shown {
+    pub(crate) run: u32,
+    /// A position in the file log.
+    pub(crate) until: u64,
+    pub(crate) later: BTreeSet<PieceName>,
 }
 
 impl State {
