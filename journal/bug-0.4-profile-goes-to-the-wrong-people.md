@@ -6,8 +6,8 @@
 
 **Cause.** Every entry of the account counted as writing. The members were checked before the send, and not as it was sealed. A blank profile was never sent to a conversation that had been told of no other.
 
-**Fix.** A reaction is not writing. Refusing it would have broken bots that react to strangers. The device checks the members as it seals a picture, and the next sync sends the name alone. An account that has ever had a profile also sends a blank one.
+**Fix.** A reaction sends no profile, although it [still accepts the request](bug-new-reaction-leaves-a-request-half-accepted.md). Refusing it would have broken bots that react to strangers. The device checks the members as it seals a picture, and the next sync sends the name alone. An account that has ever had a profile also sends a blank one.
 
-**Test.** `a_reaction_accepts_no_request_and_sends_no_profile`, `no_picture_reaches_a_shunned_account_that_joins_while_it_waits` and `a_removed_profile_leaves_someone_who_was_away_once_they_share_any_chat`.
+**Test.** `a_reaction_accepts_a_request_but_sends_no_profile`, `no_picture_reaches_a_shunned_account_that_joins_while_it_waits` and `a_removed_profile_leaves_someone_who_was_away_once_they_share_any_chat`.
 
 **Cost.** One quiet entry in each new chat of an account that has removed its profile. The store can't tell a reaction from a text, so one still lifts its limits on that stranger.

@@ -124,14 +124,15 @@ async fn a_group_is_told_again_only_for_new_members_and_a_forged_profile_is_not_
 }
 
 #[test]
-fn a_reaction_accepts_no_request_and_sends_no_profile() -> Result<()> {
+fn a_reaction_accepts_a_request_but_sends_no_profile() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     alice.run(&["profile", "set", "--name", "Alice"])?.done()?;
     let id = bob.send("@alice", "hello")?;
     alice.run(&["react", "@bob", &id])?.done()?;
     alice.run(&["react", "@bob", &id, "👎"])?.done()?;
     alice.run(&["sync"])?.done()?;
-    assert_eq!(alice.run(&["requests"])?.done()?.column("chat").len(), 1);
+    // The store, and devices of 0.4.0, take it as accepted too.
+    assert_eq!(alice.run(&["requests"])?.done()?.column("chat").len(), 0);
     assert_eq!(seen(&bob, "alice")?, (String::new(), false));
     Ok(())
 }

@@ -493,7 +493,7 @@ pub struct ChatInfo {
     pub members: Vec<ChatMember>,
     /// Whether this account has left or been removed. Its history stays readable.
     pub left: bool,
-    /// Whether any device of this account has sent a message there, other than a reaction.
+    /// Whether any device of this account has sent a message or a reaction there.
     pub answered: bool,
     /// The [`Message::seq`] of its latest message, or zero.
     pub last_seq: u64,

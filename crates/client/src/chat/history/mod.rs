@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use self::ids::Ids;
 use self::own_texts::{OwnText, TextDigest};
 use crate::api::chat::{ChatEvent, Content, Message};
-use crate::api::content::Amendment;
 use crate::chat::common::facts;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::{Channel, Ratchet};
@@ -320,8 +319,8 @@ impl History {
         let (at, is_late) = (self.place(cx, log, stored), arrival == Arrival::Late);
         let is_history = !is_late && (arrival == Arrival::Overtaken || log.is_history(stored));
         log.note_message(at.seq, stored);
-        let is_reaction = || matches!(&text, Text::Envelope(it) if Amendment::of(it).is_some_and(|it| it.is_reaction));
-        log.answered |= entry.account == cx.me().account && !is_reaction();
+        // A reaction counts, since it does at the store.
+        log.answered |= entry.account == cx.me().account;
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
         let (at_ms, former_seqs) = (stored.at_ms, Vec::new());
         let mut row = Row {
