@@ -105,6 +105,12 @@ impl App {
         let mut seen = Seen::of(&received, newest.seq);
         passed.iter().for_each(|it| seen.stop_at(it.device, it.seq - 1));
         hidden.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
+        // No reader has noted as hidden what came to this cache as history.
+        let is_unnoted = |it: &Message| settings.blocks(&it.account) && !is_printed(&it);
+        if recent.len() == WINDOW || recent.iter().filter(is_unread).any(is_unnoted) {
+            let blocked = blocked_and_unread(&self.index().await?, chat, &marks).await?;
+            blocked.0.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
+        }
         self.keep_mark(&info, newest.seq, &seen).await?;
         let in_reach = timeout(SEND_PATIENCE, self.check_settings_in_reach()).await;
         in_reach.unwrap_or(Err(Error::Unreachable))?;
@@ -143,6 +149,18 @@ impl App {
         Ok(ask_chat!(self.device, read => Messages).await?.pop())
     }
 
+    /// Notes messages that a block or a crash has kept a reader from printing.
+    pub(crate) async fn note_unprinted(&self, messages: Vec<&Message>) -> Result<(), Error> {
+        let mut all = BTreeMap::<_, Hidden>::new();
+        for it in messages {
+            all.entry(it.chat).or_default().add(it.account, it.device, (it.seq, it.at_ms));
+        }
+        for (chat, hidden) in &all {
+            self.note_hidden(*chat, hidden).await?;
+        }
+        Ok(())
+    }
+
     /// Notes what `history` has printed from `start`, for [`App::mark_printed`].
     pub(crate) async fn note_printed(
         &self,
@@ -150,20 +168,9 @@ impl App {
         (start, mut seen): Printed,
     ) -> Result<(), Error> {
         let (chat, marks) = (info.chat, self.read_marks(info).await?);
-        let mut walk = Walk::newest_first(chat);
-        let Some(first) = unread(index, walk.clone(), &marks).await?.first else { return Ok(()) };
-        let mut hidden = Hidden::default();
-        'walk: while let Some(page) = walk.next(index).await? {
-            for post in page.posts().rev() {
-                let (author, at) = (post.author(), (post.at().seq, post.at_ms()));
-                if marks.cover_all(at) {
-                    break 'walk;
-                }
-                if index.blocks(&author.account) && !marks.cover(&author.device, at) {
-                    hidden.add(author.account, author.device, at);
-                }
-            }
-        }
+        let walk = Walk::newest_first(chat);
+        let Some(first) = unread(index, walk, &marks).await?.first else { return Ok(()) };
+        let hidden = blocked_and_unread(index, chat, &marks).await?;
         self.note_hidden(chat, &hidden).await?;
         hidden.0.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
         let printed = (if start <= first { 0 } else { start }, seen);
@@ -233,6 +240,26 @@ impl App {
         let sent = self.send_to_self(self.versioned(setting).await?).await?;
         if sent.is_worth_repeating() { Err(Error::Unconfirmed) } else { sent.into_result() }
     }
+}
+
+async fn blocked_and_unread(
+    index: &Index,
+    chat: ChatId,
+    marks: &ReadMarks,
+) -> Result<Hidden, Error> {
+    let (mut walk, mut hidden) = (Walk::newest_first(chat), Hidden::default());
+    while let Some(page) = walk.next(index).await? {
+        for post in page.posts().rev() {
+            let (author, at) = (post.author(), (post.at().seq, post.at_ms()));
+            if marks.cover_all(at) {
+                return Ok(hidden);
+            }
+            if index.blocks(&author.account) && !marks.cover(&author.device, at) {
+                hidden.add(author.account, author.device, at);
+            }
+        }
+    }
+    Ok(hidden)
 }
 
 fn printed_key(chat: ChatId) -> Vec<u8> {

@@ -397,15 +397,19 @@ async fn print(
 }
 
 /// Names the messages at these positions, of which no more than a batch can have gone unprinted.
+/// No send then marks them as read, until `history` has printed them.
 async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Result<(), Error> {
     let after = (doubted.start() - 1).max(doubted.end().saturating_sub(BATCH as u64));
     let read = ChatCommand::Inbox { after, limit: BATCH };
-    let (all, index) = (ask_chat!(app.device, read => Messages).await?, app.index().await?);
-    let messages: Vec<_> = all
-        .into_iter()
-        .filter(|it| doubted.contains(&it.position) && !index.blocks(&it.account))
-        .map(|Message { id, chat, seq, .. }| Missed { id, chat, seq })
-        .collect();
+    let (mut all, index) = (ask_chat!(app.device, read => Messages).await?, app.index().await?);
+    all.retain(|it| doubted.contains(&it.position) && !index.blocks(&it.account));
+    let me = app.me().await?.account;
+    let can_be_unread = |it: &&Message| {
+        it.account != me && matches!(Note::parse(&it.content), None | Some(Note::Reply { .. }))
+    };
+    app.note_unprinted(Vec::from_iter(all.iter().filter(can_be_unread))).await?;
+    let messages: Vec<_> =
+        all.into_iter().map(|Message { id, chat, seq, .. }| Missed { id, chat, seq }).collect();
     let line = (!messages.is_empty()).then(|| (Event::Missed { messages }.into(), None));
     out.deliver(line.into_iter().collect()).await
 }

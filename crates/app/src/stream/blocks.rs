@@ -3,7 +3,6 @@
 //! They are in the settings. But no command calls a block or its end done before the account's
 //! shard has been told too, so that shard can stand in while the settings are out of reach.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternpost_client::{Error, Message};
@@ -11,7 +10,6 @@ use lanternpost_platform::Instant;
 
 use super::Reader;
 use crate::Event;
-use crate::hidden::Hidden;
 use crate::index::Index;
 
 /// How long settings that were out of reach a moment ago get to answer.
@@ -25,14 +23,8 @@ impl Reader<'_> {
 
     /// Notes the messages that blocks hide, before the home's place moves past them.
     pub(super) async fn note_hidden(&self, index: &Index, batch: &[Message]) -> Result<(), Error> {
-        let mut all = BTreeMap::<_, Hidden>::new();
-        for it in batch.iter().filter(|it| self.own.is_none() && index.blocks(&it.account)) {
-            all.entry(it.chat).or_default().add(it.account, it.device, (it.seq, it.at_ms));
-        }
-        for (chat, hidden) in &all {
-            self.app.note_hidden(*chat, hidden).await?;
-        }
-        Ok(())
+        let hidden = batch.iter().filter(|it| self.own.is_none() && index.blocks(&it.account));
+        self.app.note_unprinted(Vec::from_iter(hidden)).await
     }
 
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that

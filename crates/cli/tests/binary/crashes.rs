@@ -251,6 +251,14 @@ fn messages_that_a_restart_of_the_computer_leaves_in_doubt_are_named() -> Result
     assert_eq!(told.last()?["messages"][0]["id"], id);
     restart()?;
     assert!(bob.run(&["sync"])?.done()?.lines.is_empty());
+
+    let unread_after_an_answer = || -> Result<_> {
+        bob.send("@alice", "an answer")?;
+        Ok(bob.run(&["export", "@alice"])?.done()?.lines[0]["unread"].as_u64())
+    };
+    assert_eq!(unread_after_an_answer()?, Some(1));
+    bob.run(&["history", "@alice"])?.done()?;
+    assert_eq!(unread_after_an_answer()?, Some(0));
     Ok(())
 }
 

@@ -212,3 +212,25 @@ fn a_block_neither_hides_a_deletion_for_good_nor_lets_a_send_read_what_it_hides(
     assert_eq!((is_told, unread), (true, Some(1)));
     Ok(())
 }
+
+#[test]
+fn a_send_from_a_cache_that_was_built_during_a_block_reads_nothing_hidden() -> Result<()> {
+    // The second is more than a send looks at.
+    for shown in [1, 300] {
+        let World { stage, alice, bob, .. } = world()?;
+        let (carol, _) = stage.sign_up("carol", "carol")?;
+        let created = bob.run(&["group", "create", "club", "alice", "carol"])?.done()?;
+        let club = created.field("chat")?;
+        bob.run(&["block", "alice"])?.done()?;
+        alice.send(club, "hidden")?;
+        bob.run(&["sync"])?.done()?;
+        fs::remove_dir_all(bob.dir.join("cache"))?;
+        bob.run(&["sync"])?.done()?;
+        send_all(&carol, club, &crate::numbered("shown", shown))?;
+        assert_eq!(bob.texts(&["sync"])?.len(), shown);
+        bob.send(club, "an answer")?;
+        bob.run(&["unblock", "alice"])?.done()?;
+        assert_eq!(bob.run(&["export", club])?.done()?.lines[0]["unread"], 1, "after {shown}");
+    }
+    Ok(())
+}
