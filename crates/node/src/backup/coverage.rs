@@ -165,6 +165,20 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "it waits for a later start")]
+    fn known_issue_a_change_does_not_wait_for_a_follower_that_fails_at_each_start() {
+        let mut coverage = Coverage::default();
+        coverage.hear(1, Some(1), 0, STOPPED_MS);
+        coverage.saved(1, 0..1, 2, 100);
+        for (run, now_ms) in [(2, 0), (3, 2_000), (4, 4_000)] {
+            coverage.hear(run, None, now_ms, STOPPED_MS);
+            coverage.hear_folder(run, 2);
+        }
+        let verdict = coverage.verdict(&Wait { shards: vec![0], markers: 1, since_ms: 0 }, 5_000);
+        assert_eq!(verdict, Some(BackedUp::Yes), "it waits for a later start");
+    }
+
+    #[test]
     fn a_follower_that_keeps_up_does_not_hide_one_that_runs_and_is_behind() {
         let mut coverage = Coverage::default();
         for (run, began_ms) in [(1, 1_000), (2, 5_000)] {

@@ -28,8 +28,7 @@ pub(crate) struct Source {
     runs: BTreeMap<u64, Run>,
     /// The folders that have retired the others at their paths.
     has_replaced: Vec<BackupFolder>,
-    /// When each follower last spoke here.
-    spoke_ms: BTreeMap<BackupFolder, u64>,
+    speakers: BTreeMap<BackupFolder, Speaker>,
     /// By folder. After a start, `None` stands for a follower that has yet to speak.
     holds: BTreeMap<Option<u64>, Hold>,
 }
@@ -42,6 +41,32 @@ struct Run {
     seen_ms: u64,
     /// Its latest rounds, each with the count of markers and the time at which it began here.
     rounds: VecDeque<(u64, u64, u64)>,
+}
+
+/// The last run of a folder's follower that has spoken here.
+struct Speaker {
+    run: u64,
+    has_saved: bool,
+    /// From when it counts as running without a cut. It has to last a while if the run before it saved
+    /// none, since a follower that fails at each start still speaks.
+    counts_from_ms: u64,
+    spoke_ms: u64,
+}
+
+impl Speaker {
+    fn after(last: Option<&Self>, run: u64, has_saved: bool, now_ms: u64) -> Self {
+        let counts_from_ms = match last {
+            Some(last) if last.run == run => last.counts_from_ms,
+            Some(last) if !last.has_saved => now_ms + STOPPED_MS,
+            _ => now_ms,
+        };
+        Self { run, has_saved, counts_from_ms, spoke_ms: now_ms }
+    }
+
+    fn runs(&self, now_ms: u64) -> bool {
+        (self.has_saved || self.counts_from_ms <= self.spoke_ms)
+            && now_ms < self.spoke_ms + STOPPED_MS
+    }
 }
 
 struct Hold {
@@ -117,7 +142,7 @@ impl Source {
 
     /// The listed followers, each with whether it has spoken here lately.
     pub fn followers(&self, host: &Host, now_ms: u64) -> Vec<(BackupFolder, bool)> {
-        let is_heard = |it| self.spoke_ms.get(it).is_some_and(|at_ms| now_ms < at_ms + STOPPED_MS);
+        let is_heard = |it| self.speakers.get(it).is_some_and(|it| it.runs(now_ms));
         host.followers().listed().map(|it| (it.clone(), is_heard(it))).collect()
     }
 
@@ -201,8 +226,9 @@ impl Source {
             cx.host.expect_backup(UNLISTED_MS);
             if let Some(name) = name.filter(|_| cx.host.active_version() >= LISTS_FOLLOWERS) {
                 self.list(cx, &name, true);
+                let has_saved = self.runs[&run].marker.saved.is_some();
                 // With a cut from this run, and no shard that waits for them, it has all that they had.
-                if self.runs[&run].marker.saved.is_some()
+                if has_saved
                     && !self.has_replaced.contains(&name)
                     && (0..cx.shards()).all(|shard| cx.host.leader(shard).is_some())
                 {
@@ -210,7 +236,8 @@ impl Source {
                     replaced.iter().for_each(|old| self.list(cx, old, false));
                     self.has_replaced.push(name.clone());
                 }
-                self.spoke_ms.insert(name, cx.now_ms);
+                let speaker = Speaker::after(self.speakers.get(&name), run, has_saved, cx.now_ms);
+                self.speakers.insert(name, speaker);
             }
         }
         let run = self.runs.get(&run);

@@ -250,6 +250,30 @@ fn assert_old_machines_wait(machines: u16) {
 }
 
 #[test]
+fn a_follower_that_dies_before_each_first_cut_does_not_count_as_running() {
+    let mut world = World::with(9, Setup { shards: 1, ..Setup::default() });
+    world.sign_up("ada");
+    world.follow();
+    let _sound = world.set_follower_aside();
+    world.follow();
+    let folder = world.stop_following();
+    let running = |world: &World| {
+        [1, 2, 3].map(|id| world.node(id).unwrap().followers().iter().filter(|it| it.1).count())
+    };
+    for _ in 0..10 {
+        world.start_following(folder.clone());
+        let before = world.backup_so_far().cut_ms();
+        assert!(world.run_until(5_000, |world| world.backup_so_far().cut_ms() > before));
+        // What it has just saved is dropped, as by a full disk.
+        world.stop_following();
+        world.run_for(2_000);
+    }
+    assert_eq!(running(&world), [1; 3]);
+    world.start_following(folder);
+    assert!(world.run_until(5_000, |world| running(world) == [2; 3]));
+}
+
+#[test]
 fn two_live_followers_at_one_path_both_stay_listed() {
     let mut world = World::with(9, Setup { shards: 1, ..Setup::default() });
     world.sign_up("ada");
