@@ -193,16 +193,16 @@ impl Dispute {
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
-        let breaks_tie = rules >= Rules::V5 && self.has_dissenter(signers, targets);
+        let breaks_tie = rules >= Rules::V5 && self.dissenter(signers, targets).is_some();
         voters().filter(|voter| self.is_free(**voter, holders)).count() >= 2
             || voters().count() * 2 + usize::from(breaks_tie) > counted.max(fewest)
     }
 
-    /// Whether one of `signers` has no vote only because the one target let it in alone. That keeps a
+    /// One of `signers` that has no vote only because the one target let it in alone. That keeps a
     /// thief from adding votes for itself, and is no reason to ignore a vote against it.
-    fn has_dissenter(&self, signers: &[DeviceId], targets: &[DeviceId]) -> bool {
-        let mut let_in = self.sole_approvers.iter().filter(|(_, by)| targets == [*by]);
-        let_in.any(|(it, _)| signers.contains(it) && !self.has_voter(*it))
+    fn dissenter(&self, signers: &[DeviceId], targets: &[DeviceId]) -> Option<DeviceId> {
+        let let_in = self.sole_approvers.iter().filter(|(_, by)| targets == [*by]);
+        let_in.map(|it| it.0).find(|it| signers.contains(it) && !self.has_voter(*it))
     }
 
     fn has_voted(&self, device: DeviceId) -> bool {
@@ -275,7 +275,15 @@ impl Dispute {
         let mut removal = self.removals.remove(at);
         let mut counted = removal.signers.clone();
         counted.retain(|signer| !self.is_carried(*signer) && !self.is_in_doubt(*signer, device));
-        removal.is_carried |= self.is_agreed(&counted, &[device], scene);
+        if !removal.is_carried && self.is_agreed(&counted, &[device], scene) {
+            removal.is_carried = true;
+            // One that breaks a tie takes the loser's vote, or the other side would be left in sole charge.
+            let dissenter = self.dissenter(&counted, &[device]);
+            counted.retain(|signer| self.has_voter(*signer));
+            if !self.is_agreed(&counted, &[device], scene) {
+                self.voters.extend(dissenter);
+            }
+        }
         let by = free.or(latest.first().copied().filter(|_| removal.is_carried));
         removal.bar =
             removal.bar.or(by.map(|by| Bar { by, since_ms: scene.now_ms, is_told: false }));

@@ -150,3 +150,13 @@ fn a_bar_late_in_a_dispute_gets_its_whole_wait_even_if_it_is_lifted_and_set_agai
         assert_eq!(members, [0b001, 0b101]);
     }
 }
+
+#[test]
+fn a_thief_who_helps_a_new_device_to_remove_its_approver_is_not_left_in_sole_charge() {
+    let mut account = Account::new(2, DEFAULT, Rules::V5);
+    account.restore();
+    account.ask(1, Wish::Link);
+    [NEW, 0].into_iter().for_each(|device| account.ask(device, Wish::Remove(0b10)));
+    account.ask(0, Wish::Remove(1 << NEW));
+    assert_eq!(account.members, 1 | 1 << NEW);
+}
