@@ -330,14 +330,22 @@ fn a_short_backlog_is_kept_when_a_followers_long_one_is_dropped() {
     assert!((1..=3).all(|id| world.host(id).status().copied_bytes == 0), "it needed a copy");
 }
 
+fn write_much(world: &mut World) {
+    world.command_bytes = 60_000;
+    save(world, 180);
+    world.command_bytes = 8;
+    world.run(3_000);
+}
+
+#[test]
+#[should_panic(expected = "it waits for room")]
+fn known_issue_a_node_that_missed_ten_mebibytes_catches_up_on_tight_disks() {
+    let mut world = catch_up_on_disks_that_grow_tight(|_| (), write_much);
+    assert!(!world.host(3).status().waiting.concat().contains("no room"), "it waits for room");
+}
+
 #[test]
 fn a_replica_that_is_too_far_behind_says_that_its_copy_does_not_fit() {
-    let write_much = |world: &mut World| {
-        world.command_bytes = 60_000;
-        save(world, 180);
-        world.command_bytes = 8;
-        world.run(3_000);
-    };
     let mut world = catch_up_on_disks_that_grow_tight(|_| (), write_much);
     assert!(world.host(3).status().waiting.concat().contains("has no room for 1 replicas"));
     world.node(3).disk.leave_room(1 << 30);

@@ -53,6 +53,19 @@ fn fill(wal: &Wal, files: u64) {
     wal.write(&[LogOp::Trim(9, last - 1)]).unwrap();
 }
 
+#[test]
+#[should_panic(expected = "one key keeps the trimmed files")]
+fn known_issue_a_purge_frees_trimmed_files_although_a_busy_slot_has_a_key_there() {
+    let dir = tempfile::tempdir().unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    put(&wal, vec![7]);
+    fill(&wal, 2);
+    wal.write(&[LogOp::Append(1, (1..=40).map(|index| entry(index, 1)).collect())]).unwrap();
+    fill(&wal, 1);
+    wal.purge().unwrap();
+    assert!(wal.with(Files::first_files)[0] > 1, "one key keeps the trimmed files");
+}
+
 /// A log whose only copy of a vote is in the rewrite queue, after an earlier vote.
 fn rewritten_votes() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
