@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_replica::INDEX_ERA_SHIFT;
 use lanternpost_wire::limits::UPLOAD_LIFE_MS;
-use lanternpost_wire::{FileId, Piece};
+use lanternpost_wire::{ERA_SHIFT, FileId, Piece};
 
 use crate::files::File;
 use crate::keys::{Space, decode};
@@ -35,8 +36,9 @@ impl SentFiles {
         }
     }
 
-    /// Takes a command. A message counts once it is logged for a whole file, even if it was then refused.
-    pub fn see_command(&mut self, bytes: &[u8]) {
+    /// Takes a command of this era or an earlier one. A message counts once it is logged for a whole file,
+    /// even if it was then refused, unless a later era may have ended the upload.
+    pub fn see_command(&mut self, bytes: &[u8], era: u64) {
         match Command::decode(bytes).map(|(_, command)| command) {
             Ok(Command::File(FileCommand::Reserve { charge, pieces, .. })) => {
                 self.reserve(charge.file, pieces)
@@ -52,8 +54,12 @@ impl SentFiles {
                 self.unsent.retain(|_, found| !found.whole_ms.is_some_and(is_due));
             }
             Ok(Command::Append { append, .. }) => {
-                let is_whole =
-                    |id: &FileId| self.unsent.get(id).is_some_and(|it| it.whole_ms.is_some());
+                let is_whole = |id: &FileId| {
+                    self.unsent.get(id).is_some_and(|it| {
+                        it.whole_ms.is_some()
+                            && it.upload.number >> INDEX_ERA_SHIFT >= era >> ERA_SHIFT
+                    })
+                };
                 let file = append.file.filter(is_whole);
                 self.sent.extend(file.and_then(|id| self.unsent.remove_entry(&id)));
             }

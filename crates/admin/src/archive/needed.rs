@@ -29,7 +29,9 @@ impl Backup {
         }
         self.cut.walk(self.log(), |stretch, _| {
             let files = &mut shards[usize::from(stretch.shard)];
-            stretch.entries.commands.iter().for_each(|command| files.see_command(command));
+            let trusted = stretch.entries.last.era_time_s().and(self.manifest.catalog.trusted_era);
+            let era = trusted.unwrap_or(self.era());
+            stretch.entries.commands.iter().for_each(|command| files.see_command(command, era));
             Ok(())
         })?;
         let (pieces, mut missing) = (Pieces::of(&self.dir), 0);

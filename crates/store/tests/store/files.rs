@@ -1,8 +1,10 @@
-//! What becomes of the charge for a file that is never sent.
+//! What becomes of a file that is never sent.
 
 use lanternpost_identity::AccountId;
-use lanternpost_store::{Command, FileCharge, FileCommand, Outcome, Placed};
-use lanternpost_wire::{Answer, ChatId, FileId, Piece};
+use lanternpost_store::{Command, FileCharge, FileCommand, Outcome, Placed, SentFiles};
+use lanternpost_wire::{
+    Answer, Append, Body, ChatId, ENTRY_VERSION, ERA_SHIFT, Entry, FileId, MessageId, Piece,
+};
 
 use crate::world::{SHARDS, World};
 
@@ -24,5 +26,51 @@ fn from_version_5_an_expiry_names_its_refund_until_that_is_made() {
         for refunded in [Some(charge), None] {
             assert_eq!(expire(refunded), Outcome::Answer(Answer::Done));
         }
+    }
+}
+
+#[test]
+fn a_backup_needs_no_upload_that_a_new_era_had_ended_before_its_message_came() {
+    let account = AccountId([1; 32]);
+    let (chat, pieces) = (ChatId::direct(&account, &account), vec![Piece::of(b"piece")]);
+    let file = FileId::of(&chat, &account, &pieces);
+    let entry = Entry {
+        version: ENTRY_VERSION,
+        chat,
+        account,
+        device: Default::default(),
+        epoch: Default::default(),
+        n: 1,
+        prev: Default::default(),
+        id: MessageId([0; 16]),
+        body: Body::Message { generation: 1, ciphertext: vec![0; 48].into() },
+        original: None,
+        signature: Default::default(),
+    };
+    let (is_quiet, attempt, seals, hints, key_record, run, read_to, hash) = Default::default();
+    let append = Append {
+        is_quiet,
+        attempt,
+        entry: entry.into(),
+        seals,
+        hints,
+        key_record,
+        run,
+        read_to,
+        file: Some(file),
+    };
+    let commands = [
+        Command::File(FileCommand::Reserve {
+            chat,
+            charge: FileCharge { account, file, at_ms: 1 },
+            pieces,
+        }),
+        Command::File(FileCommand::Complete { chat, file, number: 5, at_ms: 2 }),
+        Command::Append { append, hash, voucher: 0, at_ms: 3, uptime: None },
+    ];
+    for (era, needed) in [(0, 1), (1 << ERA_SHIFT, 0)] {
+        let mut files = SentFiles::default();
+        commands.iter().zip([0, 0, era]).for_each(|(it, era)| files.see_command(&it.encode(), era));
+        assert_eq!(files.whole_before(u64::MAX).count(), needed);
     }
 }
