@@ -704,7 +704,17 @@ fn a_removal_does_not_wait_for_a_followers_earlier_run() {
 
 #[test]
 fn a_backup_is_made_although_a_node_takes_over_5_s_to_answer() {
-    for delay_ms in [4_000, 6_000, 20_000] {
+    back_up_beside_a_distant_node(&[4_000, 6_000, 20_000]);
+}
+
+#[test]
+#[should_panic(expected = "no backup with a node")]
+fn known_issue_a_backup_is_made_although_a_node_takes_30_s_to_answer() {
+    back_up_beside_a_distant_node(&[30_000]);
+}
+
+fn back_up_beside_a_distant_node(delays_ms: &[u64]) {
+    for &delay_ms in delays_ms {
         let mut world = World::with(1, Setup { shards: 3, ..Setup::default() });
         world.run_for(10_000);
         assert!((0..3).any(|shard| world.leader(shard) == Some(3)));

@@ -602,6 +602,18 @@ fn an_upload_that_a_restore_has_ended_stays_in_a_bucket_since_the_lost_history_m
 }
 
 #[test]
+#[should_panic(expected = "its objects stay")]
+fn known_issue_an_upload_that_no_history_has_sent_leaves_the_bucket() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(3_000);
+    world.skip(2 * UPLOAD_LIFE_MS);
+    assert!(world.run_until(20_000, |_| bucket.state().objects.is_empty()), "its objects stay");
+}
+
+#[test]
 fn a_bucket_that_is_late_with_only_some_requests_is_waited_for() {
     let (mut world, upload, bucket) = scene_with_a_bucket();
     assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
