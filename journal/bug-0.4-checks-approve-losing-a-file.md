@@ -19,7 +19,9 @@ A mark beside each shard's pieces shows a swapped disk.
 The map could record which nodes have emptied their disks, but that needs a new format, and mends only the second. Neither was built.
 
 **In an upgrade.** A node of 0.4.0 can't answer the new call. Counting it as unknown would keep an upgraded node from ever stepping back,
-so `safe-to-stop` leaves it out while it is up. `wait` reads its report as before. Its word on a bucket counts for nothing, as it never looked.
+and leaving it out, as we first did, approved stopping the node with the only copy. So `safe-to-stop` asks it for each piece, with calls that it knows. Each check spends up to 2 s on that, and the next goes on from there, unless that node has restarted.
+That reads each piece once, and only if someone asks. A loss on that node after it has shown a piece is not noticed. `an_upgraded_node_may_stop_only_if_the_nodes_of_0_4_0_reach_their_files` shows the check.
+ `wait` reads its report as before. Its word on a bucket counts for nothing, as it never looked.
 
 **Tests.** `no_node_may_stop_while_a_new_disk_of_another_lacks_pieces` and `pieces_that_vanish_under_a_running_node_are_missed_and_fetched_again`
 in the simulator lose each node's pieces as soon as the check allows it. `admin/src/operator/holdings.rs` enumerates the homes' words beside a silent node.

@@ -13,3 +13,10 @@
 **Cost.** One object of 8 KiB stays in the bucket, and a read of a damaged object takes six more requests.
 
 **An outage of only some objects** spares the probe, and nothing can tell it from damage. So a backup no longer has to: it notes such a piece as unreadable, copies all else, and exits 1. `sending_a_file_again_mends_an_object_that_garage_has_damaged` shows it. The cost is that one damaged object makes each single backup exit 1 until it is mended or deleted. A follower goes on, and asks again every 10 s.
+
+**A follower still called such a piece lost.** It reported `ready`, `verify` called its folder whole, and a new file's message was saved without the piece.
+Now the follower is `behind` and withholds `ready`, `verify` counts `unreadable_pieces` and exits 4, and `restore` needs `--give-up-files`.
+Once a follower has caught up with a shard, it does not pass over a new unreadable piece, so the send waits.
+The tests are in `crates/devcluster/tests/cluster/unreadable_objects.rs`, on a mock store.
+
+The cost is that an object which is damaged for good before the follower reads it stops that shard's sends of files. That lasts until the file is sent again or expires, the object is deleted, or the follower restarts.

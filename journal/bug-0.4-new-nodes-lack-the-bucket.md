@@ -15,4 +15,5 @@
 **Different buckets** were still not noticed. Comparing settings would not do, since one store may have an endpoint on each machine. So the removal also waits until a home that stays has found every piece, which was already asked for a silent node.
 A home saves the address of its bucket with its progress, and looks again if that has changed. `a_node_with_a_bucket_may_go_only_once_a_home_that_stays` shows the wait.
 
-**What is left.** Homes of 0.4.0 never look in their bucket, and are not waited for.
+**Homes of 0.4.0** never look in their bucket, and were not waited for. They now count as not having found the pieces, so the removal waits until they are upgraded.
+`a_node_with_a_bucket_may_not_go_on_the_word_of_homes_of_0_4_0` shows it. `safe-to-stop` [asks them for each piece](bug-0.4-checks-approve-losing-a-file.md).

@@ -171,3 +171,12 @@ Failing reads and writes, and the same shard's keys damaged on two nodes, are no
 
 One of those three was [traced and fixed](bug-new-pieced-copy-never-ends.md). The other two, 20355 and 20535, pass since that fix and were not traced.
 No story lost a command or ended with replicas that differ. These counts are far short of the 20,000 seeds of each story that were wanted.
+
+## On three nodes and on seven
+Two runs of 20 minutes were made at `0f23b6f7`, with all 32 kinds of fault and `--scale 0.5 --zones 3 --mounts`. They used a development build, on a machine whose load average was 30 to 60.
+No others were started. Both passed with no violation. Their disks were small only during `full-disk`.
+
+| Nodes, seed | Faults | Further faults during moves | Shows | Whole files | Agreed within |
+|---|---|---|---|---|---|
+| 3, 5003 | 186 | 10 | 1.94 million | 1,055 | 16.9 s |
+| 7, 5007 | 201 | 11 | 2.00 million | 1,039 | 10.3 s |

@@ -375,7 +375,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md) | partly fixed | They stay in a bucket, and a sender that gives up just after the charge still pays: *not reached*. |
 | [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
 | [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
-| [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | partly fixed | A follower counts an unreadable object as lost until it can be read: *not reached*. |
+| [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | fixed |  |
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A node with cut links served texts, and let files time out](bug-0.4-files-beside-cut-links.md) | fixed |  |
@@ -420,7 +420,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none beside its approver if a vote is open before a second device has connected: *impossible*. Nor has it if the backup is of version 4: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
-| [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | not reached |  |
+| [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | partly fixed | One key can keep trimmed files of the log: *not reached*. |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
@@ -438,7 +438,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Disks that all turn slow can cause needless elections](bug-0.4-needless-elections.md) | not reached |  |
 | [A new device printed `revised` for an old change](bug-0.4-new-device-is-told-of-an-old-change.md) | fixed |  |
 | [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
-| [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | fixed | Nodes of 0.4.0 are not waited for. |
+| [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | fixed |  |
 | [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
 | [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | fixed |  |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
@@ -503,7 +503,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
 | [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | fixed |  |
-| [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | The metrics show only the best follower, and a slow copy of a folder can pass for the original: *not reached*. |
+| [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | A slow copy of an old folder can still pass for the original, in one order of its files: *tried and failed*. |
 | [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | partly fixed | An account that a restore has lost can't be closed: *not reached*. |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
