@@ -14,6 +14,8 @@
 
 Seeds past 200 showed a fourth, at 228. An addition and a leaving were lost, and the leaver had noticed the restore under the old program, so she was added again and stayed. The ledger now decides that too. The test is `the_one_that_noticed_the_loss`.
 
+A model that checked this fix found a fifth. A return was repeated ahead of an earlier lost joining, so that joiner could not read its place, and sent nothing. Additions are now repeated in their first order. The test is `hears_of_a_later_return`.
+
 The place could have gone into the fact's time. That was not built, since a device of 0.4.0 would take such a repeat for a new decision, and write to someone whose later removal was lost.
 
 **Cost.** An old group takes a row for each account, and one for each repeat. In a cluster that has been restored, a process scans such a group's key records when it first loads it, and after each new fact. We did not time that.

@@ -349,3 +349,22 @@ fn a_lost_leaving_stands_although_an_old_program_was_the_one_that_noticed_the_lo
     [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
+
+#[test]
+fn someone_whose_joining_was_lost_hears_of_a_later_return() {
+    for has_seen_removal in [false, true] {
+        let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(19);
+        let cyd = world.sign_up("cyd").0;
+        let backup = world.back_up_as_follower();
+        let mut steps = [(OldGroup::remove as fn(_, &mut _, _, _), bob), (OldGroup::add, cyd)];
+        steps.rotate_left(has_seen_removal.into());
+        steps.into_iter().for_each(|(step, who)| step(old, &mut world, ada, who));
+        world.sync(cyd);
+        world.stop(cyd);
+        old.add(&mut world, ada, bob);
+        restore(&mut world, &backup, &[cyd]);
+        wake(&mut world, cyd);
+        world.say(cyd, &chat.to_string(), "after");
+        assert!(reads(&mut world, bob, "after"));
+    }
+}

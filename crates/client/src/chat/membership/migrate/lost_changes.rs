@@ -360,6 +360,7 @@ impl MemberState {
                 repeats.insert(at, Repeat::Change(change));
             }
         }
+        self.order_additions(db, &mut repeats);
         repeats
     }
 

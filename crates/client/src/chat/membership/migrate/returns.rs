@@ -11,7 +11,7 @@ use lanternpost_wire::MessageId;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::lost_changes::{OldChange, Present};
+use super::lost_changes::{OldChange, Present, Repeat};
 use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::tables::Table;
@@ -65,6 +65,17 @@ impl MemberState {
         };
         let head = u64::from(u32::MAX) << 32 | u64::from(cx.rng.random::<u32>());
         Some(MessageId((u128::from(head) << 64 | u128::from(seq)).to_be_bytes()))
+    }
+
+    /// Puts additions in their first order, since a joiner reads the places only of those after its own.
+    pub(super) fn order_additions(&self, db: &Db, repeats: &mut [Repeat]) {
+        let mut slots = Vec::from_iter(repeats.iter_mut().filter_map(|it| match it {
+            Repeat::Change(Change::Add(accounts)) => accounts.first_mut(),
+            _ => None,
+        }));
+        let mut accounts = Vec::from_iter(slots.iter().map(|it| **it));
+        accounts.sort_by_cached_key(|it| self.latest(db, it).map(|it| it.first_seq));
+        slots.iter_mut().zip(accounts).for_each(|(slot, account)| **slot = account);
     }
 
     /// Keeps the place that a repeat names, under its fact, or else under its hash.
