@@ -7,7 +7,7 @@ use lanternpost_wire::{
 
 use super::Sender;
 use super::job::{Job, Task};
-use super::key_record::names;
+use super::names::names;
 use super::outbox::{MAX_WINDOW, Outbox, RekeyTurn};
 use crate::calls::SentCopy;
 use crate::chat::calls;

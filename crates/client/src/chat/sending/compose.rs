@@ -12,7 +12,7 @@ use lanternpost_wire::{
 
 use super::Sender;
 use super::job::{Draft, Task};
-use super::key_record::names;
+use super::names::names;
 use super::outbox::{Namesake, RekeyTurn};
 use crate::api::content::{has_mention, has_picture, is_app_note, is_quiet};
 use crate::calls::{Lane, ProofStep, Purpose};

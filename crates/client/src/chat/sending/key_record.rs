@@ -13,8 +13,8 @@ use rand_chacha::ChaCha20Rng;
 use super::Sender;
 use super::compose::{Parts, Question, Stop, bid, is_unknown};
 use super::job::Task;
+use super::names::names;
 use super::outbox::RekeyTurn;
-use crate::api::group_event::Named;
 use crate::chat::chains::proof::THE_CHAIN_END;
 use crate::chat::common::facts::{self, Safety};
 use crate::chat::keys::cipher::{self, Channel};
@@ -24,8 +24,6 @@ use crate::{Ctx, Error};
 /// In a larger group a key record is costly enough to ask the store whose turn it is.
 const SMALL_GROUP_ACCOUNTS: usize = 16;
 const SEALS_PER_THREAD: usize = 250;
-/// The most accounts that a refusal names.
-const MAX_NAMES: usize = 5;
 
 /// Whom a key record is for.
 struct Plan<'a> {
@@ -276,12 +274,6 @@ impl Sender<'_> {
         }
         if self.outbox.awaited.is_empty() { Ok(seats) } else { Err(Stop::Wait) }
     }
-}
-
-/// The first few of `accounts`, for a refusal.
-pub(super) fn names(cx: &mut Ctx, accounts: &[AccountId]) -> String {
-    let named = |&account| Named { account, name: facts::name_or_fetch(cx, account) }.to_string();
-    accounts.iter().take(MAX_NAMES).map(named).collect::<Vec<_>>().join(", ")
 }
 
 /// Seals `key` to every reader. A large group's seals are shared among a few threads, whose

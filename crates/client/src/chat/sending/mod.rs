@@ -11,6 +11,7 @@ mod change;
 pub mod compose;
 pub mod job;
 mod key_record;
+mod names;
 pub mod outbox;
 pub mod own_ids;
 mod pump;
