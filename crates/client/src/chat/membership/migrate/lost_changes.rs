@@ -17,7 +17,6 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ERA_SHIFT, Position, SignedLeaving};
 use minicbor::{Decode, Encode};
 
-use super::returns::Latest;
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::tables::Table;
@@ -346,7 +345,7 @@ impl MemberState {
         };
         // After a leaving that is given back, and before this account gives up its post.
         let at = usize::from(matches!(repeats.first(), Some(Repeat::Leaving(_))));
-        for Latest { account, is_out, .. } in self.overruled(db, &present) {
+        for (account, is_out) in self.overruled(db, &present) {
             let change = match (is_out, account == *me) {
                 (false, false) if is_in(&account) => Change::Add(vec![account]),
                 // What was known has its own rules for departures.

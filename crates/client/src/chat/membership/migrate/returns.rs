@@ -135,7 +135,8 @@ impl MemberState {
     }
 
     /// The lost changes that repeats of earlier ones have undone, and the lost returns that they yet may.
-    pub(super) fn overruled(&self, db: &Db, present: &Present) -> Vec<Latest> {
+    /// Each is an account, and whether it should be out.
+    pub(super) fn overruled(&self, db: &Db, present: &Present) -> Vec<(AccountId, bool)> {
         let records = Table::Generations.all_of::<Generation>(db, self.chat);
         let logged = BTreeSet::from_iter(records.into_iter().map(|it| it.seq));
         let mut facts = BTreeMap::<_, Vec<_>>::new();
@@ -160,7 +161,7 @@ impl MemberState {
             is_missed && facts.iter().all(is_older)
         };
         let ledger = Table::Ledger.all_of::<Latest>(db, self.chat);
-        ledger.into_iter().filter(is_lost).collect()
+        ledger.into_iter().filter(is_lost).map(|it| (it.account, it.is_out)).collect()
     }
 }
 
