@@ -707,3 +707,33 @@ fn known_issue_a_page_that_was_closed_long_ago_sends_while_another_shard_is_down
     world.restart(ada);
     assert_eq!(world.send(ada, "@bob", "after").status, SendStatus::Saved);
 }
+
+#[test]
+#[should_panic = "her devices disagree"]
+fn known_issue_a_reaction_under_0_4_0_answers_a_chat_on_every_device() {
+    let mut world = World::new(1);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "hello");
+    world.sync(ada);
+    let bytes = lanternpost_wire::to_bytes(&(1u8, 1u64, [0u8; 16], 1u8, "+"));
+    let (chat, content) =
+        (|| "@bob".parse().unwrap(), Content::App { kind: Content::FIRST_APP_KIND, bytes });
+    world.chat(ada, ChatCommand::Send { chat: chat(), content, key: None });
+    world.sync(ada);
+    world.stop(ada);
+
+    // Version 0.4.0 would have set `answered`, which follows these fields in the rows of table 33.
+    type Before = ([u8; 16], [u64; 2], Option<u64>, [u64; 4], lanternpost_wire::Tip, u32, u64);
+    let (storage, table) = (world.storage(ada), (Included(&[33][..]), Excluded(&[34][..])));
+    for (key, mut row) in storage.scan(Space::Cache, table, Direction::Forward, 9).unwrap() {
+        let at = row.len() - postcard::take_from_bytes::<Before>(&row).unwrap().1.len();
+        row[at] = 1;
+        storage.commit(Space::Cache, [(key, Some(row))].into_iter().collect()).unwrap();
+    }
+    world.restart(ada);
+    let [old, new] = [ada, world.link(&[ada])].map(|who| {
+        world.sync(who);
+        matches!(world.chat(who, ChatCommand::Info(chat())), ChatReply::Info(it) if it.answered)
+    });
+    assert_eq!(old, new, "her devices disagree");
+}

@@ -734,3 +734,20 @@ fn a_friend_whom_only_a_device_removed_before_the_upgrade_wrote_to_wakes_after_a
     world.say(bob, "@ada", "call me");
     assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
 }
+
+#[test]
+#[should_panic = "a request woke her"]
+fn known_issue_a_request_wakes_no_one_after_a_reaction() {
+    let (mut world, phone, _) = friends(2);
+    let stranger = world.sign_up("cy").0;
+    world.say(stranger, "@ada", "hello");
+    world.sync(phone);
+    let bytes = to_bytes(&(1u8, 1u64, MessageId([0; 16]), 1u8, "+"));
+    let (chat, content) =
+        (|| "@cy".parse().unwrap(), Content::App { kind: Content::FIRST_APP_KIND, bytes });
+    world.chat(phone, ChatCommand::Send { chat: chat(), content, key: None });
+    sleep(&mut world, phone);
+    let ChatReply::Info(info) = world.chat(phone, ChatCommand::Info(chat())) else { panic!() };
+    world.say(stranger, "@ada", "buy now");
+    assert!(info.answered || woken(&mut world, phone, 3_000).is_empty(), "a request woke her");
+}
