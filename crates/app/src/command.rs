@@ -240,6 +240,9 @@ pub enum Command {
     /// Tells a page when to look again. It takes no message from `sync` and `watch`.
     #[command(skip)]
     Follow,
+    /// Says that one of `Follow`'s warnings has been in sight. Until then it is repeated at each start.
+    #[command(skip)]
+    WarningShown { message: String },
     /// Keeps a message until [`App::send_unsent`](crate::App::send_unsent) has it saved. The id
     /// makes it safe to repeat.
     #[command(skip)]
@@ -725,6 +728,7 @@ impl Command {
                 | Self::Link(_)
                 | Self::Recover(_)
                 | Self::Follow
+                | Self::WarningShown { .. }
                 | Self::Device(DeviceCommand::UseCluster { .. } | DeviceCommand::UseLink { .. })
         )
     }
@@ -761,6 +765,7 @@ impl Command {
                 | Self::Shares(Shares::Entrusted | Shares::Held | Shares::Unconfirmed)
                 | Self::Shares(Shares::Shown { .. } | Shares::Kit { .. })
                 | Self::Follow
+                | Self::WarningShown { .. }
                 | Self::Queue(_)
                 | Self::KeepDraft { .. }
                 | Self::Drafts

@@ -236,6 +236,7 @@ impl App {
                 for_scripts(|| self.undoing_thefts(Box::pin(self.join_and_watch(from, out)), out))
                     .await
             }
+            Command::WarningShown { message } => self.note_warning_shown(message).await,
             Command::Follow => self.undoing_thefts(Box::pin(self.follow(out)), out).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)

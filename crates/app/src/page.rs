@@ -18,7 +18,7 @@ impl App {
             move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";
         let ((mut out, mut lines), (end, ended)) = (Out::channel(), oneshot::channel());
         out.follows = true;
-        out.may_drop_warnings = !matches!(command, Command::Follow);
+        out.may_drop_warnings = true;
         // The device follows the cluster for as long as it is open, so reads need not wait. But an export
         // is kept as the whole history, and has no place for news of how it was made.
         let is_export = matches!(command, Command::Export { .. });

@@ -9,7 +9,7 @@ use lanternpost_platform::timeout;
 use lanternpost_wire::Outage;
 
 use crate::pulse::Pulse;
-use crate::{App, Event, Line, Out};
+use crate::{App, Event, Line, Out, Outcome};
 
 /// How long the reader may take to show a warning, and the device to note that. After it, the warning
 /// is only repeated at the next start.
@@ -23,7 +23,7 @@ pub(crate) struct Warned(Mutex<BTreeSet<u64>>);
 #[derive(Default)]
 pub(crate) struct Audiences {
     pub commands: Warned,
-    /// Any of its pages.
+    /// What any of its pages has had in sight.
     pub pages: Warned,
 }
 
@@ -64,8 +64,8 @@ impl App {
 
     /// The warnings that a page which opens now does not need: all that others have shown, but the latest.
     pub(crate) fn old_warnings(&self, pulse: &Pulse) -> PageWarned {
-        let unshown = self.warned.pages.take(pulse, |_| true);
-        let old = pulse.warnings.iter().rev().skip(1).filter(|(_, text)| !unshown.contains(text));
+        let shown = self.warned.pages.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let old = pulse.warnings.iter().rev().skip(1).filter(|(id, _)| shown.contains(id));
         let ever = Warned(Mutex::new(old.map(|(id, _)| *id).collect()));
         PageWarned { ever, while_behind: Warned::default() }
     }
@@ -84,9 +84,13 @@ impl App {
             new.retain(|it| !reasons.contains(it));
             new.extend(reasons);
         }
-        self.deliver_warnings(new, out).await?;
-        self.warned.pages.take(pulse, |_| true);
-        Ok(())
+        out.finish(new.into_iter().map(line)).await.map(drop)
+    }
+
+    /// A hidden tab reads its lines too, so a page says this itself.
+    pub(crate) async fn note_warning_shown(&self, message: String) -> Result<Outcome, Error> {
+        self.warned.pages.take(&self.device.pulse().borrow(), |it| it == message);
+        self.device.call(Ask::WarningsShown(vec![message])).await.map(|_| Outcome::Done)
     }
 
     async fn deliver_warnings(&self, all: Vec<String>, out: &Out) -> Result<(), Error> {
@@ -111,6 +115,32 @@ impl App {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_warning_that_a_page_has_only_read_does_not_count_as_shown() {
+        let (note, shown) = std::sync::mpsc::channel();
+        let app = crate::model::app(std::path::Path::new("unused"), move |command| {
+            let Ask::WarningsShown(all) = command else { return Err(Error::Closed) };
+            note.send(all).unwrap();
+            Ok(lanternpost_client::Reply::Done)
+        });
+        let pulse =
+            Pulse { warnings: vec![(1, "lost".into()), (2, "copied".into())], ..Pulse::fresh() };
+        for _page in 0..2 {
+            let (out, mut lines) = Out::channel();
+            let warning = async {
+                app.warn_page(&app.old_warnings(&pulse), &pulse, &out).await.unwrap();
+                drop(out);
+            };
+            tokio::join!(warning, async {
+                for is_told in [true, true, false] {
+                    assert_eq!(lines.recv().await.is_some(), is_told);
+                }
+            });
+        }
+        app.note_warning_shown("lost".into()).await.unwrap();
+        assert_eq!(Vec::from_iter(shown.try_iter().flatten()), ["lost"]);
+    }
 
     #[tokio::test]
     async fn a_page_hears_of_a_quarantine_again_once_it_is_behind() {

@@ -4,7 +4,7 @@ import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
 import { deviceName, devicesPane } from "./devices.js";
-import { button, coalesce, describe, fill, h, insist, toast } from "./dom.js";
+import { button, coalesce, describe, fill, h, inSight, insist, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { followFront } from "./front.js";
 import { drawHeld } from "./held.js";
@@ -176,6 +176,16 @@ async function shell(root) {
   };
 }
 
+/**
+ * The device repeats a warning at each start until it has been in sight.
+ * @param {string} message
+ */
+async function warn(message) {
+  toast(message);
+  await inSight();
+  await all({ warning_shown: { message } });
+}
+
 /** @param {HTMLElement} root */
 async function start(root) {
   /** @type {ReturnType<typeof shell> | undefined} */
@@ -200,7 +210,7 @@ async function start(root) {
     return shell(root);
   };
   await follow((pulse) => {
-    if (pulse.event === "warning") toast(pulse.message);
+    if (pulse.event === "warning") warn(pulse.message).catch(console.warn);
     else {
       app ??= open(pulse.member);
       if (pulse.member) join();

@@ -1,6 +1,6 @@
 //! A home that is an old copy or one of two (D9), and what `saved` says of a repeated key.
 
-use lanternpost_client::{Command, Error, Reply, Sent, Warning};
+use lanternpost_client::{ChatReply, Command, Content, Error, Reply, Sent, Warning};
 
 use lanternpost_store::Placed;
 use lanternpost_wire::NodeId;
@@ -711,7 +711,10 @@ fn known_issue_a_page_that_was_closed_long_ago_sends_while_another_shard_is_down
 #[test]
 #[should_panic = "her devices disagree"]
 fn known_issue_a_reaction_under_0_4_0_answers_a_chat_on_every_device() {
-    let mut world = World::new(1);
+    use std::ops::Bound::{Excluded, Included};
+
+    use lanternpost_client::{Direction, Space, Storage};
+    let mut world = World::new(1, 3);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.say(bob, "@ada", "hello");
     world.sync(ada);
