@@ -67,9 +67,6 @@ impl BackupStatus {
 
 impl fmt::Display for BackupStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let loss = self.age_ms.map_or("all since the nodes started".into(), |age_ms| {
-            format!("the last {:.1} s", age_ms as f64 / 1e3)
-        });
         match self.state {
             BackupState::Following => write!(f, "the backup keeps up"),
             BackupState::Behind => write!(f, "the backup is behind"),
@@ -86,8 +83,31 @@ impl fmt::Display for BackupStatus {
                 write!(f, "the backup has stopped for {} shards", self.stopped_shards)
             }
         }?;
+        let Some(age_ms) = self.age_ms else {
+            return write!(
+                f,
+                ": what a restore would lose is unknown, but `cluster verify` gives the backup's date"
+            );
+        };
         let files =
             if self.files_behind { ", and earlier files that it has yet to copy" } else { "" };
-        write!(f, ": a restore would lose {loss}{files}")
+        write!(f, ": a restore would lose the last {:.1} s{files}", age_ms as f64 / 1e3)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_loss_is_claimed_while_the_nodes_have_heard_of_no_cut() {
+        let status = BackupStatus {
+            state: BackupState::Stopped,
+            age_ms: None,
+            stopped_shards: 8,
+            forked_shards: 0,
+            files_behind: true,
+        };
+        assert!(status.to_string().contains("is unknown"), "{status}");
     }
 }

@@ -252,3 +252,19 @@ fn a_node_is_removed_only_once_its_files_are_in_the_other_nodes_garage() {
     cluster.drain(&[0], PATIENCE).unwrap();
     uploader.check(&cluster, new).unwrap();
 }
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+#[should_panic(expected = "the status is silent")]
+fn known_issue_the_status_tells_that_garage_is_dead() {
+    let (mut garage, mut cluster) = (Garage::new(), Cluster::with(1, |it| it.replicas = 1));
+    restart_with(&mut cluster, &[0], &garage.s3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    cluster.wait_settled(PATIENCE).unwrap();
+    garage.kill();
+    assert!(blames_bucket(uploader.send(&cluster, 0)));
+    let status = format!("cluster --operator {} status", cluster.dir().join("operator").display());
+    let said = crate::commands::Shell::new().output(&status).stdout;
+    assert!(String::from_utf8_lossy(&said).contains("bucket"), "the status is silent");
+}

@@ -74,3 +74,14 @@ fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated
     wait_until("all is well", || shell.output(&format!("{command} status")).status.success());
     shell.fails(&format!("{command} retire-backup elsewhere"), "no follower is listed");
 }
+
+#[test]
+#[should_panic(expected = "the repeat is refused")]
+fn known_issue_a_copy_that_was_interrupted_can_be_repeated() {
+    let (cluster, shell) = (Cluster::new(1), Shell::new());
+    crate::founding::back_up(&cluster, &cluster.backup_dir());
+    // That is the command's first step.
+    fs::create_dir(shell.path("copied")).unwrap();
+    let copy = format!("cluster copy-backup {} copied", cluster.backup_dir().display());
+    assert!(shell.output(&copy).status.success(), "the repeat is refused");
+}
