@@ -6,6 +6,8 @@
 
 **Cause.** Since 0.5.0 a reaction accepts nothing, so that it gives a stranger no profile. The store can't tell a reaction from a text, and a home of 0.4.0 has stored only that the chat was answered.
 
-**Why it is open.** We weighed these ways, and built none. Undoing the rule would send strangers the profile again, which is worse. Muting such requests at the cluster would lose wake-ups once a device of 0.4.0 answers one. Having the store pass over entries that wake no one changes what a shard stores, and limits the users of bots that only react. A new device can't tell which release wrote a reaction, and clearing the old home's mark would turn accepted groups into requests. The way that is left for the second form is for the updated home to save its acceptances as settings.
+**What we weighed.** We took it that undoing the rule would send strangers the profile again, which was wrong. Muting such requests at the cluster would lose wake-ups once a device of 0.4.0 answers one. Having the store pass over entries that wake no one changes what a shard stores, and limits the users of bots that only react. A new device can't tell which release wrote a reaction, and clearing the old home's mark would turn accepted groups into requests. The way that is left for the second form is for the updated home to save its acceptances as settings.
 
-**Test.** `known_issue_a_request_wakes_no_one_after_a_reaction` and `known_issue_a_reaction_under_0_4_0_answers_a_chat_on_every_device`.
+**Fix.** [A reaction accepts a request again](bug-new-reaction-leaves-a-request-half-accepted.md), and sends no profile.
+
+**Tests.** `a_request_wakes_no_one_after_a_reaction` and `a_reaction_under_0_4_0_answers_a_chat_on_every_device`.

@@ -8,6 +8,6 @@
 
 **Fix.** That part of the fix is undone, so a reaction accepts a request everywhere, as in 0.4.0. It still sends no profile. Teaching the store the other rule would not have reached what 0.4.0 has stored, or its devices.
 
-**Test.** `a_reaction_accepts_a_request_but_sends_no_profile`.
+**Tests.** `a_reaction_accepts_a_request_but_sends_no_profile`, `a_request_wakes_no_one_after_a_reaction` and `a_reaction_under_0_4_0_answers_a_chat_on_every_device`.
 
 **Cost.** No one can react to a request without accepting it.

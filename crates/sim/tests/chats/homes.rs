@@ -709,8 +709,7 @@ fn known_issue_a_page_that_was_closed_long_ago_sends_while_another_shard_is_down
 }
 
 #[test]
-#[should_panic = "her devices disagree"]
-fn known_issue_a_reaction_under_0_4_0_answers_a_chat_on_every_device() {
+fn a_reaction_under_0_4_0_answers_a_chat_on_every_device() {
     use std::ops::Bound::{Excluded, Included};
 
     use lanternpost_client::{Direction, Space, Storage};

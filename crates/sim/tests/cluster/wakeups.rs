@@ -736,8 +736,7 @@ fn a_friend_whom_only_a_device_removed_before_the_upgrade_wrote_to_wakes_after_a
 }
 
 #[test]
-#[should_panic = "a request woke her"]
-fn known_issue_a_request_wakes_no_one_after_a_reaction() {
+fn a_request_wakes_no_one_after_a_reaction() {
     let (mut world, phone, _) = friends(2);
     let stranger = world.sign_up("cy").0;
     world.say(stranger, "@ada", "hello");
