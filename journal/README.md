@@ -155,6 +155,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Checking the promises from outside](promise-checks.md)
 - [Taking the outside check into the project](soak-run.md)
 - [A model's test of backups, ballots and upgrades](backups-ballots-and-upgrades-tested.md)
+- [Leads that no one traced](untraced-leads.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
 - [The promises and their tests](promises-and-their-tests.md)
 - [What the checkers excused](checker-exemptions.md)

@@ -306,6 +306,7 @@
 - [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md)
 - [A background job locked its home](bug-0.4-background-job-locks-its-home.md)
 - [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md)
+- [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md)
 - [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md)
 - [A barred device declined the owner's link](bug-0.4-barred-device-declines.md)
 - [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md)
@@ -330,13 +331,17 @@
 - [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md)
 - [Data folders that were put back alone served after a reboot](bug-0.4-data-folder-put-back-alone.md)
 - [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md)
+- [`profile set` failed while an unrelated shard was down](bug-0.4-dead-shard-stops-a-profile.md)
 - [A node's death stopped `cluster remove` halfway](bug-0.4-death-stops-remove.md)
 - [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md)
+- [Deleting the cache made wake-ups unreadable](bug-0.4-deleted-cache-loses-the-wakeup-key.md)
 - [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md)
 - [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md)
+- [An edit under a block let a send mark hidden messages as read](bug-0.4-edit-under-a-block-marks-mail-read.md)
 - [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md)
 - [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md)
 - [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md)
+- [A file that was sent across `trust-disk` made a whole backup fail `verify`](bug-0.4-ended-upload-spoils-a-backup.md)
 - [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md)
 - [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md)
 - [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md)
@@ -350,6 +355,7 @@
 - [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
 - [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md)
 - [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md)
+- [A follower's step back to 0.4.0 made its folder fail `verify`](bug-0.4-follower-steps-back-beside-a-bucket.md)
 - [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md)
 - [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md)
 - [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md)
@@ -365,7 +371,10 @@
 - [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md)
 - [A stolen device gave a group away for good](bug-0.4-group-given-away.md)
 - [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md)
+- [Amid the switch to a bucket, a hand-over of files never ended](bug-0.4-hand-over-amid-the-switch.md)
 - [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md)
+- [A hard reload after an update stopped the app](bug-0.4-hard-reload-mixes-two-versions.md)
+- [A hidden tab swallowed a warning for good](bug-0.4-hidden-tab-swallows-a-warning.md)
 - [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md)
 - [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md)
 - [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md)
@@ -387,7 +396,9 @@
 - [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md)
 - [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md)
 - [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md)
+- [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md)
 - [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md)
+- [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md)
 - [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md)
 - [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md)
 - [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md)
@@ -415,6 +426,7 @@
 - [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md)
 - [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md)
 - [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md)
+- [`ui` showed a blank page with no cache and no cluster in reach](bug-0.4-page-is-blank-without-its-cache.md)
 - [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md)
 - [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md)
 - [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md)
@@ -427,6 +439,7 @@
 - [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md)
 - [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md)
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
+- [A power cut dropped a rebuilt cache, which hid later mail](bug-0.4-rebuilt-cache-is-not-synced.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
 - [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md)
 - [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md)
@@ -437,6 +450,7 @@
 - [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md)
 - [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md)
 - [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md)
+- [With two tabs, a removed passphrase could not be set again](bug-0.4-removed-passphrase-cannot-be-set-again.md)
 - [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md)
 - [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md)
 - [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md)
@@ -452,6 +466,7 @@
 - [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md)
 - [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md)
 - [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
+- [A phone that was taken up again marked unseen messages as read](bug-0.4-returning-phone-reads-unseen-messages.md)
 - [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md)
 - [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md)
 - [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
@@ -464,6 +479,7 @@
 - [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md)
 - [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md)
 - [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md)
+- [A send marked as read what a new cache or a crash had never printed](bug-0.4-send-reads-what-was-never-printed.md)
 - [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md)
 - [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
@@ -472,6 +488,7 @@
 - [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md)
 - [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
 - [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md)
+- [The status misled about a backup and a bucket, and two commands can't be repeated](bug-0.4-status-misleads-about-backups-and-buckets.md)
 - [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md)
 - [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md)
 - [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md)
@@ -502,3 +519,5 @@
 - [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md)
 - [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md)
 - [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md)
+- [A follower that failed at each start was called running](bug-new-crashing-follower-is-called-running.md)
+- [A reaction left a request half accepted](bug-new-reaction-leaves-a-request-half-accepted.md)

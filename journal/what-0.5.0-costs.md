@@ -39,5 +39,49 @@ The fixes after `d7792115` add these, which were not measured by themselves eith
 - A node that writes syncs one more small file each second, and each read of flushed history takes two short locks.
 - Each scrub reads a bucket's objects, at ten a second for each node.
 - An edit from the page, and a library's command by title, take one more round trip.
+- A group from before 0.4.0 takes a row for each account. A `sync` reads one more row, and so does a `watch` or a page every 10 s.
 
-[The changelog](../CHANGELOG.md#050) lists the new waits and refusals.
+## New waits and refusals
+
+[The changelog](../CHANGELOG.md#050) has the steps for an upgrade, and a bug's own file has its smaller costs.
+
+| What waits | For how long |
+|---|---|
+| An account with several devices, its groups, and the replacement of its shares, [after a restore or `trust-disk`](roll-call-after-a-restore.md). Only [a follower that saw the cluster stop](bug-0.4-old-followers-backup-readmits-the-removed.md) spares a restore that. | Until devices have connected, and three days at most |
+| Shards, after a power cut | Until every follower has spoken or is retired |
+| A file's message | Until every running follower has the file, [even if the bucket can't read it](bug-0.4-failing-reads-pass-for-loss.md) |
+| Files and changes, [beside a follower that keeps crashing](bug-new-crashing-follower-is-called-running.md) | Up to 8 s |
+| A link or a stricter policy, during a dispute | Until the dispute ends |
+| A change of keys, while many members make them | Up to 2 s for each step |
+| [`group add`](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | Until missed changes are passed on, and up to half its timeout for a held message |
+| [A page's unsent or unconfirmed message](bug-0.4-waiting-text-reaches-a-blocked-account.md) | Until the latest blocks are known |
+| A second group of one name | Until the account's other devices can be told |
+| [The first commands after the update](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | While a long group is read again |
+| `sync` in an outage, [while an undoing is owed](bug-0.4-undo-misses-settings.md) | Up to 3 s more |
+| [A refusal to hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md) | Until the account's shard answers |
+| A read, past its account's bound on open answers | Until there is room, or it is refused as overload |
+| [`cluster remove` of a node with a bucket](bug-0.4-new-nodes-lack-the-bucket.md) | Until nodes of 0.5.0 that stay have found every piece |
+| [`safe-to-stop` beside nodes of 0.4.0](bug-0.4-checks-approve-losing-a-file.md) | Up to 2 s for each check, until they have shown every piece |
+| `drain`, `resume` and `remove`, while the cluster's map has no majority | 40 s, before they fail |
+| `cluster upgrade`, after a follower was replaced | Up to 10 s |
+
+| What is refused, or fails | When |
+|---|---|
+| `cluster restore` | An old node is not named in `--off`, a copied folder lacks `--missed`, or the backup lacks files. |
+| Founding a restored cluster | An old node answers. |
+| `cluster trust-disk` | Silent nodes that could be a majority are not named in `--off`, or [a running node can't be told of a closing](bug-0.4-closed-account-during-trust-disk.md). |
+| `cluster verify` | The backup [leaves its bucket out](bug-0.4-small-faults-of-the-operators-commands.md), or lacks an unreadable object. |
+| A single backup | The bucket lists an object that it can't read. |
+| `cluster status` | Any follower is silent. |
+| `cluster front` | The app's address has a path. |
+| `node join` | The backup's `files` is a broken link. |
+| [Handing a group to a newcomer](bug-0.4-group-given-away.md) from one device of several | The newcomer joined in the last three days, or [its addition came back](bug-0.4-rule-for-newcomers-misjudges.md) in them. |
+| [A setting](bug-0.4-slow-line-mutes-the-wrong-group.md#the-second-fix) | The settings' shard is out of reach, or the cluster can't confirm which group has the title. |
+| `accept` | The name could also mean a person. |
+| `forward` and `download` | The author is blocked. `forward` also needs the shards of that chat and of the settings. |
+| A picture or video | Its location can't be taken out, or a picture changes while it is read. |
+| A page's waiting text or edit | Its recipient was blocked, or another device edited that message, meanwhile. |
+| `device remove --undo-hours` | The device names itself. |
+| `proposal sign` | The removal would put out a device that it does not name. It is then asked for afresh. |
+
+A send that is in doubt across a power cut now ends as unconfirmed, and so does [a keyed send whose chat can't be looked up](bug-0.4-keyed-send-has-a-random-id.md).

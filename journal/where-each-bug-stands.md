@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 149 | 42 | 1 | 0 | 11 | 203 |
-| All faults of the product | 346 | 95 | 1 | 0 | 13 | 455 |
+| Found after 0.4.0 | 168 | 49 | 1 | 0 | 4 | 222 |
+| All faults of the product | 365 | 102 | 1 | 0 | 6 | 474 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -341,6 +341,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
 | [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
+| [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md) | fixed |  |
 | [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md) | fixed |  |
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
 | [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed | Muted conversations of two are still not checked. |
@@ -360,18 +361,22 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
 | [After a crash, one shard's outage stopped all of a device's sends](bug-0.4-crash-stops-sends.md) | partly fixed | The wait stays after a kill during a send, after a reboot, and in a browser: *not reached*. |
 | [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
-| [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The page, `watch` and the library's local status lag some seconds, and a device of 0.4.0 is not told. |
+| [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | partly fixed | The page, `watch` and the library's local status lag some seconds: *impossible*. A device of 0.4.0 is not told. |
 | [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md) | fixed |  |
 | [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md) | fixed |  |
 | [Data folders that were put back alone served after a reboot](bug-0.4-data-folder-put-back-alone.md) | partly fixed | A snapshot from the last second, or an old folder after a run on an empty one, is not noticed: *not reached*. |
 | [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md) | fixed |  |
+| [`profile set` failed while an unrelated shard was down](bug-0.4-dead-shard-stops-a-profile.md) | fixed |  |
 | [A node's death stopped `cluster remove` halfway](bug-0.4-death-stops-remove.md) | fixed |  |
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
+| [Deleting the cache made wake-ups unreadable](bug-0.4-deleted-cache-loses-the-wakeup-key.md) | fixed |  |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
 | [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md) | fixed |  |
+| [An edit under a block let a send mark hidden messages as read](bug-0.4-edit-under-a-block-marks-mail-read.md) | fixed |  |
 | [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
 | [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | fixed |  |
 | [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | fixed |  |
+| [A file that was sent across `trust-disk` made a whole backup fail `verify`](bug-0.4-ended-upload-spoils-a-backup.md) | fixed |  |
 | [Ended uploads were never deleted, and an expired one could stay on the bill](bug-0.4-ended-uploads-stay.md) | partly fixed | They stay in a bucket, and a sender that gives up just after the charge still pays: *not reached*. |
 | [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
 | [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
@@ -385,6 +390,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
 | [A replaced follower was called old, and one slow node held the copier up](bug-0.4-follower-seems-old-or-slow.md) | partly fixed | A slow leader may still hold the copier up: *not reached*. |
 | [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md) | fixed |  |
+| [A follower's step back to 0.4.0 made its folder fail `verify`](bug-0.4-follower-steps-back-beside-a-bucket.md) | not reached |  |
 | [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | tried and failed | Both forms of the check stopped honest groups, and the same three parties can seat a reader without a leaving. |
 | [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
@@ -400,7 +406,10 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
 | [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | A group that was given to an earlier member, or with a second device, does not return: *tried and failed*. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | fixed |  |
+| [Amid the switch to a bucket, a hand-over of files never ended](bug-0.4-hand-over-amid-the-switch.md) | fixed |  |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
+| [A hard reload after an update stopped the app](bug-0.4-hard-reload-mixes-two-versions.md) | fixed |  |
+| [A hidden tab swallowed a warning for good](bug-0.4-hidden-tab-swallows-a-warning.md) | fixed |  |
 | [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed | A device of 0.4.0 stays with its node. |
 | [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md) | fixed |  |
 | [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md) | fixed |  |
@@ -422,9 +431,11 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | partly fixed | One key can keep trimmed files of the log: *not reached*. |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
+| [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
+| [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md) | partly fixed | A group waits if the link of its key's author is lost too: *not reached*. |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
-| [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md) | fixed |  |
+| [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md) | partly fixed | A node that returns can take back six shards within a second: *not reached*. |
 | [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |
 | [Many members who changed their keys outran a sender](bug-0.4-many-members-outrun-a-sender.md) | fixed |  |
 | [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md) | fixed |  |
@@ -443,13 +454,14 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | fixed |  |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
 | [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that lost sight of a cluster which then served begins none for a day: *not reached*. |
-| [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | partly fixed | A departure that a device of 0.4.0 repeats still wins, since it names no place. |
+| [A leaving and a return that an old release lost come back by half](bug-0.4-old-restore-loses-a-leaving-and-return.md) | partly fixed | A departure that a device of 0.4.0 repeats still wins, since it names no place: *not reached*. |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
 | [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | fixed |  |
 | [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md) | fixed |  |
 | [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
 | [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md) | fixed |  |
+| [`ui` showed a blank page with no cache and no cluster in reach](bug-0.4-page-is-blank-without-its-cache.md) | fixed |  |
 | [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | fixed |  |
 | [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md) | partly fixed | Someone who stays away for three days is not protected: *impossible*. [The quarantine's other gaps](roll-call-after-a-restore.md#what-it-leaves-open): *not reached*. |
 | [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md) | fixed |  |
@@ -462,6 +474,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md) | fixed |  |
 | [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md) | not reached |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
+| [A power cut dropped a rebuilt cache, which hid later mail](bug-0.4-rebuilt-cache-is-not-synced.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
 | [A device that kept reconnecting never said that a message was held](bug-0.4-reconnecting-device-never-says-held.md) | fixed |  |
 | [A recovered admin could not hand a group over](bug-0.4-recovered-admin-cannot-hand-over.md) | fixed |  |
@@ -472,6 +485,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md) | fixed |  |
 | [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md) | fixed |  |
 | [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md) | fixed |  |
+| [With two tabs, a removed passphrase could not be set again](bug-0.4-removed-passphrase-cannot-be-set-again.md) | fixed |  |
 | [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md) | fixed |  |
 | [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md) | fixed |  |
 | [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md) | fixed |  |
@@ -486,7 +500,8 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
 | [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | partly fixed | They tie it for three days, in which they look like devices that sleep: *impossible*. |
-| [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | fixed | A change from before the admin joined needs a member who has it. |
+| [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | partly fixed | A change from before the admin joined needs a member who has it: *not reached*. |
+| [A phone that was taken up again marked unseen messages as read](bug-0.4-returning-phone-reads-unseen-messages.md) | fixed |  |
 | [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
 | [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | fixed |  |
 | [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
@@ -499,14 +514,16 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | partly fixed | Without invitations, an altered program can claim an earlier era: *not reached*. A read mark can cover unseen messages: *not reached*. |
 | [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
 | [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
+| [A send marked as read what a new cache or a crash had never printed](bug-0.4-send-reads-what-was-never-printed.md) | fixed |  |
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
-| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | fixed |  |
+| [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | partly fixed | A setting can take twice its timeout while only some shards are down: *tried and failed*. |
 | [Eight small faults of the operator's commands](bug-0.4-small-faults-of-the-operators-commands.md) | partly fixed | A slow copy of an old folder can still pass for the original, in one order of its files: *tried and failed*. |
 | [Small faults that have no script](bug-0.4-small-finds-that-were-seen-once.md) | partly fixed | An account that a restore has lost can't be closed: *not reached*. |
 | [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
 | [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
+| [The status misled about a backup and a bucket, and two commands can't be repeated](bug-0.4-status-misleads-about-backups-and-buckets.md) | partly fixed | The status can miss a dead bucket or advise only `trust-disk`, and an interrupted `init` or `copy-backup` needs a new folder: *not reached*. |
 | [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
 | [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md) | fixed |  |
 | [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md) | fixed |  |
@@ -516,14 +533,14 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | `--undo-hours` ends it. Ending it by default: *tried and failed*. Read marks and accepted groups stay: *not reached*. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
-| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | fixed | A shard whose rollback skipped no places is spared while another waits, or in a repeat of the command. |
+| [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | partly fixed | A shard whose rollback skipped no places is spared while another waits, or in a repeat of the command: *not reached*. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
 | [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | partly fixed | A setting that arrives after the command takes a repeat: *not reached*. |
 | [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | partly fixed | A setting that is given back after the undoing stays: *not reached*. |
 | [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md) | partly fixed | A repeat on another device counts from its own time: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
-| [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | fixed | The first commands after the update can still wait. |
+| [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | partly fixed | The first commands after the update can still wait: *not reached*. |
 | [An updated home kept a reaction that had been replaced](bug-0.4-updated-home-keeps-a-replaced-reaction.md) | fixed |  |
 | [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
 | [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
@@ -537,3 +554,5 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md) | fixed |  |
 | [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md) | partly fixed | Dates still decide across a restart of all nodes, and in a group that the account has left: *not reached*. |
 | [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |
+| [A follower that failed at each start was called running](bug-new-crashing-follower-is-called-running.md) | partly fixed | Files and changes still wait up to 8 s: *not reached*. |
+| [A reaction left a request half accepted](bug-new-reaction-leaves-a-request-half-accepted.md) | fixed |  |
