@@ -508,3 +508,37 @@ In seed 61013335 of `files`, every piece was missing after a restore. The simula
 It now waits until it has read each file log to its end. The real copier asks a leader, and fails as unfinished if it gets no answer. No simulated story runs that one.
 
 A second model read both changes and found them as strict. Both seeds pass, as do 2,000 new ones of `liar` and 500 of `files`.
+
+## The last changes before 0.5.0
+
+This is a model review, by a model that wrote none of these changes. It read each change to an existing test, judge or model since `0f23b6f7`, and two earlier ones.
+
+These are looser than they were. Each follows a change of behaviour or an open bug, so none was put back.
+
+| Test | What it no longer demands |
+|---|---|
+| The random stories' `take_accounts_back` | That an account agrees within 30 s while its quarantine awaits a device that its owner lacks. The story recovers it instead. That breach of P4 is open, and has its own test. |
+| The checks `last_moment`, `rollback` and `theft`, the soak's restores, and `restore_from_a_follower` in the simulator | That a follower which dies with the nodes is restored without a quarantine. It now outlasts them, so it also has time to finish writing. Their assertions are the same. |
+| `trust_disk_holds_no_account_whose_shard_lost_nothing` | That a whole cluster holds no account, since that now holds all. It checks a spared shard beside a lost one, twice. |
+| `a_reaction_accepts_a_request_but_sends_no_profile` | That the request stays, since [that rule was undone](bug-new-reaction-leaves-a-request-half-accepted.md). The count is still exact. |
+| `lose_some` in the old stories | That a past member shows a change, if a restore lost both its return and the passing on. Present members are judged as before. |
+| `passes_changes_on` in the old stories | That someone who returned under 0.2.0 or 0.3.0 gets the changes that it missed. Either text passes, so these stories can't show that an upgrade passes them on. A later change must now be shown, which is stricter. |
+| `change_devices` in the old stories | That a removal after a restore is confirmed at once. It may be pending, and its target must still be refused and read nothing. |
+
+These are as strict, or stricter.
+
+| Test | Verdict |
+|---|---|
+| The two tests of a key whose chat may not be looked up | As strict. They read the printed line, which must have no id. |
+| `a_setting_keeps_its_timeout_in_an_outage`, and four of the simulator's known issues that became plain tests | Stricter, since they must pass. The first has four commands and a tighter limit. |
+| `limit_two_abandoned_links_that_were_given_back_do_not_tie_the_vote` | It has the same steps. A new test demands the removal after three days. |
+| The two known issues of a follower that stopped lately, and of a rollback that skips nothing | Stricter. Each must pass, and what is left of its bug has a test of its own. |
+| The three simulated tests of unreadable objects, and the one with Garage | As strict for the new count. The simulated ones also demand that nothing is called lost. |
+| The tests of a waiting text's blocks, of a subscription's end, of a paste and of a saved loss | As strict. Only the calls or the key changed. |
+| The tests of a replica that is too far behind, a distant node's backup and a reader that is cut off | As strict. Their steps moved into helpers. |
+| "a pending removal says that it has not undone a thief's settings" | As strict: the block must go with no click. No test now presses the button, which is still shown after an error. |
+| `messages_that_a_restart_of_the_computer_leaves_in_doubt_are_named`, the test of one dead follower of two, and the soak's `unfinished_removal` | Stricter. |
+| The simulator's operator and its homes in doubt, and the model of the search for rulings | As strict. They pass on what the real ones do. |
+| The adapted copy of the testers' judge | It allows a returned member the changes that it missed, as A1 promises, and now also demands them. Its rollback deletes the count of writes too, which is the harder fault. |
+
+Two tests of a reaction to a request were still expected to fail, although their bug had just been fixed. The reader made them plain tests.
