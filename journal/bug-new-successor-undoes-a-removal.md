@@ -32,7 +32,7 @@ Random stories corrected the first draft twice.
 - The admin's leaving was pushed ahead of the record before it, and nothing was forgotten (seed 2279). After a loss, such a leaving now waits for that record.
 
 **Cost.** If the admin leaves on a device that slept through a lost joining, before its other device has repeated it, that member has to be added again. Version 0.2.0 kept that member if the successor's own joining was not lost
-(`known_issue_a_joining_outlasts_a_restore_although_the_admin_leaves_on_a_device_that_missed_it`). To the successor, this looks just like a removal that it slept through.
+(today's test is `a_lost_joining_is_shown_as_void_if_the_admin_leaves_on_a_device_that_missed_it`). To the successor, this looks just like a removal that it slept through.
 
 These tests, in `crates/sim/tests/chats/new_admins.rs`, fail without the fix. The third was a known issue.
 
