@@ -307,7 +307,8 @@ impl Backup {
             files_behind_s: (self.manifest.files.behind_since_s)
                 .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),
             lost_pieces: lost.len(),
-            unreadable_pieces: unreadable.len(),
+            // With the bucket left out, so are they, and nothing asks for them again.
+            unreadable_pieces: if self.manifest.files.is_empty() { 0 } else { unreadable.len() },
             pieces_left_out: 0,
         }
     }

@@ -36,7 +36,8 @@ impl Backup {
         })?;
         let (pieces, mut missing) = (Pieces::of(&self.dir), 0);
         // A note goes only after its piece is listed, so the notes are read first.
-        let lost = BTreeSet::from_iter(pieces.lost());
+        let mut lost = BTreeSet::from_iter(pieces.lost());
+        lost.retain(|name| !coverage.is_empty() || !pieces.is_unreadable(name));
         for (shard, files) in (0..).zip(shards) {
             let uploads = files.whole_before(covered_s.saturating_mul(1_000));
             let mut needed = BTreeSet::from_iter(uploads.flat_map(|upload| {

@@ -77,6 +77,9 @@ struct State {
     sought: Option<Instant>,
     /// The pieces that are noted as ones that the bucket fails to read.
     unreadable: BTreeSet<PieceName>,
+    /// Those of them whose messages may not be saved yet, each with a position before it in its log.
+    /// Its shard is told of no later one, which would let that message be saved.
+    awaited: BTreeMap<PieceName, u64>,
     pages: Pace,
     pieces: Pace,
     progressed: Option<Instant>,
@@ -223,16 +226,22 @@ impl Shared {
     fn forget_loss(&self, name: &PieceName) {
         self.pieces.forget_loss(name);
         self.state().unreadable.remove(name);
+        self.state().awaited.remove(name);
     }
 
-    /// Fails for a new file's unreadable piece, since passing over that would let its message be saved.
+    /// The last position that the shard may be told, if it has an awaited piece.
+    fn held_at(&self, shard: ShardId) -> Option<u64> {
+        self.state().awaited.iter().filter(|it| it.0.shard == shard).map(|it| *it.1).min()
+    }
+
     fn note_loss(&self, name: PieceName, is_unreadable: bool) -> Result<()> {
         let is_awaited = self.follower.is_some() && self.state().caught_up.contains(&name.shard);
-        ensure!(
-            !is_unreadable || !is_awaited || self.pieces.is_noted(&name),
-            "the bucket lists and fails to read {}",
-            name.path()
-        );
+        if !is_unreadable {
+            self.state().awaited.remove(&name);
+        } else if is_awaited && !self.pieces.is_noted(&name) {
+            let position = self.state().ends.get(&name.shard).map_or(0, |end| end.position);
+            self.state().awaited.insert(name, position);
+        }
         self.pieces.note_loss(&name, is_unreadable)?;
         match is_unreadable {
             true => self.state().unreadable.insert(name),
@@ -298,7 +307,12 @@ impl Worker {
             if until <= end.position {
                 shared.state().caught_up.insert(shard);
                 self.tell(shard, end.position)?;
-                return self.copy_lost(shard, end);
+                if shared.held_at(shard).is_some() {
+                    shared.state().seeking.insert(shard);
+                }
+                self.copy_lost(shard, end)?;
+                ensure!(shared.held_at(shard).is_none(), "the bucket fails to read a new file");
+                return self.tell(shard, end.position);
             }
             if end.position < end.highest && listed.is_empty() {
                 shared.pieces.walk(shard, |name| {
@@ -346,6 +360,7 @@ impl Worker {
 
     /// A shard that refuses is told at the next look.
     fn tell(&mut self, shard: ShardId, position: u64) -> Result<()> {
+        let position = self.shared.held_at(shard).map_or(position, |held| held.min(position));
         let has_caught_up = self.shared.state().caught_up.contains(&shard);
         let is_known_by_run = self.shared.state().is_known_by_run;
         let word = (position, has_caught_up, is_known_by_run);

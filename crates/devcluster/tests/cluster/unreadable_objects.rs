@@ -52,6 +52,14 @@ fn serve(
 
 /// A cluster with a store on loopback, which answers reads of its largest objects with the status that is set.
 fn cluster_with_store(nodes: usize, skip_backups: bool) -> (Cluster, Arc<AtomicU16>) {
+    let (cluster, fault, _) = cluster_with_settings(nodes, skip_backups);
+    (cluster, fault)
+}
+
+fn cluster_with_settings(
+    nodes: usize,
+    skip_backups: bool,
+) -> (Cluster, Arc<AtomicU16>, S3Settings) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let fault = Arc::<AtomicU16>::default();
@@ -68,7 +76,7 @@ fn cluster_with_store(nodes: usize, skip_backups: bool) -> (Cluster, Arc<AtomicU
     let s3 = S3Settings { endpoint, region, bucket, credentials, skip_backups };
     crate::bucket::restart_with(&mut cluster, &Vec::from_iter(0..nodes), &s3);
     cluster.wait_ready(PATIENCE).unwrap();
-    (cluster, fault)
+    (cluster, fault, s3)
 }
 
 fn follow(cluster: &Cluster) -> mpsc::Receiver<BackupEvent> {
@@ -164,4 +172,29 @@ fn a_backup_gets_past_a_lost_object_while_a_node_is_dead() {
     cluster.kill(2).unwrap();
     let summary = cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
     assert_eq!((summary.lost_pieces, pieces_in(&cluster.backup_dir()).len()), (1, 1));
+}
+
+#[test]
+fn a_ready_follower_copies_what_comes_after_an_unreadable_object() {
+    let (cluster, fault) = cluster_with_store(1, false);
+    let mut uploader = Uploader::sign_up(&cluster);
+    let events = follow(&cluster);
+    assert!(events.iter().any(|event| event == BackupEvent::Ready));
+    fault.store(REFUSED, SeqCst);
+    uploader.send(&cluster, 0).unwrap_err();
+    wait_until("it has the later piece", || pieces_in(&cluster.backup_dir()).len() == 1);
+}
+
+#[test]
+fn an_unreadable_object_is_left_out_with_the_rest_of_a_bucket_that_is_skipped() {
+    let (mut cluster, fault, s3) = cluster_with_settings(1, false);
+    Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    fault.store(REFUSED, SeqCst);
+    cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap_err();
+    crate::bucket::restart_with(&mut cluster, &[0], &S3Settings { skip_backups: true, ..s3 });
+    fault.store(0, SeqCst);
+    cluster.operator().wait_settled(PATIENCE).unwrap();
+    cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();
+    assert_eq!(verify(&cluster, " --skip-bucket").0, Some(0));
+    assert_eq!(verify(&cluster, "").1["pieces_left_out"], 1);
 }
