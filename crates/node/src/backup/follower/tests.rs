@@ -245,3 +245,41 @@ fn no_log_is_fetched_from_a_replica_of_an_earlier_term() {
         assert_eq!(follower.plan(0, &head, &vec![(1, &longer)]).is_some(), is_asked);
     }
 }
+
+/// Whether a restore is spared its quarantine, if the follower sees no leader of shard 0 for 20 s
+/// before all nodes stop. `seen` gives the commit index of a replica in its reach, in each second.
+fn is_followed_after_losing_a_shard(seen: fn(u64) -> Option<u64>) -> bool {
+    let mut follower = leaving_one_behind(catalog(&[1, 2]));
+    (follower.is_ready, follower.complete_ms) = (true, Some(0));
+    for second in 1..=21 {
+        let mut notes =
+            Vec::from_iter(seen(second).map(|index| Commit { index, ..commit(5, false) }));
+        follower.catalog.heads[0][0].last.index = seen(second).unwrap_or(AT.index);
+        let head = &mut follower.catalog.heads[1][0];
+        head.checked = AT.index;
+        notes.push(Commit {
+            shard: 1,
+            leads: Some(vec![1]),
+            hash: Some(head.hash),
+            ..commit(5, true)
+        });
+        let notes = BTreeMap::from_iter((second <= 20).then_some((1, notes)));
+        let began_ms = second * 1_000;
+        follower.round =
+            Round { began_ms, follows: true, notes, steady: [1].into(), ..Round::default() };
+        follower.end_round(began_ms);
+    }
+    follower.catalog.cut.unwrap().is_followed
+}
+
+#[test]
+fn a_shard_that_commits_without_a_leader_in_reach_has_left_its_follower_behind() {
+    assert!(is_followed_after_losing_a_shard(|_| Some(AT.index)));
+    assert!(!is_followed_after_losing_a_shard(|second| Some(AT.index + second / 10)));
+}
+
+#[test]
+#[should_panic = "it is trusted"]
+fn known_issue_a_follower_that_reached_no_replica_of_a_shard_is_doubted() {
+    assert!(!is_followed_after_losing_a_shard(|_| None), "it is trusted");
+}
