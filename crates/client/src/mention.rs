@@ -61,11 +61,12 @@ fn words_of_run(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
-/// A slash after one word, as in `w/@bo`, makes no path.
+/// A slash in shorthand, as in `w/@bo`, makes no path.
 fn is_in_path(before: &str, after: &str) -> bool {
     before.strip_suffix('/').is_some_and(|word| {
         let goes_on = after.strip_prefix('/').is_some_and(|it| !it.starts_with(['@', '＠']));
-        word.is_empty() || word.contains(['.', '/', ':']) || goes_on
+        let word = word.trim_start_matches(['(', '[', '"', '*', '_']);
+        goes_on || !["w", "cc", "and", "or"].iter().any(|it| word.eq_ignore_ascii_case(it))
     })
 }
 
@@ -93,6 +94,9 @@ mod tests {
             "a.example/@bo",
             "/@bo",
             "src/lib/@bo",
+            "rm -rf node_modules/@bo",
+            "cd ~/@bo",
+            "localhost/@bo",
             "modules/@bo/core",
             "https://x.example/compare/a...@bo",
         ] {
