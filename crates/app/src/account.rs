@@ -166,6 +166,7 @@ impl App {
         let (id, act): (_, fn(ProposalId) -> Ask) = match command {
             ProposalCommand::List => {
                 let all = list().await?;
+                self.forget_spared(out).await;
                 self.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
                 return out.finish(all.into_iter().map(|it| Line::Proposal(it.into()))).await;
             }

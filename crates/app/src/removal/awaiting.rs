@@ -48,32 +48,43 @@ impl App {
             return self.sync(from, out).await;
         }
         timeout(LABELS_WAIT, Box::pin(self.review_thefts(true, out))).await.ok();
-        let outcome = self.sync(from, out).await?;
-        if outcome == Outcome::Done
-            && let Err(error) = Box::pin(self.review_thefts(true, out)).await
-        {
-            let message = format!("a stolen device's settings are not undone yet: {error}");
-            out.emit(Event::Warning { message }).await?;
+        let outcome = self.sync(from.clone(), out).await?;
+        if outcome != Outcome::Done {
+            return Ok(outcome);
         }
+        let (outcome, message) = match Box::pin(self.review_thefts(true, out)).await {
+            Ok(false) => return Ok(outcome),
+            Ok(true) if from.after.is_none() => return self.sync(from, out).await,
+            // A second pass from the caller's place would print its lines twice.
+            Ok(true) => (
+                Outcome::Unconfirmed,
+                "run `sync` again for any messages that those settings hid".into(),
+            ),
+            Err(error) => {
+                (outcome, format!("a stolen device's settings are not undone yet: {error}"))
+            }
+        };
+        out.emit(Event::Warning { message }).await?;
         Ok(outcome)
     }
 
-    /// Comes around a vote, so that retiring a device which was spared undoes nothing.
+    /// Comes around a vote and after a list of proposals, so that retiring a device which was spared undoes nothing.
     pub(crate) async fn forget_spared(&self, out: &Out) {
         timeout(LABELS_WAIT, Box::pin(self.review_thefts(false, out))).await.ok();
     }
 
-    async fn review_thefts(&self, may_undo: bool, out: &Out) -> Result<(), Error> {
+    /// Returns whether it has undone anything.
+    async fn review_thefts(&self, may_undo: bool, out: &Out) -> Result<bool, Error> {
         let awaited = self.awaited_thefts().await?;
         if awaited.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         // In this order, a removal that is made meanwhile shows in one of the two.
         let waiting = ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all).await?;
         self.devices().await?;
         let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
         if status.removed || !status.account_current {
-            return Ok(());
+            return Ok(false);
         }
         let is_asked = |id: &DeviceId| {
             let mut own = waiting.iter().filter(|it| it.signed_by.contains(&status.device));
@@ -98,8 +109,9 @@ impl App {
         {
             Box::pin(self.undo_settings(&Vec::from_iter(due.iter().map(|it| it.0)), out)).await?;
             self.stop_awaiting(due, "are now undone", out).await?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     async fn stop_awaiting(

@@ -105,8 +105,11 @@ impl App {
         change: fn(Theft) -> Theft,
     ) -> Result<(), Error> {
         Row::update(&self.device, ROW, |thefts: &mut Thefts| {
-            if thefts.get(&id) == Some(&seen) {
-                thefts.insert(id, change(seen));
+            // The undoing itself notes that the device is out.
+            if let Some(now) =
+                thefts.get_mut(&id).filter(|it| **it == Theft { is_out: it.is_out, ..seen })
+            {
+                *now = change(*now);
             }
             Ok(())
         })

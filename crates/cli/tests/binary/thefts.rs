@@ -142,3 +142,43 @@ fn known_issue_a_removal_undoes_a_thiefs_setting_that_another_device_gives_back_
     };
     assert!(!is_blocked().unwrap(), "the thief's block stays");
 }
+
+/// Whether a device's mute outlasts its retirement, after the laptop has declined its removal.
+fn keeps_its_mute_if_the_asker_only_runs(args: &[&str]) -> Result<bool> {
+    let theft = Theft::new()?;
+    theft.laptop.run(&["proposal", "decline", &theft.report()?])?.done()?;
+    theft.alice.run(args)?.done()?;
+    theft.stolen.run(&["device", "remove", "stolen"])?.done()?;
+    theft.alice.run(&["sync"])?.done()?;
+    theft.is_muted()
+}
+
+#[test]
+fn a_list_that_shows_a_removal_to_be_declined_calls_its_undoing_off() {
+    assert!(keeps_its_mute_if_the_asker_only_runs(&["proposal", "list"]).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the owner's mute is undone")]
+fn known_issue_a_removal_that_was_declined_unseen_undoes_nothing() {
+    assert!(
+        keeps_its_mute_if_the_asker_only_runs(&["chats"]).unwrap(),
+        "the owner's mute is undone"
+    );
+}
+
+#[test]
+fn the_sync_that_undoes_a_thiefs_block_prints_what_it_hid_and_undoes_it_once() -> Result<()> {
+    let Theft { stage: _stage, alice, laptop, stolen, bob } = Theft::new()?;
+    let first = alice.run(&["status"])?.done()?;
+    stolen.run(&["block", "bob"])?.done()?;
+    bob.send("@alice", "hidden")?;
+    for device in [first.field("device")?, "laptop"] {
+        stolen.run(&["device", "remove", device])?;
+    }
+    laptop.run(&["device", "remove", "stolen", "--undo-hours", "1"])?;
+    alice.run(&["device", "remove", "stolen"])?;
+    assert!(laptop.texts(&["sync"])?.contains(&"hidden".to_owned()));
+    assert!(!format!("{:?}", laptop.run(&["sync"])?.done()?).contains("are now undone"));
+    Ok(())
+}
