@@ -197,14 +197,19 @@ impl App {
 
     /// Syncs, unless told not to. A failure is only a warning, and the outcome says which it was.
     pub(crate) async fn try_to_catch_up(&self, out: &Out) -> Result<Outcome, Error> {
+        Ok(self.catch_up_or_warn(out).await?.as_ref().map_or(Outcome::Done, Outcome::from))
+    }
+
+    /// Returns the error that it has warned of.
+    pub(crate) async fn catch_up_or_warn(&self, out: &Out) -> Result<Option<Error>, Error> {
         if self.syncs
             && let Err(error) = self.unless_withheld(Box::pin(self.catch_up(out))).await
         {
             let message = format!("using only what this device holds: {error}");
             out.emit(Event::Warning { message }).await?;
-            return Ok(Outcome::from(&error));
+            return Ok(Some(error));
         }
-        Ok(Outcome::Done)
+        Ok(None)
     }
 
     pub(crate) async fn chat_infos(&self) -> Result<Vec<ChatInfo>, Error> {

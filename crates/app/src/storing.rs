@@ -25,8 +25,8 @@ impl App {
         out: &Out,
     ) -> Result<Self, Error> {
         let (deadline, app) = (self.deadline(), self.clone().without_sync());
-        let mut syncing = Box::pin(self.try_to_catch_up(out));
-        let synced = match timeout(self.device.timeout() / 2, &mut syncing).await {
+        let mut syncing = Box::pin(self.catch_up_or_warn(out));
+        let failure = match timeout(self.device.timeout() / 2, &mut syncing).await {
             Ok(synced) => synced?,
             // It may be waiting for a shard that the setting does not need.
             Err(_) => {
@@ -36,15 +36,16 @@ impl App {
                     self.await_own_shard(deadline),
                     hurried.confirm_title(named)
                 );
-                if synced == Ok(Outcome::Unconfirmed) {
+                if matches!(&synced, Ok(Some(why)) if Outcome::from(why) == Outcome::Unconfirmed) {
                     answered.and(confirmed)?;
                     return Ok(Self { device: app.device.without_awaiting_syncs(), ..app });
                 }
                 synced?
             }
         };
-        if !self.syncs || synced != Outcome::Done {
-            app.confirm_title(named).await?;
+        if !self.syncs || failure.is_some() {
+            let refusal = failure.filter(|why| Outcome::from(why) == Outcome::Refused);
+            app.confirm_title(named).await.map_err(|error| refusal.unwrap_or(error))?;
         }
         Ok(app)
     }
@@ -53,16 +54,21 @@ impl App {
         let Some((typed, purpose)) = named else { return Ok(()) };
         let Ok(ChatRef::Title(title)) = typed.parse() else { return Ok(()) };
         let deadline = self.deadline();
-        let chat = self.reach_title(&title, purpose).await?;
+        let unconfirmed = Error::Unavailable(format!(
+            "the cluster has not confirmed which group is named {title:?} now; try again, or use the group's id"
+        ));
+        let chat = match self.reach_title(&title, purpose).await {
+            // Any shard may have a namesake.
+            Err(Error::NotCurrent) => return Err(unconfirmed),
+            chat => chat?,
+        };
         // One replica may have answered that, and no send follows that would show it to be behind.
         let read =
             ask_chat!(self.until(deadline).device, ChatCommand::ReadChat(chat) => OwnChat).await?;
         if (read.is_current || read.is_held) && self.find_chat(typed, purpose).await?.chat == chat {
             return Ok(());
         }
-        Err(Error::Unavailable(format!(
-            "the cluster has not confirmed which group is named {title:?} now; try again, or use the group's id"
-        )))
+        Err(unconfirmed)
     }
 
     /// Waits for any answer from the shard that has the settings.

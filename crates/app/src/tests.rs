@@ -312,3 +312,32 @@ async fn a_profile_is_set_although_an_unrelated_shard_fails_the_sync() {
     .await;
     assert_eq!(outcome, Ok(Outcome::Done));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_title_that_needs_every_shard_says_to_use_the_id() {
+    let (outcome, _) = run(Command::Accept { chat: "new".into() }, |command| match command {
+        Ask::Sync => Err(Error::NotCurrent),
+        command => with_team(command),
+    })
+    .await;
+    assert!(
+        matches!(&outcome, Err(Error::Unavailable(why)) if why.ends_with(" id")),
+        "{outcome:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_by_title_says_why_its_device_is_shut_out() {
+    let barred = || Error::Barred { by: Default::default() };
+    let (outcome, _) = run(Command::Mute { chat: "team".into() }, move |command| match command {
+        Ask::Sync => Err(barred()),
+        Ask::Chat(ChatCommand::ReadChat(_)) => {
+            let read =
+                OwnChatRead { is_current: false, is_held: false, early: Vec::new(), inbox: 0 };
+            Ok(Reply::Chat(ChatReply::OwnChat(read)))
+        }
+        command => with_team(command),
+    })
+    .await;
+    assert_eq!(outcome, Err(barred()));
+}

@@ -182,3 +182,12 @@ fn a_keyed_text_is_the_same_text_with_crlf() -> Result<()> {
     assert_eq!(bob.texts(&["history", "@alice"])?, ["one\ntwo"]);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "it is called saved")]
+fn known_issue_a_key_of_this_version_is_refused_for_other_line_breaks() {
+    let World { stage: _stage, alice, .. } = world().unwrap();
+    alice.run(&["send", "@bob", "one\ntwo", "--key", "7"]).unwrap().done().unwrap();
+    let again = alice.run_with(&["send", "@bob", "--stdin", "--key", "7"], "one\r\ntwo").unwrap();
+    assert_eq!(again.code, 3, "it is called saved");
+}
