@@ -16,7 +16,9 @@
 
 **A follower still called such a piece lost.** It reported `ready`, `verify` called its folder whole, and a new file's message was saved without the piece.
 Now the follower is `behind` and withholds `ready`, `verify` counts `unreadable_pieces` and exits 4, and `restore` needs `--give-up-files`.
-Once a follower has caught up with a shard, it does not pass over a new unreadable piece, so the send waits.
+Once a follower has caught up with a shard, it reports no position past a new unreadable piece, so the send waits.
+At first it stopped copying there, and a model that checked fixes found that later saved files then never reached it. It now copies on: see `a_ready_follower_copies_what_comes_after_an_unreadable_object`.
+That model also found that such a piece's note made `restore` refuse for good after `skip_backups`. The piece now counts as left out: see `an_unreadable_object_is_left_out_with_the_rest_of_a_bucket_that_is_skipped`.
 The tests are in `crates/devcluster/tests/cluster/unreadable_objects.rs`, on a mock store.
 
 The cost is that an object which is damaged for good before the follower reads it stops that shard's sends of files. That lasts until the file is sent again or expires, the object is deleted, or the follower restarts.

@@ -11,3 +11,5 @@ been used for another text. It takes a file with a place that only 0.5.0 removes
 any text under an old key would call a message saved that never was. Let keyed sends finish before an update, or read `history`.
 
 **Test.** `a_keyed_text_is_the_same_text_with_crlf`, and `known_issue_a_keyed_file_that_was_saved_with_its_place_can_be_repeated_without`. In both, today's program sends the earlier bytes.
+
+**Cost.** A key that 0.5.0 used for a text with LF also answers `saved` for the same lines with CRLF on standard input. A model that checked fixes found that, and `known_issue_a_key_of_this_version_is_refused_for_other_line_breaks` shows it. We kept the second try, since calling a saved message refused is worse.

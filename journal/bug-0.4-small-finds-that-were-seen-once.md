@@ -16,7 +16,7 @@
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
-| Mentions | One character before the `@` decided, and nothing after the name did. | Underscores around a name are emphasis. A slash after one word makes no path. A name before `@` and a host is a handle, and three dots end no link that has a path. | `emphasis_and_shorthand_mention_someone_and_handles_and_paths_do_not` |
+| Mentions | One character before the `@` decided, and nothing after the name did. | Underscores around a name are emphasis. A slash after `w`, `cc`, `and` or `or` makes no path. Any word did at first, until a model that checked fixes sent `node_modules/@bo`. A name before `@` and a host is a handle, and three dots end no link that has a path. | `emphasis_and_shorthand_mention_someone_and_handles_and_paths_do_not` |
 | Apostrophes | No Unicode form joins them. | `search` folds curly marks to straight ones. Titles do not, since their hashes are stored. | `straight_and_curly_marks_find_each_other` |
 | Ctrl-C | The signal ended the process at once. | Signals wait until the terminal is restored, and then have their usual effect. | `ctrl_c_at_the_prompt_for_shares_leaves_the_terminal_as_it_was` |
 | `cluster front` | A front may have a path, and the app's address had the same type. | The app's address is refused with a path. | `only_a_front_that_does_not_serve_the_app_may_have_a_path` |
