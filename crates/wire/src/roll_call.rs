@@ -1,12 +1,13 @@
 //! What a restored cluster waits to hear from a device (S10).
 
+use lanternpost_identity::DeviceId;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Body, ChatId, Entry};
 
 /// Where a key stands in the roll call that follows a restore.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Attendance {
     /// Whether the device is to check in for its account.
     #[n(0)]
@@ -17,6 +18,9 @@ pub struct Attendance {
     /// Set while the account may send no message, and is given no new one.
     #[n(2)]
     pub quarantine: Option<Quarantine>,
+    /// The other devices that this quarantine waits for.
+    #[n(3)]
+    pub awaited: Vec<DeviceId>,
 }
 
 /// Withholds the messages that were saved since a restore.

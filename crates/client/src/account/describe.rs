@@ -77,7 +77,7 @@ pub(super) fn signers(journal: &Journal, fact: &Fact) -> Vec<Signer> {
         .collect()
 }
 
-fn label(cx: &Ctx, grant: EpochId) -> String {
+pub(super) fn label(cx: &Ctx, grant: EpochId) -> String {
     Note::decode(cx.keyring().note(&cx.db, grant)).label
 }
 

@@ -508,7 +508,11 @@ impl Own {
             false => Removals::Confirmed,
         });
         self.welcomed = welcome.facts;
-        self.attendance = welcome.attendance.unwrap_or_default();
+        let attendance = welcome.attendance.clone().unwrap_or_default();
+        if attendance.awaited != self.attendance.awaited {
+            super::roll_call::name_awaited(cx, &attendance.awaited);
+        }
+        self.attendance = attendance;
         cx.session.owes_quarantine_warning =
             self.attendance.quarantine.is_some() && !self.attendance.owes_account;
         let may_wait = welcome.proposals > 0 || is_stale;

@@ -7,11 +7,11 @@ use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
     Signer, Warning,
 };
-use lanternpost_identity::Journal;
+use lanternpost_identity::{DeviceId, Journal};
 use lanternpost_wire::{Answer, Body, Request, Stored};
 
 use super::audit::{Truth, key_record, while_member};
-use super::ledger::{Actor, Hands};
+use super::ledger::{Actor, Hands, Person};
 use super::people::recovery_key;
 use super::safety::send_number;
 use super::{Checked, Run};
@@ -21,8 +21,8 @@ use crate::Who;
 const AGREE_WITHIN_MS: u64 = 30_000;
 
 impl Run {
-    /// Recovers each account that has a thief in it, a removal that would take days, or no device
-    /// left (P10).
+    /// Recovers each account that has a thief in it, a removal that would take days, a quarantine that
+    /// waits for a device which the owner lacks (S10), or no device left (P10).
     fn take_accounts_back(&mut self) -> Checked {
         // Only a new device that no one approves may wait for good.
         let is_busy = |actor: &Actor| actor.keys.is_some() || actor.id.is_none();
@@ -33,11 +33,25 @@ impl Run {
             let has = |hands| {
                 self.actors.values().any(|actor| actor.hands == hands && is_member(actor, journal))
             };
-            if has(Hands::Thief) || !has(Hands::Owner) || self.has_barred_device(person)? {
+            if has(Hands::Thief)
+                || !has(Hands::Owner)
+                || self.has_barred_device(person)?
+                || self.awaits_a_lost_device(person, journal)
+            {
                 self.recover(person)?;
             }
         }
         Ok(())
+    }
+
+    fn awaits_a_lost_device(&mut self, person: usize, journal: &Journal) -> bool {
+        let is_lost = |id: &DeviceId| {
+            !self.actors.values().any(|it| it.hands == Hands::Owner && it.id == Some(*id))
+        };
+        let Person { account, recovery, .. } = &self.people[person];
+        self.new_eras > 0
+            && journal.members().iter().any(is_lost)
+            && self.world.attendance(*account, recovery).awaited.iter().any(is_lost)
     }
 
     fn has_barred_device(&mut self, person: usize) -> Checked<bool> {

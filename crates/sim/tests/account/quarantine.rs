@@ -1,6 +1,6 @@
 //! After a restore that may lack changes, old rights wait for a roll call (S10).
 
-use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, SendStatus};
+use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Event, Person, SendStatus};
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_store::Placed;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -619,5 +619,70 @@ fn known_issue_an_abandoned_link_does_not_hold_its_account_in_quarantine() {
     world.say(phone, "@bob", "before");
     let backup = world.back_up();
     restore(&mut world, &backup);
+    assert!(is_saved(&mut world, phone, "@bob", "after"), "her account waits");
+}
+
+#[test]
+fn a_device_whose_link_only_its_accounts_shard_has_lost_writes_again() {
+    for (seed, recovers) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = World::new(seed, 6);
+        let ((phone, shares), bob) = (world.sign_up("ada"), world.sign_up("bob").0);
+        let tablet = world.link(&[phone]);
+        let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+        let shards = placement.len() as u16;
+        let hers = &placement[usize::from(world.keys(phone).0.shard(shards))];
+        let (lagging, lost) = (hers[0], &hers[1..]);
+        let mut groups = (0..50).map(|n| world.create_group(bob, &format!("g{n}"), &["ada"]));
+        let survives = |shard| lost.iter().any(|it| !placement[usize::from(shard)].contains(it));
+        let chat = groups.find(|it| survives(it.shard(shards))).unwrap().to_string();
+        world.say(phone, &chat, "before");
+        world.kill_node(lagging);
+        world.run_for(3_000);
+        world.remove(&[phone], tablet);
+        let new = if recovers { world.recover(&shares) } else { world.link(&[phone]) };
+        world.say(new, &chat, "last");
+        lost.iter().for_each(|node| world.kill_node(*node));
+        world.start_node(lagging);
+        world.run_for(5_000);
+        world.trust_disks(lost);
+        world.run_for(30_000);
+        assert!(is_saved(&mut world, new, &chat, "after"), "it is refused: {seed} {recovers}");
+        [new, bob].into_iter().for_each(|who| world.sync(who));
+        assert_eq!(world.texts(bob, &chat), ["before", "last", "after"]);
+    }
+}
+
+#[test]
+fn a_quarantine_names_the_devices_that_it_waits_for() {
+    let (mut world, [phone, ..], _) = with_a_sleeper(26);
+    let warnings = world.events(phone).iter().filter(|it| matches!(it, Event::Warning(_)));
+    let why = format!("{:?}", Vec::from_iter(warnings));
+    let own = crate::id(&mut world, phone);
+    for member in world.status(phone).members {
+        assert_eq!(why.contains(&member.to_string()[..8]), member != own, "{why}");
+    }
+}
+
+#[test]
+#[should_panic = "her account waits"]
+fn known_issue_one_absent_device_holds_back_no_message_after_a_restore() {
+    let (mut world, [phone, ..], _) = with_a_sleeper(27);
+    world.run_for(30_000);
+    assert!(has_read(&mut world, phone, "after"), "her account waits");
+}
+
+#[test]
+#[should_panic = "her account waits"]
+fn known_issue_one_device_of_two_ends_a_quarantine_by_removing_an_abandoned_link() {
+    let (mut world, [phone], _) = ada_with(23);
+    world.sign_up("bob");
+    let (erased, code) = world.offer("ada");
+    world.crash(erased);
+    assert_eq!(world.change(&[phone], Command::Approve { code }), ChangeStatus::Done);
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    let mut others = world.status(phone).members;
+    others.retain(|it| *it != crate::id(&mut world, phone));
+    world.call(phone, Command::Remove(others)).unwrap();
     assert!(is_saved(&mut world, phone, "@bob", "after"), "her account waits");
 }

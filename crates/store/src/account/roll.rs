@@ -75,9 +75,13 @@ impl Roll {
     }
 
     /// Any witness that stays away may be the only one that knows of a lost change.
+    fn awaited(&self, journal: &Journal) -> impl Iterator<Item = DeviceId> {
+        let witnesses = self.row.witnesses.iter().copied();
+        witnesses.filter(|&it| journal.is_member(it) && !self.is_present(it))
+    }
+
     fn awaits_a_witness(&self, journal: &Journal) -> bool {
-        let is_awaited = |&it: &DeviceId| journal.is_member(it) && !self.is_present(it);
-        !self.row.was_vouched_for && self.row.witnesses.iter().any(is_awaited)
+        !self.row.was_vouched_for && self.awaited(journal).next().is_some()
     }
 
     /// Removing the other witnesses is not enough for this, since a thief would do just that.
@@ -119,6 +123,10 @@ impl Roll {
                 && quarantine.is_none()
                 && call.groups_from_ms(&journal.account(), kv) != Some(0),
             quarantine,
+            awaited: self
+                .awaited(journal)
+                .filter(|it| quarantine.is_some() && *it != device)
+                .collect(),
         }
     }
 

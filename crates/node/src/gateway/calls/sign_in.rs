@@ -89,7 +89,7 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
-                let owes_groups = welcome.attendance.is_some_and(|it| it.owes_groups);
+                let owes_groups = welcome.attendance.as_ref().is_some_and(|it| it.owes_groups);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
                 if owes_groups {
                     self.check_in_if_silent(cx, conn, CheckIn::Groups);
@@ -126,8 +126,8 @@ impl Gateway {
         (user.signing_in, user.voucher) = (false, session.index);
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
-        user.quarantine = session.attendance.and_then(|it| it.quarantine);
-        user.owes_check_in = session.attendance.is_some_and(|it| it.owes_account);
+        user.quarantine = session.attendance.as_ref().and_then(|it| it.quarantine);
+        user.owes_check_in = session.attendance.as_ref().is_some_and(|it| it.owes_account);
         let account = user.account;
         if session.is_first == Some(true) {
             let who = store::Caller { account, device: DeviceId(user.key.0) };
@@ -155,7 +155,7 @@ impl Gateway {
             root: session.root,
             proposals: session.proposals,
             ballots: session.ballots,
-            attendance: session.attendance,
+            attendance: session.attendance.clone(),
             bare: session.bare.clone(),
             removing: session.removing,
             run: session.run,
@@ -311,10 +311,10 @@ impl Gateway {
         match session(result) {
             Ok(session) => {
                 user.facts = session.facts;
-                let quarantine = session.attendance.and_then(|it| it.quarantine);
+                let quarantine = session.attendance.as_ref().and_then(|it| it.quarantine);
                 let quarantine = quarantine.or(user.quarantine.filter(|_| !current));
                 let was = std::mem::replace(&mut user.quarantine, quarantine);
-                let owes = session.attendance.is_some_and(|it| it.owes_account);
+                let owes = session.attendance.as_ref().is_some_and(|it| it.owes_account);
                 let is_called = !std::mem::replace(&mut user.owes_check_in, owes) && owes;
                 if session.role == Role::Out {
                     self.put_out(cx, conn);
