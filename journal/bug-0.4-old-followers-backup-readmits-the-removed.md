@@ -16,7 +16,7 @@ The price is a quarantine after any outage of over a day.
 
 ## A follower that stopped unseen
 
-That fix left the mark on a follower that had stopped less than a day ago. A model that tested the operator's tools found two more ways: a follower that failed at each start counted as running, and nothing was noted once the last follower had been retired.
+That fix left the mark on a follower that had stopped less than a day ago. A model that tested the operator's tools found three more ways: a follower that failed at each start counted as running, a cut that left shards behind counted as fresh, and nothing was noted once the last follower had been retired.
 
 **Fix.** The mark is no longer set while any shard serves. The follower sets it in a round that finds no leader at all, if no gap since its last whole cut has reached the 8 s after which changes stop waiting for it. It clears the mark as soon as a shard serves again. So a follower that is killed, frozen or out of room leaves a folder that begins a quarantine.
 The operator's folder also notes a retirement, and a backup that has stopped for every shard.

@@ -46,6 +46,20 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 
 After `trust-disk` or a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. Each account adds one small entry to each shard, once. Outside a roll call, nothing more is read or written.
 
+## Why one absent device holds its account
+
+That wait breaks P4, so we looked for a shorter one that is still safe. Take two runs with one backup. In the first, the laptop sleeps and nothing is lost. In the second, the laptop removed the phone after the backup, while all other devices slept. The cluster and every present device hold the same bytes in both. P4 asks that the phone be served in the first, and P6 that it not be in the second.
+
+| Idea | Why it is not safe |
+|---|---|
+| Most devices prove that there was no removal. | One device can remove another alone, and have that confirmed while the rest sleep. |
+| With `revoke` at 2, some signer is present. | It may have signed only a proposal, and not know that the absent one completed it. The shares also remove alone. |
+| A device shows a dated proof of its membership. | Nothing that outlasts the loss says when the old cluster last served. |
+| Await no link that had never connected. | It may have connected after the backup. |
+| Let the account send, but not read. | A removed device's messages would be saved and shown (P7). |
+
+These were reasoned through, and not built. The wait stays, and `known_issue_one_absent_device_holds_back_no_message_after_a_restore` shows it.
+
 ## A roll call that begins while a device is connected
 
 The test `shards_go_on_without_nodes_that_are_gone_for_good` hung in 13 of 13 runs. An account's only device stayed connected through `trust-disk`, and was in no quarantine, so nothing made it sign in and hear of the roll call. Once it linked a second device, that one waited for it. A gateway now has a device sign in again as soon as it newly owes a check-in.
