@@ -205,7 +205,7 @@ pub struct Session {
     pub ballots: Option<Hash>,
     /// Set while a roll call lasts.
     #[n(11)]
-    pub attendance: Option<lanternpost_wire::Attendance>,
+    pub attendance: Option<Box<lanternpost_wire::Attendance>>,
     /// Set if the shard waits for [`Command::Connected`](crate::Command::Connected).
     #[n(12)]
     pub is_first: Option<bool>,

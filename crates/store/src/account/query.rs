@@ -50,7 +50,7 @@ impl Accounts {
         Ok(Session {
             bare: (!bare.is_empty()).then(|| Box::new(bare)),
             attendance: roll_call
-                .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv)),
+                .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv).into()),
             is_first: unconnected::contains(&Caller { account: journal.account(), device }, kv)
                 .then_some(true),
             ballots,
