@@ -3,7 +3,7 @@
 use lanternpost_identity::{Change, DeviceId, EpochId, Fact, Journal, Proposal};
 
 use super::code::Note;
-use crate::{ChangeInfo, Ctx, DeviceInfo, Notice, ProposalInfo, Signer};
+use crate::{ChangeInfo, Ctx, DeviceInfo, Error, Event, Notice, ProposalInfo, Signer, Warning};
 
 const MAX_NOTICES: usize = 200;
 
@@ -77,7 +77,7 @@ pub(super) fn signers(journal: &Journal, fact: &Fact) -> Vec<Signer> {
         .collect()
 }
 
-pub(super) fn label(cx: &Ctx, grant: EpochId) -> String {
+fn label(cx: &Ctx, grant: EpochId) -> String {
     Note::decode(cx.keyring().note(&cx.db, grant)).label
 }
 
@@ -92,5 +92,22 @@ fn change(change: &Change, label: impl FnOnce() -> String) -> ChangeInfo {
             new_shares: recovery.is_some(),
         },
         Change::EpochRotated => ChangeInfo::Rotate,
+    }
+}
+
+/// Tells the user which devices the account's quarantine waits for, if any.
+pub(super) fn name_awaited(cx: &mut Ctx, awaited: &[DeviceId]) {
+    let name = |device: &DeviceId| {
+        let known = cx.member().and_then(|me| cx.journal(&me.account)?.device(*device));
+        match known.map(|it| label(cx, it.added_in)).filter(|it| !it.is_empty()) {
+            Some(label) => format!("{device:.12} ({label:?})"),
+            None => format!("{device:.12}"),
+        }
+    };
+    let names = Vec::from_iter(awaited.iter().map(name)).join(", ");
+    if !names.is_empty() {
+        cx.emit(Event::Warning(Warning::Failed(Error::Unavailable(format!(
+            "since the cluster's restore, new messages wait for these devices of yours: {names}; connect them, or if you can't, remove them from two other devices or recover with your shares"
+        )))));
     }
 }

@@ -510,7 +510,7 @@ impl Own {
         self.welcomed = welcome.facts;
         let attendance = welcome.attendance.clone().unwrap_or_default();
         if attendance.awaited != self.attendance.awaited {
-            super::roll_call::name_awaited(cx, &attendance.awaited);
+            super::describe::name_awaited(cx, &attendance.awaited);
         }
         self.attendance = attendance;
         cx.session.owes_quarantine_warning =

@@ -1,12 +1,11 @@
 //! Telling a restored cluster that this device has given back all that it holds (S10).
 
-use lanternpost_identity::DeviceId;
 use lanternpost_wire::{Attendance, CheckIn, Outage, Request};
 
 use super::flow::{Env, Flow, call, done, synced, synced_if_possible, when, when_if_soon};
 use super::losses::must_refill;
-use super::{ballots, describe, give_back};
-use crate::{Ctx, Error, Event, Reply, Warning};
+use super::{ballots, give_back};
+use crate::{Error, Reply};
 
 /// Checks in for the account, once its facts and ballots are back.
 pub(super) fn for_account(_: &mut Env<'_>) -> Flow {
@@ -84,21 +83,4 @@ pub(super) fn reply(env: &mut Env<'_>, reply: Reply) -> Flow {
 pub(super) fn obstacle(env: &Env<'_>) -> Option<Error> {
     let why = |_| Error::Unavailable(Outage::AccountInQuarantine.to_string());
     env.own.attendance.quarantine.map(why)
-}
-
-/// Tells the user which devices the account's quarantine waits for, if any.
-pub(super) fn name_awaited(cx: &mut Ctx, awaited: &[DeviceId]) {
-    let name = |device: &DeviceId| {
-        let known = cx.member().and_then(|me| cx.journal(&me.account)?.device(*device));
-        match known.map(|it| describe::label(cx, it.added_in)).filter(|it| !it.is_empty()) {
-            Some(label) => format!("{device:.12} ({label:?})"),
-            None => format!("{device:.12}"),
-        }
-    };
-    let names = Vec::from_iter(awaited.iter().map(name)).join(", ");
-    if !names.is_empty() {
-        cx.emit(Event::Warning(Warning::Failed(Error::Unavailable(format!(
-            "since the cluster's restore, new messages wait for these devices of yours: {names}; connect them, or if you can't, remove them from two other devices or recover with your shares"
-        )))));
-    }
 }
