@@ -270,7 +270,7 @@ pub struct Welcome {
     /// Set for three days after a restore.
     #[n(15)]
     #[serde(skip)]
-    pub attendance: Option<crate::Attendance>,
+    pub attendance: Option<Box<crate::Attendance>>,
     /// The cluster's, if this node knows it.
     #[n(16)]
     #[serde(skip)]

@@ -508,7 +508,7 @@ impl Own {
             false => Removals::Confirmed,
         });
         self.welcomed = welcome.facts;
-        let attendance = welcome.attendance.clone().unwrap_or_default();
+        let attendance = *welcome.attendance.clone().unwrap_or_default();
         if attendance.awaited != self.attendance.awaited {
             super::describe::name_awaited(cx, &attendance.awaited);
         }

@@ -129,7 +129,7 @@ impl World {
     /// What the cluster's roll call makes of a device. The question is no check-in.
     pub fn attendance(&mut self, account: AccountId, keys: &HolderKeys) -> Attendance {
         match self.ask_all(1, (account, keys), Vec::new(), 5_000).pop() {
-            Some(Ok(Answer::Welcome(welcome))) => welcome.attendance.unwrap_or_default(),
+            Some(Ok(Answer::Welcome(welcome))) => *welcome.attendance.unwrap_or_default(),
             _ => Attendance::default(),
         }
     }

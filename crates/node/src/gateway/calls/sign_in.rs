@@ -155,7 +155,7 @@ impl Gateway {
             root: session.root,
             proposals: session.proposals,
             ballots: session.ballots,
-            attendance: session.attendance.as_deref().cloned(),
+            attendance: session.attendance.clone(),
             bare: session.bare.clone(),
             removing: session.removing,
             run: session.run,
