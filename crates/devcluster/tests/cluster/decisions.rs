@@ -112,3 +112,16 @@ fn a_follower_that_was_retired_after_a_power_cut_is_restored_with_a_quarantine()
     cluster.kill(0).unwrap();
     assert!(begins_quarantine(cluster.operator()));
 }
+
+#[test]
+#[should_panic = "no account is named"]
+fn known_issue_an_account_that_a_restore_has_lost_can_be_closed() {
+    let mut cluster = Cluster::new(1);
+    crate::founding::back_up(&cluster, &cluster.backup_dir());
+    drop(People::sign_up(&cluster.cluster_file(), 2));
+    let lost = cluster.operator().accounts(1).unwrap().0.remove(0).account;
+    cluster.kill(0).unwrap();
+    cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    cluster.operator().close_account(&lost.to_string()).unwrap();
+}
