@@ -255,6 +255,7 @@ pub struct Telling {
 
 /// A reply, or the reading that will produce it.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost every command an allocation")]
 pub enum Work {
     /// The reply.
     Ready(Reply),
