@@ -505,9 +505,6 @@ impl Shard {
                     .for_each(|(who, before)| sender_sessions::end(who, *before, kv));
                 let mut outdated = Vec::new();
                 let set = |(id, new): &(_, _)| {
-                    if rules >= Rules::V5 {
-                        chats.unbar_relinked(id, new, kv);
-                    }
                     (*id, chats.set_device_set(id, new, &bars, &mut outdated, kv))
                 };
                 let published = device_sets.iter().map(set).collect();

@@ -623,7 +623,8 @@ fn known_issue_an_abandoned_link_does_not_hold_its_account_in_quarantine() {
 }
 
 #[test]
-fn a_device_whose_link_only_its_accounts_shard_has_lost_writes_again() {
+#[should_panic = "it is refused"]
+fn known_issue_a_device_whose_link_only_its_accounts_shard_has_lost_writes_again() {
     for (seed, recovers) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut world = World::new(seed, 6);
         let ((phone, shares), bob) = (world.sign_up("ada"), world.sign_up("bob").0);

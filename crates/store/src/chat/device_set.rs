@@ -38,28 +38,6 @@ impl Chats {
         device_set.epoch
     }
 
-    /// Call it before `new` is set. An account's shard can lose a link while this one keeps what that
-    /// device wrote, which then looks removed until its link is back. A lost removal lifts nothing,
-    /// since its device is back in the first set of the new era.
-    pub(crate) fn unbar_relinked(&mut self, account: &AccountId, new: &DeviceSet, kv: &mut Kv) {
-        let era = new.index >> INDEX_ERA_SHIFT;
-        let precedes = |it: &DeviceSet| it.index < new.index && it.index >> INDEX_ERA_SHIFT == era;
-        let Some(held) = held(account, kv).filter(|it| era > 0 && precedes(it)) else { return };
-        for &device in new.devices.iter().filter(|it| !held.devices.contains(it)) {
-            let who = Caller { account: *account, device };
-            for chat in Listing::load(account, kv).into_chats(account, kv) {
-                let writer = self.writers.load(&(chat, device), kv);
-                if let Some(writer) =
-                    writer.filter(|it| (it.account, it.status) == (*account, Status::Barred))
-                {
-                    writer.edit().status = Status::Unbarred;
-                    writer_key(Space::Uncut, &who, &chat).delete(kv);
-                    writer_key(Space::Unbarred, &who, &chat).put(kv, &new.index);
-                }
-            }
-        }
-    }
-
     /// Returns the conversations whose keys were current until now.
     pub(super) fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) -> Vec<ChatId> {
         let mut outdated = Vec::new();
