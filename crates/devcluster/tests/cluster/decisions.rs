@@ -78,7 +78,7 @@ fn disks_are_not_trusted_while_a_node_that_runs_cannot_be_told_of_a_closing() {
     let _people = People::sign_up(&cluster.cluster_file(), 2);
     let name = cluster.operator().accounts(1).unwrap().0.remove(0).name;
     cluster.operator().close_account(&name).unwrap();
-    let mut status = cluster.status().unwrap();
+    let mut status = cluster.status_from(3);
     let hidden = status.nodes[2].info.id;
     status.nodes[2].report = None;
     for report in status.nodes.iter_mut().flat_map(|node| &mut node.report) {
