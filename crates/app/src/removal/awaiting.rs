@@ -13,6 +13,8 @@ use crate::{App, Event, Out, Outcome};
 
 /// How soon a failed undoing is tried again, if the account has no news before.
 const RETRY_GAP: Duration = Duration::from_secs(10);
+/// How often an idle device looks for an undoing that another command has left.
+const IDLE_GAP: Duration = Duration::from_secs(300);
 
 impl App {
     /// Does `work`, and meanwhile finishes each undoing that falls due.
@@ -25,7 +27,10 @@ impl App {
                 if has_synced {
                     self.review_thefts(true, out).await.ok();
                 }
-                let changed = timeout(RETRY_GAP, pulse.wait_for(|now| news(now) != seen));
+                let is_idle =
+                    !has_synced || self.awaited_thefts().await.is_ok_and(|it| it.is_empty());
+                let gap = if is_idle { IDLE_GAP } else { RETRY_GAP };
+                let changed = timeout(gap, pulse.wait_for(|now| news(now) != seen));
                 if changed.await.is_ok_and(|it| it.is_err()) {
                     return std::future::pending().await;
                 }
