@@ -11,3 +11,5 @@
 **Test.** `a_page_hears_of_a_quarantine_again_once_it_is_behind`.
 
 **Cost.** None.
+
+**Left open.** A model that checked this fix found that a second tab of `ui` still gets no reason. By reading, `follow.js` greets a new tab with only the latest change. No fix was tried, and no test shows it.

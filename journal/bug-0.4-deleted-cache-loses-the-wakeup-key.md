@@ -11,3 +11,5 @@
 **Test.** `a_subscription_of_0_4_0_comes_to_outlast_the_cache`.
 
 **Cost.** Two more local reads for each look at the subscription.
+
+**Left open.** A model that checked this fix found that the row of 0.4.0 stays in the cache of a home that only sends, since a send does not read it. No fix was tried, and no test shows it.

@@ -23,4 +23,7 @@ Each may be a loss or a wrong answer. Unless a row says otherwise, we have not l
 - A frozen tab of `ui` that holds the lock for following would stall the other tabs.
 - `profile set` in a page that is still loading history may miss chats.
 - [`group add` can overtake a held deletion](bug-0.4-group-add-ends-before-passing-a-deletion-on.md#a-deletion-that-is-held) if the hold lasts over half its timeout, as when the other chat's shard is down.
+- A follower keeps only in memory which [unreadable new pieces](bug-0.4-failing-reads-pass-for-loss.md) it awaits, so after a restart it may report a position past one.
+- `you/@bo` and `Ada/@bo` are taken for paths and mention no one, as in 0.4.0.
+- A thief can [hand its vote](bug-0.4-link-after-a-restore-has-no-vote.md) to its accomplice, by having that vote against it. No gain was found, and chains of such steps were not tried.
 - Several bugs needed one shard to lose more than another, which tests on three nodes seldom stage. No one tried that with the shard of a group's founder, or with policies and shares.

@@ -39,7 +39,7 @@ The fixes after `d7792115` add these, which were not measured by themselves eith
 - A node that writes syncs one more small file each second, and each read of flushed history takes two short locks.
 - Each scrub reads a bucket's objects, at ten a second for each node.
 - An edit from the page, and a library's command by title, take one more round trip.
-- A group from before 0.4.0 takes a row for each account. A `sync` reads one more row, and so does a `watch` or a page every 10 s.
+- A group from before 0.4.0 takes a row for each account. A `sync` reads one more row, and so does a `watch` or a page, every 10 s while an undoing is awaited.
 
 ## New waits and refusals
 
