@@ -1,5 +1,7 @@
 # A lost rotation stopped a group for good
 
+**This is open.** The fix below (`64c85660`) [let a removed device read](bug-0.4-removed-device-reads-under-a-lost-epoch.md), and was undone. Its tests are marked `known_issue`.
+
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** Ann rotated her keys and wrote in a group. A restore with her account's shard behind, or `trust-disk`, kept her key record and her message, and lost the rotation. Her phone was gone, and she recovered with her shares. No member could send there or become current again.

@@ -399,6 +399,7 @@
 - [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md)
 - [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md)
 - [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md)
+- [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md)
 - [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md)
 - [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md)
 - [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md)

@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 168 | 49 | 1 | 0 | 4 | 222 |
-| All faults of the product | 365 | 102 | 1 | 0 | 6 | 474 |
+| Found after 0.4.0 | 169 | 48 | 2 | 0 | 4 | 223 |
+| All faults of the product | 366 | 101 | 2 | 0 | 6 | 475 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -433,7 +433,8 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
 | [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
-| [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md) | partly fixed | A group waits if the link of its key's author is lost too: *not reached*. |
+| [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md) | tried and failed | Its fix let a removed device read, and was undone. |
+| [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md) | fixed | |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
 | [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md) | partly fixed | A node that returns can take back six shards within a second: *not reached*. |
 | [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |

@@ -60,7 +60,6 @@ use lanternpost_wire::{
 pub(crate) use self::chains::signed::preverify;
 pub use self::commands::preview::Preview;
 use self::commands::{Commands, NameState, OpenCommand};
-use self::common::lost_epochs;
 use self::common::timing::Alarm;
 use self::common::watchers::Topic;
 pub use self::keys::{cipher, statement};
@@ -230,9 +229,6 @@ impl Chats {
     }
 
     pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
-        for chat in lost_epochs::take_returned(cx, account) {
-            self.scheduler.update(cx, chat, |_, it, _| it.log.wants_rewind = true);
-        }
         self.scheduler.notify(cx, Topic::Facts(account));
         self.hearing.on_journal(account);
         if account == cx.me().account {

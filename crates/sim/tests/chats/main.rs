@@ -15,6 +15,7 @@ mod held;
 mod homes;
 mod hostile;
 mod keys;
+mod lost_epoch_keys;
 mod lost_epochs;
 mod lost_joinings;
 mod lost_leavings;

@@ -1,7 +1,6 @@
 //! Small tools that every part of a conversation uses.
 
 pub mod facts;
-pub mod lost_epochs;
 pub mod tables;
 pub mod timing;
 pub mod tracked;

@@ -137,8 +137,6 @@ pub enum Table {
     Repeats = 222,
     /// By chat and account: the `seq` of an old entry that repeats a departure from before its return.
     UndoneReturns = 223,
-    /// By account, epoch and chat: the store has not supplied that epoch, which an entry there names.
-    LostEpochs = 224,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
     /// By chat: the changes to a group that have been undone, until the user is warned of them.

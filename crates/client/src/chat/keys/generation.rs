@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::cipher::{self, Channel};
 use crate::Ctx;
 use crate::chat::common::facts::{self, Author};
-use crate::chat::common::lost_epochs;
 use crate::chat::common::tables::Table;
 use crate::storage::{Db, Key};
 
@@ -112,16 +111,6 @@ impl Generation {
         let from = generation.checked_add(1)?.to_be_bytes();
         let (suffix, found) = db.scan(&Table::Generations.of(chat), &from, 1).pop()?;
         Some((u64::from_be_bytes(suffix.try_into().ok()?), found))
-    }
-
-    /// The epoch of this account that it takes to open the key, unless that is open.
-    pub fn own_epoch(&self) -> Option<EpochId> {
-        match self.way_in {
-            WayIn::Derive { epoch, .. } | WayIn::Given { seal: Some((epoch, _)), .. } => {
-                Some(epoch)
-            }
-            _ => None,
-        }
     }
 
     fn opened(&self) -> Option<&Secret> {
@@ -228,13 +217,6 @@ pub fn open(cx: &mut Ctx, channel: Channel) -> Result<Secret, NoKey> {
     }
     match row.open(cx, channel) {
         Err(NoKey::Junk) => row.open_repaired(cx, channel),
-        Err(NoKey::Fact)
-            if row.own_epoch().is_some_and(|it| {
-                lost_epochs::contains(&cx.db, channel.chat, cx.me().account, it)
-            }) =>
-        {
-            row.open_repaired(cx, channel)
-        }
         opened => opened,
     }
 }

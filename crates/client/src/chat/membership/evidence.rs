@@ -1,7 +1,6 @@
 //! What a key record is checked against.
 
 use lanternpost_group::State;
-use lanternpost_identity::AccountId;
 use lanternpost_wire::KeyRecord;
 
 use crate::chat::chains::Chains;
@@ -14,8 +13,6 @@ pub struct Evidence<'a> {
     pub log: &'a Log,
     pub keys: &'a mut Keys,
     pub chains: &'a mut Chains,
-    /// The account whose facts a record has waited for in vain.
-    pub unsupplied: Option<AccountId>,
 }
 
 /// A key record whose turn it is, and what is kept of it.

@@ -9,8 +9,8 @@ use super::MemberState;
 use super::evidence::{Candidate, Evidence};
 use super::migrate::ratify;
 use crate::Ctx;
+use crate::chat::chains::Chains;
 use crate::chat::common::facts::{self, AuthorStatus, Safety};
-use crate::chat::common::lost_epochs;
 use crate::chat::keys::generation::Generation;
 use crate::chat::wait::Wait;
 
@@ -74,7 +74,7 @@ impl MemberState {
             if self.roster.generation == 0 {
                 prefetch_facts(cx, &record.roster);
             }
-            if self.is_authentic(cx, evidence, generation, &row)? {
+            if self.is_authentic(cx, evidence.chains, generation, &row)? {
                 self.apply(cx, evidence, Candidate { row: &row, record })?;
                 evidence.keys.verified(&mut cx.db, generation);
                 return Ok(());
@@ -89,12 +89,11 @@ impl MemberState {
     fn is_authentic(
         &self,
         cx: &mut Ctx,
-        Evidence { chains, unsupplied, .. }: &mut Evidence<'_>,
+        chains: &mut Chains,
         generation: u64,
         row: &Generation,
     ) -> Result<bool, Wait> {
-        let is_futile = *unsupplied == Some(row.author.account);
-        Ok(match lost_epochs::status(cx, self.chat, &row.author, is_futile) {
+        Ok(match row.author.status(cx) {
             AuthorStatus::Unknown => return Err(Wait::Facts(row.author.account)),
             AuthorStatus::Stranger => false,
             AuthorStatus::Member => true,

@@ -1,8 +1,7 @@
 //! Whether an entry is the next that counts from its device (D1, D2, D4, D5), and what follows.
 
 use lanternpost_crypto::Secret;
-use lanternpost_identity::AccountId;
-use lanternpost_wire::{Body, ChatId, Entry, Stored, Target, Tip};
+use lanternpost_wire::{Body, ChatId, Entry, Target, Tip};
 
 use super::Receiver;
 use super::disclosed::{Opened, note_namesakes};
@@ -11,7 +10,6 @@ use crate::calls::{ChainId, Lane};
 use crate::chat::chains::Chain;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
-use crate::chat::common::lost_epochs;
 use crate::chat::common::tables::Table;
 use crate::chat::history::{Arrival, Text};
 use crate::chat::history_checkpoints;
@@ -129,8 +127,7 @@ impl Receiver<'_> {
         }
         self.await_update(cx, signed)?;
         let author = Author::of(entry);
-        let is_futile = self.awaits_facts_in_vain(stored, entry.account);
-        let status = match lost_epochs::status(cx, self.chat, &author, is_futile) {
+        let status = match author.status(cx) {
             AuthorStatus::Unknown => return Err(Wait::Facts(entry.account)),
             AuthorStatus::Stranger => return Ok(Fate::Drop),
             status => status,
@@ -164,11 +161,6 @@ impl Receiver<'_> {
             }
             _ => Ok(Fate::Pass),
         }
-    }
-
-    /// Whether `stored` waits for facts of `account` that the store has had a fair chance to supply.
-    fn awaits_facts_in_vain(&self, stored: &Stored, account: AccountId) -> bool {
-        self.hold_of(stored).is_some_and(|it| it.wait == Wait::Facts(account) && it.is_answered())
     }
 
     /// Whether the store offers one entry on both sides of the split.
@@ -286,13 +278,6 @@ impl Receiver<'_> {
         }
         // In a log that has forked, another key may have this generation.
         let is_final = verified && self.log.checkpoints.are_sure();
-        if self.awaits_facts_in_vain(stored, me)
-            && let Some(epoch) =
-                self.members.record(&cx.db, generation).and_then(|it| it.own_epoch())
-            && facts::root_at(cx, me, epoch).is_none()
-        {
-            lost_epochs::note(&mut cx.db, self.chat, (me, epoch), false);
-        }
         let key = match self.keys.get(cx, generation) {
             Ok(key) => Some(key),
             Err(NoKey::Fact) => return Err(Wait::Facts(me)),
@@ -304,15 +289,8 @@ impl Receiver<'_> {
             Err(_) => return Err(Wait::Record),
         };
         self.await_hints(cx, stored)?;
-        let Some(root) = facts::root_at(cx, entry.account, entry.epoch) else {
-            // A device that is still in brings its lost epoch back when it connects.
-            if facts::device_status(cx, entry.account, entry.device) != AuthorStatus::Out {
-                return Err(Wait::Facts(entry.account));
-            }
-            lost_epochs::note(&mut cx.db, self.chat, (entry.account, entry.epoch), true);
-            let (root, ciphertext) = (Default::default(), ciphertext.clone());
-            return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
-        };
+        let root =
+            facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
         let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
         let Some(key) = key else {
             if is_first {

@@ -133,7 +133,7 @@ impl Receiver<'_> {
         }
     }
 
-    pub(super) fn hold_of(&self, carrier: &Stored) -> Option<&Hold> {
+    fn hold_of(&self, carrier: &Stored) -> Option<&Hold> {
         let (device, lane) = (carrier.entry.device, self.log.lane_of(carrier.seq));
         let hold = self.holds.get(Waiter::Chain(ChainId { chat: self.chat, device, lane }));
         hold.filter(|it| it.n == carrier.entry.n)

@@ -255,11 +255,7 @@ impl Receiver<'_> {
             )
         };
         let before @ (_, cohort, leavings, listed_to) = state(self);
-        let futile = self.holds.get(Waiter::Roster(self.chat)).filter(|it| it.is_answered());
-        let unsupplied =
-            futile.and_then(|it| if let Wait::Facts(of) = it.wait { Some(of) } else { None });
-        let mut evidence =
-            Evidence { log: self.log, keys: self.keys, chains: self.chains, unsupplied };
+        let mut evidence = Evidence { log: self.log, keys: self.keys, chains: self.chains };
         let verdict = self.members.verify(cx, &mut evidence);
         let older = self.members.verify_older(cx, &mut evidence);
         let deferred_to = self.members.roster.deferred_to();
