@@ -1,4 +1,5 @@
-//! The messages that a block has kept this home from printing. A send must not mark them as read.
+//! The messages that a block or a crash has kept this home from printing. A send must not mark them
+//! as read.
 
 use std::collections::BTreeMap;
 
@@ -34,15 +35,27 @@ impl Hidden {
 
 impl App {
     pub(crate) async fn hidden(&self, chat: ChatId) -> Result<Hidden, Error> {
-        Ok(Row::read(&self.device, &key(chat)).await?.1)
+        let (_, mut all) = Row::read::<Hidden>(&self.device, &Cause::Block.key(chat)).await?;
+        let (_, missed) = Row::read::<Hidden>(&self.device, &Cause::Crash.key(chat)).await?;
+        missed.0.into_iter().for_each(|(device, span)| all.widen(device, span));
+        Ok(all)
     }
 
-    pub(crate) async fn note_hidden(&self, chat: ChatId, more: &Hidden) -> Result<(), Error> {
+    pub(crate) async fn note_hidden(
+        &self,
+        chat: ChatId,
+        cause: Cause,
+        more: &Hidden,
+    ) -> Result<(), Error> {
         let add = |all: &mut Hidden| {
             more.0.iter().for_each(|(device, span)| all.widen(*device, *span));
             Ok(())
         };
-        if more.0.is_empty() { Ok(()) } else { Row::update(&self.device, &key(chat), add).await }
+        if more.0.is_empty() {
+            Ok(())
+        } else {
+            Row::update(&self.device, &cause.key(chat), add).await
+        }
     }
 
     /// A message that was set aside has been printed, as have its sender's from the `seq` `since` on.
@@ -55,10 +68,22 @@ impl App {
             all.0.retain(|_, span| span.first <= span.last.0);
             Ok(())
         };
-        Row::update(&self.device, &key(message.chat), forget).await
+        Row::update(&self.device, &Cause::Block.key(message.chat), forget).await
     }
 }
 
-fn key(chat: ChatId) -> Vec<u8> {
-    [b"hidden1/", chat.as_ref()].concat()
+/// Each has a row of its own, since the end of a block prints nothing that a crash has cost.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Block,
+    Crash,
+}
+
+impl Cause {
+    fn key(self, chat: ChatId) -> Vec<u8> {
+        match self {
+            Self::Block => [b"hidden1/", chat.as_ref()].concat(),
+            Self::Crash => [b"unprinted1/", chat.as_ref()].concat(),
+        }
+    }
 }

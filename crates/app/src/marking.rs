@@ -11,7 +11,7 @@ use lanternpost_client::{ChatCommand, ChatId, ChatInfo, DeviceId, Error, Message
 use lanternpost_platform::timeout;
 
 use crate::device::ask_chat;
-use crate::hidden::Hidden;
+use crate::hidden::{Cause, Hidden};
 use crate::index::{Index, ReadMarks, Row, Seen, Walk, is_former_mark};
 use crate::note::{Setting, place};
 use crate::people::after_acting;
@@ -150,13 +150,17 @@ impl App {
     }
 
     /// Notes messages that a block or a crash has kept a reader from printing.
-    pub(crate) async fn note_unprinted(&self, messages: Vec<&Message>) -> Result<(), Error> {
+    pub(crate) async fn note_unprinted(
+        &self,
+        cause: Cause,
+        messages: Vec<&Message>,
+    ) -> Result<(), Error> {
         let mut all = BTreeMap::<_, Hidden>::new();
         for it in messages {
             all.entry(it.chat).or_default().add(it.account, it.device, (it.seq, it.at_ms));
         }
         for (chat, hidden) in &all {
-            self.note_hidden(*chat, hidden).await?;
+            self.note_hidden(*chat, cause, hidden).await?;
         }
         Ok(())
     }
@@ -171,7 +175,7 @@ impl App {
         let walk = Walk::newest_first(chat);
         let Some(first) = unread(index, walk, &marks).await?.first else { return Ok(()) };
         let hidden = blocked_and_unread(index, chat, &marks).await?;
-        self.note_hidden(chat, &hidden).await?;
+        self.note_hidden(chat, Cause::Block, &hidden).await?;
         hidden.0.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
         let printed = (if start <= first { 0 } else { start }, seen);
         let note = |(from, seen): &mut Printed| {

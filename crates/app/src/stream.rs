@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use self::aside::{Aside, List, Passed, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::{ToldHeld, is_quarantine};
+use crate::hidden::Cause;
 use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
@@ -407,7 +408,7 @@ async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Resu
     let can_be_unread = |it: &&Message| {
         it.account != me && matches!(Note::parse(&it.content), None | Some(Note::Reply { .. }))
     };
-    app.note_unprinted(Vec::from_iter(all.iter().filter(can_be_unread))).await?;
+    app.note_unprinted(Cause::Crash, Vec::from_iter(all.iter().filter(can_be_unread))).await?;
     let messages: Vec<_> =
         all.into_iter().map(|Message { id, chat, seq, .. }| Missed { id, chat, seq }).collect();
     let line = (!messages.is_empty()).then(|| (Event::Missed { messages }.into(), None));

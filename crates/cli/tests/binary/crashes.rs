@@ -385,3 +385,22 @@ fn the_end_of_an_unconfirmed_send_waits_for_a_reader_that_can_print_it() -> Resu
     assert_eq!(settled, [unknown.field("id")?]);
     Ok(())
 }
+
+#[test]
+fn a_send_does_not_read_what_a_kill_has_cost_at_the_end_of_a_block() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    bob.send("@alice", "hello")?;
+    bob.run(&["sync"])?.done()?;
+    send_all(&alice, "@bob", &numbered(&"x".repeat(3000), 60))?;
+    for args in [&["block", "alice"][..], &["sync"], &["unblock", "alice"]] {
+        bob.run(args)?.done()?;
+    }
+    let (reader, writer) = std::io::pipe()?;
+    let mut sync = bob.command().args(["--json", "sync"]).stdout(writer).spawn()?;
+    await_full(&reader)?;
+    sync.kill().and_then(|()| sync.wait())?;
+    assert!(bob.run(&["sync"])?.done()?.lines.iter().any(|it| it["event"] == "missed"));
+    bob.send("@alice", "an answer")?;
+    assert_eq!(bob.run(&["export", "@alice"])?.done()?.lines[0]["unread"], 1);
+    Ok(())
+}
