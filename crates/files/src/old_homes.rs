@@ -57,7 +57,16 @@ impl FileService {
                 self.ask(home, Call::Seek(name)).await;
                 self.answer(Call::Get(name)).await == Reply::Missing
             }
+            // A home that is down fails too, and so does this node once the whole bucket is down.
+            Reply::Failed if self.counts_as_lost(name) => {
+                self.ask(home, Call::Has(Vec::new())).await == Reply::Held(Vec::new())
+                    && self.answer(Call::Get(name)).await == Reply::Failed
+            }
             _ => false,
         }
+    }
+
+    fn counts_as_lost(&self, name: PieceName) -> bool {
+        self.state().homes.get(&name.shard).is_some_and(|it| it.lost.contains_key(&name))
     }
 }
