@@ -12,6 +12,12 @@ const SHARDS: u16 = 16;
 /// Ada, bob and cyd, and ada's shares. The backup has all that `story` writes in their group, and
 /// nothing that it does to ada's account. Cyd has slept through it, and all are switched off.
 fn after_a_loss(story: impl FnOnce(&mut World, Who, Who)) -> (World, [Who; 3], Vec<String>) {
+    after_a_loss_with_shares(|world, ada, bob, _| story(world, ada, bob))
+}
+
+fn after_a_loss_with_shares(
+    story: impl FnOnce(&mut World, Who, Who, &[String]),
+) -> (World, [Who; 3], Vec<String>) {
     let setup = || Setup { nodes: 7, shards: SHARDS, ..<_>::default() };
     let begin = |seed| {
         let mut world = World::with(seed, setup());
@@ -37,7 +43,7 @@ fn after_a_loss(story: impl FnOnce(&mut World, Who, Who)) -> (World, [Who; 3], V
     world.stop(cyd);
     hers.iter().for_each(|&node| world.delay_backups(node, 60_000));
     world.run_for(2_000);
-    story(&mut world, ada, bob);
+    story(&mut world, ada, bob, &shares);
     all.into_iter().for_each(|who| world.crash(who));
     hers.iter().for_each(|&node| world.kill_node(node));
     hers.iter().for_each(|&node| world.delay_backups(node, 0));
@@ -140,4 +146,36 @@ fn known_issue_a_group_goes_on_although_the_link_of_its_keys_author_is_lost_for_
     world.restart(cyd);
     world.run_for(20_000);
     assert_eq!(world.send(cyd, "club", "after").status, SendStatus::Saved, "the group waits");
+}
+
+#[test]
+#[should_panic = "her message is awaited"]
+fn known_issue_a_lost_rotation_is_not_awaited_once_its_account_is_out_of_the_group() {
+    let (mut world, [_, _, cyd], _) = after_a_loss(|world, ada, bob| {
+        rotate_and_write(world, ada, bob);
+        let chat = world.history(bob, "club")[0].chat;
+        world.chat(bob, remove(chat, "ada"));
+    });
+    world.restart(cyd);
+    world.run_for(20_000);
+    assert!(world.call(cyd, Command::Sync).is_ok(), "her message is awaited");
+}
+
+#[test]
+#[should_panic = "her message is awaited"]
+fn known_issue_members_become_current_after_a_lost_recovery_is_made_again() {
+    let mut first = None;
+    let (mut world, [_, _, cyd], shares) = after_a_loss_with_shares(|world, _, _, shares| {
+        let ada = *first.insert(world.add_device());
+        let recover = Command::Recover { shares: shares.to_vec(), label: "first".into() };
+        world.call(ada, recover).expect("it recovers");
+        world.sync(ada);
+        world.say(ada, "club", "hers");
+        world.crash(ada);
+    });
+    let second = world.add_device();
+    world.call(second, Command::Recover { shares, label: "second".into() }).expect("it recovers");
+    [first.unwrap(), cyd].into_iter().for_each(|who| world.restart(who));
+    world.run_for(40_000);
+    assert!(world.call(cyd, Command::Sync).is_ok(), "her message is awaited");
 }
