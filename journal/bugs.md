@@ -304,6 +304,7 @@
 - [An abandoned link tied the vote](bug-0.4-abandoned-link.md)
 - [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md)
 - [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md)
+- [The undoing that waits for a removal had three faults](bug-0.4-awaited-undoing-goes-wrong.md)
 - [A background job locked its home](bug-0.4-background-job-locks-its-home.md)
 - [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md)
 - [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md)
@@ -374,6 +375,7 @@
 - [Amid the switch to a bucket, a hand-over of files never ended](bug-0.4-hand-over-amid-the-switch.md)
 - [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md)
 - [A hard reload after an update stopped the app](bug-0.4-hard-reload-mixes-two-versions.md)
+- [After an unblock, a send leaves printed messages unread](bug-0.4-hidden-reaction-keeps-messages-unread.md)
 - [A hidden tab swallowed a warning for good](bug-0.4-hidden-tab-swallows-a-warning.md)
 - [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md)
 - [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md)
@@ -396,10 +398,11 @@
 - [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md)
 - [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md)
 - [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md)
+- [A message under lost keys keeps its readers from being current](bug-0.4-lost-keys-keep-readers-from-being-current.md)
 - [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md)
 - [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md)
 - [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md)
-- [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md)
+- [A newcomer whose account was lost keeps a group's members from being current](bug-0.4-lost-signup-keeps-members-from-current.md)
 - [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md)
 - [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md)
 - [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md)
@@ -428,6 +431,7 @@
 - [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md)
 - [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md)
 - [`ui` showed a blank page with no cache and no cluster in reach](bug-0.4-page-is-blank-without-its-cache.md)
+- [A follower that reached only some nodes began no quarantine](bug-0.4-partly-cut-follower.md)
 - [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md)
 - [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md)
 - [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md)
@@ -451,6 +455,7 @@
 - [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md)
 - [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md)
 - [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md)
+- [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md)
 - [With two tabs, a removed passphrase could not be set again](bug-0.4-removed-passphrase-cannot-be-set-again.md)
 - [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md)
 - [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md)
@@ -465,6 +470,7 @@
 - [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md)
 - [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md)
 - [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md)
+- [A device whose lost link has come back is refused as removed](bug-0.4-returned-device-is-called-removed.md)
 - [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md)
 - [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
 - [A phone that was taken up again marked unseen messages as read](bug-0.4-returning-phone-reads-unseen-messages.md)
@@ -480,8 +486,10 @@
 - [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md)
 - [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md)
 - [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md)
+- [A send marked as read what a kill had cost at the end of a block](bug-0.4-send-reads-what-a-killed-unblock-missed.md)
 - [A send marked as read what a new cache or a crash had never printed](bug-0.4-send-reads-what-was-never-printed.md)
 - [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md)
+- [A setting by title gave a wrong reason](bug-0.4-setting-by-title-gives-a-wrong-reason.md)
 - [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
 - [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md)
@@ -521,4 +529,6 @@
 - [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md)
 - [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md)
 - [A follower that failed at each start was called running](bug-new-crashing-follower-is-called-running.md)
+- [An idle `watch` woke three times as often](bug-new-idle-watch-looks-for-thefts.md)
 - [A reaction left a request half accepted](bug-new-reaction-leaves-a-request-half-accepted.md)
+- [One unreadable object kept an upgraded node from being safe to stop](bug-new-unreadable-object-blames-old-nodes.md)

@@ -16,7 +16,7 @@ Each may be a loss or a wrong answer. Unless a row says otherwise, we have not l
 | checked clients' records | In five random stories, a device's power cut undid the deletion of its `cache/`. With the old cache back, one printed a message twice, and four announced older ones. |
 | tested the operator's tools | A new follower's folder failed `verify` after 1 of 8 restores with keyed files in flight. Two scripts did not repeat it. It may be [the ended upload](bug-0.4-ended-upload-spoils-a-backup.md), which was fixed later. |
 | tested the operator's tools | `trust-disk` on an idle cluster with a closed account exited 1, and called the store overloaded. |
-| checked the fixes to restores | After [a lost rotation](bug-0.4-lost-rotation-stops-a-group.md), a refusal says that it ends once that account connects. A second device that lacked the epoch did not end it by connecting, although its `rotate` did. |
+| checked the fixes to restores | After [a lost rotation](bug-0.4-lost-rotation-stops-a-group.md), a refusal says that it ends once that account connects. A second device that lacked the epoch did not end it by connecting, although its `rotate` did. That was before the fix was undone. |
 
 ## From reading the code
 

@@ -82,6 +82,7 @@ The fixes after `d7792115` add these, which were not measured by themselves eith
 | A picture or video | Its location can't be taken out, or a picture changes while it is read. |
 | A page's waiting text or edit | Its recipient was blocked, or another device edited that message, meanwhile. |
 | `device remove --undo-hours` | The device names itself. |
+| `sync --after` | It has just [undone a thief's block](bug-0.4-awaited-undoing-goes-wrong.md), and needs a repeat. |
 | `proposal sign` | The removal would put out a device that it does not name. It is then asked for afresh. |
 
 A send that is in doubt across a power cut now ends as unconfirmed, and so does [a keyed send whose chat can't be looked up](bug-0.4-keyed-send-has-a-random-id.md).

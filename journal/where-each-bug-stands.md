@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 54 | 23 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 169 | 48 | 2 | 0 | 4 | 223 |
-| All faults of the product | 366 | 101 | 2 | 0 | 6 | 475 |
+| Found after 0.4.0 | 171 | 53 | 2 | 0 | 7 | 233 |
+| All faults of the product | 368 | 106 | 2 | 0 | 9 | 485 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -339,9 +339,10 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | Two links from before `cluster upgrade` still tie a vote: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
 | [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
+| [The undoing that waits for a removal had three faults](bug-0.4-awaited-undoing-goes-wrong.md) | partly fixed | A removal that was declined unseen can undo the owner's settings: *not reached*. |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
 | [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
-| [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md) | fixed |  |
+| [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md) | partly fixed | A second tab of `ui` gets no reason: *not reached*. |
 | [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md) | fixed |  |
 | [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
 | [A block kept a group's lost removal from returning](bug-0.4-block-keeps-a-group-removal-lost.md) | fixed | Muted conversations of two are still not checked. |
@@ -369,7 +370,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`profile set` failed while an unrelated shard was down](bug-0.4-dead-shard-stops-a-profile.md) | fixed |  |
 | [A node's death stopped `cluster remove` halfway](bug-0.4-death-stops-remove.md) | fixed |  |
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
-| [Deleting the cache made wake-ups unreadable](bug-0.4-deleted-cache-loses-the-wakeup-key.md) | fixed |  |
+| [Deleting the cache made wake-ups unreadable](bug-0.4-deleted-cache-loses-the-wakeup-key.md) | partly fixed | A home of 0.4.0 that only sends keeps the key in its cache: *not reached*. |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
 | [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md) | fixed |  |
 | [An edit under a block let a send mark hidden messages as read](bug-0.4-edit-under-a-block-marks-mail-read.md) | fixed |  |
@@ -409,6 +410,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Amid the switch to a bucket, a hand-over of files never ended](bug-0.4-hand-over-amid-the-switch.md) | fixed |  |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
 | [A hard reload after an update stopped the app](bug-0.4-hard-reload-mixes-two-versions.md) | fixed |  |
+| [After an unblock, a send leaves printed messages unread](bug-0.4-hidden-reaction-keeps-messages-unread.md) | not reached |  |
 | [A hidden tab swallowed a warning for good](bug-0.4-hidden-tab-swallows-a-warning.md) | fixed |  |
 | [A node whose path to the bucket hung kept its senders](bug-0.4-hung-path-to-the-bucket.md) | fixed | A device of 0.4.0 stays with its node. |
 | [A node whose reads of history hung kept its shards](bug-0.4-hung-reads-of-history.md) | fixed |  |
@@ -418,7 +420,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md) | fixed |  |
 | [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
 | [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
-| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | partly fixed | A file with a place: *not reached*. The changelog has a step that avoids it. |
+| [A keyed send of 0.4.0 can be refused when 0.5.0 repeats it](bug-0.4-keyed-send-across-the-update.md) | partly fixed | A file with a place: *not reached*. The changelog has a step that avoids it. A used key now passes the same lines with CRLF: *not reached*. |
 | [A keyed send was unconfirmed under a random id](bug-0.4-keyed-send-has-a-random-id.md) | fixed | Such a send now has no id, and must be repeated. |
 | [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
 | [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
@@ -431,10 +433,11 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [Nearly full nodes kept their log after a peer had caught up](bug-0.4-log-stays-on-tight-disks.md) | partly fixed | One key can keep trimmed files of the log: *not reached*. |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
+| [A message under lost keys keeps its readers from being current](bug-0.4-lost-keys-keep-readers-from-being-current.md) | not reached |  |
 | [With a bucket, one lost object and one dead node failed every backup](bug-0.4-lost-object-and-dead-node.md) | fixed |  |
 | [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
 | [A lost rotation stopped a group for good](bug-0.4-lost-rotation-stops-a-group.md) | tried and failed | Its fix let a removed device read, and was undone. |
-| [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md) | fixed | |
+| [A newcomer whose account was lost keeps a group's members from being current](bug-0.4-lost-signup-keeps-members-from-current.md) | not reached |  |
 | [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
 | [A lost zone stopped the shards that were moving within it](bug-0.4-lost-zone-stops-moving-shards.md) | partly fixed | A node that returns can take back six shards within a second: *not reached*. |
 | [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |
@@ -463,6 +466,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
 | [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md) | fixed |  |
 | [`ui` showed a blank page with no cache and no cluster in reach](bug-0.4-page-is-blank-without-its-cache.md) | fixed |  |
+| [A follower that reached only some nodes began no quarantine](bug-0.4-partly-cut-follower.md) | partly fixed | It still begins none if no replica in its reach commits: *not reached*. |
 | [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | fixed |  |
 | [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md) | partly fixed | Someone who stays away for three days is not protected: *impossible*. [The quarantine's other gaps](roll-call-after-a-restore.md#what-it-leaves-open): *not reached*. |
 | [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md) | fixed |  |
@@ -473,7 +477,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
 | [A quarantine ended before the lost removal was back](bug-0.4-quarantine-ends-too-early.md) | fixed | [The quarantine has other gaps](roll-call-after-a-restore.md#what-it-leaves-open). |
 | [Small faults around a restore](bug-0.4-quarantine-goes-unnamed.md) | fixed |  |
-| [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md) | not reached |  |
+| [A quarantine waits for an abandoned link, and is warned of after its end](bug-0.4-quarantine-lasts-too-long.md) | partly fixed | A warning now names the awaited devices. An abandoned link still holds its account, and a page can warn of a quarantine that has ended: *not reached*. |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A power cut dropped a rebuilt cache, which hid later mail](bug-0.4-rebuilt-cache-is-not-synced.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
@@ -486,6 +490,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md) | fixed |  |
 | [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md) | fixed |  |
 | [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md) | fixed |  |
+| [A removed device read a message under a lost epoch](bug-0.4-removed-device-reads-under-a-lost-epoch.md) | fixed | |
 | [With two tabs, a removed passphrase could not be set again](bug-0.4-removed-passphrase-cannot-be-set-again.md) | fixed |  |
 | [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md) | fixed |  |
 | [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md) | fixed |  |
@@ -500,6 +505,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
 | [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
+| [A device whose lost link has come back is refused as removed](bug-0.4-returned-device-is-called-removed.md) | not reached | A fix passed its tests, and was taken out, since no one had tried to break it. |
 | [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | partly fixed | They tie it for three days, in which they look like devices that sleep: *impossible*. |
 | [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | partly fixed | A change from before the admin joined needs a member who has it: *not reached*. |
 | [A phone that was taken up again marked unseen messages as read](bug-0.4-returning-phone-reads-unseen-messages.md) | fixed |  |
@@ -515,8 +521,10 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | partly fixed | Without invitations, an altered program can claim an earlier era: *not reached*. A read mark can cover unseen messages: *not reached*. |
 | [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
 | [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
+| [A send marked as read what a kill had cost at the end of a block](bug-0.4-send-reads-what-a-killed-unblock-missed.md) | fixed |  |
 | [A send marked as read what a new cache or a crash had never printed](bug-0.4-send-reads-what-was-never-printed.md) | fixed |  |
 | [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
+| [A setting by title gave a wrong reason](bug-0.4-setting-by-title-gives-a-wrong-reason.md) | fixed |  |
 | [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
 | [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
 | [On a slow line, `mute` chose the wrong group](bug-0.4-slow-line-mutes-the-wrong-group.md) | partly fixed | A setting can take twice its timeout while only some shards are down: *tried and failed*. |
@@ -556,4 +564,6 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Wrong clocks hid news, and made a shown send refused](bug-0.4-wrong-clocks-hide-news.md) | partly fixed | Dates still decide across a restart of all nodes, and in a group that the account has left: *not reached*. |
 | [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |
 | [A follower that failed at each start was called running](bug-new-crashing-follower-is-called-running.md) | partly fixed | Files and changes still wait up to 8 s: *not reached*. |
+| [An idle `watch` woke three times as often](bug-new-idle-watch-looks-for-thefts.md) | fixed |  |
 | [A reaction left a request half accepted](bug-new-reaction-leaves-a-request-half-accepted.md) | fixed |  |
+| [One unreadable object kept an upgraded node from being safe to stop](bug-new-unreadable-object-blames-old-nodes.md) | fixed |  |
