@@ -154,6 +154,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [An independent check of the promises](independent-check.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Taking the outside check into the project](soak-run.md)
+- [Slow first sends on a busy machine](slow-first-sends-on-a-busy-machine.md)
 - [A model's test of backups, ballots and upgrades](backups-ballots-and-upgrades-tested.md)
 - [Leads that no one traced](untraced-leads.md)
 - [Are the replaced tests as strict?](replaced-tests.md)

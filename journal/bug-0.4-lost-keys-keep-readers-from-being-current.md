@@ -1,6 +1,6 @@
 # A message under lost keys keeps its readers from being current
 
-**Found by** a model that tested [the fix for lost rotations](bug-0.4-lost-rotation-stops-a-group.md). Both forms are open.
+**Found by** a model that tested [the fix for lost rotations](bug-0.4-lost-rotation-stops-a-group.md). Both forms are open. That fix has since been [undone](bug-0.4-removed-device-reads-under-a-lost-epoch.md), so sends stop too.
 
 **How it showed.** `trust-disk` lost a change to Ann's account, and kept the message that she wrote after it. Sends came to work again, but Bob's `sync` kept exiting 4, even after he left the group.
 
