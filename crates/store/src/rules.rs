@@ -1,4 +1,4 @@
-//! The versions of the rules for disputes.
+//! The versions of the store's rules.
 
 use lanternpost_wire::Version;
 
@@ -9,6 +9,7 @@ pub(crate) enum Rules {
     V3,
     V4,
     V5,
+    V6,
 }
 
 impl Rules {
@@ -16,7 +17,8 @@ impl Rules {
         match version {
             ..=3 => Self::V3,
             4 => Self::V4,
-            5.. => Self::V5,
+            5 => Self::V5,
+            6.. => Self::V6,
         }
     }
 
