@@ -152,6 +152,10 @@ pub enum Output {
     },
     /// Post this to a push service, then call [`crate::Node::wakeup_done`].
     Wakeup(Box<crate::WakeupJob>),
+    /// Run this, then call [`crate::Node::ledger_done`].
+    Ledger(Box<crate::LedgerRequest>),
+    /// Keep this outside the data folder, and give it to [`crate::Node::learn_ledger`] at each start.
+    NoteLedger(lanternpost_backup::Choice),
     /// The process must exit.
     Fatal(DiskError),
 }

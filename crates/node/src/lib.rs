@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `locks` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `ledger`, `locks` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `read` | Reads that run on other threads |
@@ -28,6 +28,7 @@ mod errand;
 pub mod fuzzing;
 mod gateway;
 mod invitation;
+mod ledger;
 mod links;
 mod locks;
 mod message;
@@ -47,6 +48,9 @@ pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
+pub use ledger::{
+    LedgerRequest, LedgerResult, LedgerStage, LedgerStatus, LedgerTicket, ShardLedger,
+};
 pub use node::Node;
 pub use read::{ReadDone, ReadJob, Urgency};
 pub use shard::{Briefing, ShardShare, Turn};

@@ -107,6 +107,9 @@ pub(crate) enum PeerMessage {
     /// These accounts' changes are outrunning a sender, and are to leave lulls for a while.
     #[n(141)]
     Lulls(#[n(0)] Vec<AccountId>),
+    /// The sender's latest word on the cluster's ledger.
+    #[n(150)]
+    Ledger(#[n(0)] lanternpost_backup::Choice),
 }
 
 /// What travels between two nodes by way of a third.

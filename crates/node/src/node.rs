@@ -1,6 +1,8 @@
 //! A node's hub: its links to peers, and the turn in which it passes their messages to its shards and
 //! its cores, and theirs to each other.
 
+mod ledger;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ use crate::{
     links::{self, Links},
     message::{DetourPacket, PeerMessage},
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
-    shard::{self, Backups, ShardSet, ShardShare, Shards},
+    shard::{self, Backups, Naming, ShardSet, ShardShare, Shards},
     time::{Moment, Timekeeper},
     view::{ClusterView, Snapshot},
     wakeup::{Addressee, WakeupFate, WakeupMessage},
@@ -42,6 +44,7 @@ pub struct Node {
     usage_reports: u64,
     shards: ShardSet,
     backups: Backups,
+    naming: Naming,
     host: Host,
     time: Timekeeper,
     links: Links,
@@ -79,6 +82,7 @@ impl Node {
             shards: ShardSet::new(config.me, config.limits, &mut host, cores.len()),
             links,
             backups,
+            naming: Naming::default(),
             host,
             time,
             detours: Detours::new(config.me),
@@ -504,6 +508,7 @@ impl Node {
                 self.links.up(peer);
                 self.shards.link_up(peer);
                 self.backups(|it, cx| it.link_up(cx, peer));
+                self.naming(|it, cx| it.link_up(cx, peer));
                 self.time.link_up(peer, &mut self.links);
                 self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
                 self.cores.tell_all(move |_, cx| cx.links.up(peer));
@@ -656,6 +661,7 @@ impl Node {
                 let accounts = Arc::new(accounts);
                 self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.leave_lulls(cx, &accounts)))
             }
+            PeerMessage::Ledger(word) => self.learn_ledger(word),
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
@@ -724,6 +730,7 @@ impl Node {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
         self.shards(|set, cx| set.tell_all(cx, Shards::sweep));
         self.backups(Backups::sweep);
+        self.naming(Naming::sweep);
         let now_ms = self.now_ms();
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         self.time.sweep_running(&mut self.host, &mut self.links);

@@ -9,6 +9,7 @@
 mod backups;
 mod feed;
 mod files;
+mod ledger;
 mod lulls;
 mod outbox;
 mod periods;
@@ -29,6 +30,7 @@ use lanternpost_store::{Applied, Change, Command, Commit, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
+pub(crate) use self::ledger::Naming;
 pub use self::reconcile::Briefing;
 pub(crate) use self::set::ShardSet;
 pub use self::share::{ShardShare, Turn};

@@ -246,6 +246,7 @@ impl Driver {
                     self.changes.remove(&token).map(|answer| answer.send(result));
                 }
                 Output::Wakeup(job) => super::wakeups::post(&self.shared, job),
+                Output::Ledger(_) | Output::NoteLedger(_) => unreachable!("nothing names a ledger"),
                 Output::Fatal(error) => {
                     bail!("stopping, since {error} ({})", self.shared.settings.data.display())
                 }

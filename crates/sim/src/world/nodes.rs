@@ -500,6 +500,8 @@ impl World {
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
                 Output::AdminDone { .. }
+                | Output::Ledger(_)
+                | Output::NoteLedger(_)
                 | Output::WakeCore(_)
                 | Output::WakeHub
                 | Output::WakeShare(_) => {}

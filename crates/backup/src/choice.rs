@@ -1,0 +1,45 @@
+//! How a cluster names its one ledger.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// Tells a ledger from all others, also in the same folder or bucket. A later one has a higher
+/// number, which is about the Unix time of its naming, in milliseconds.
+pub type LedgerId = u64;
+
+/// The latest word on a cluster's ledger. Nodes pass it on, and the greater of two words counts. So
+/// naming a ledger retires every earlier one, and a retired one is never used again.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct Choice {
+    /// The ledger.
+    #[n(0)]
+    pub id: LedgerId,
+    /// Whether the operator has given it up, so that the cluster has none.
+    #[n(1)]
+    pub is_retired: bool,
+    /// Where it is. Only the runtime reads this.
+    #[n(2)]
+    pub place: String,
+    /// The ledger that it has taken over from, and where that is.
+    #[n(3)]
+    pub previous: Option<(LedgerId, String)>,
+}
+
+impl Choice {
+    /// Names a new ledger at `place`, at the Unix time `now_ms`.
+    pub fn after(last: Option<&Self>, place: String, now_ms: u64) -> Self {
+        let id = last.map_or(0, |it| it.id.saturating_add(1)).max(now_ms);
+        Self { id, is_retired: false, place, previous: last.map(|it| (it.id, it.place.clone())) }
+    }
+
+    /// The ledger, unless it is retired.
+    pub fn live(&self) -> Option<LedgerId> {
+        (!self.is_retired).then_some(self.id)
+    }
+
+    /// The latest ledger that has been given up, and where it is.
+    pub fn retired(&self) -> Option<(LedgerId, &str)> {
+        let previous = self.previous.as_ref().map(|(id, place)| (*id, place.as_str()));
+        self.is_retired.then_some((self.id, self.place.as_str())).or(previous)
+    }
+}

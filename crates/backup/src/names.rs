@@ -1,0 +1,122 @@
+//! Where each object is, and how its content is checked. A name has only one possible content.
+//!
+//! | Name | Content |
+//! |---|---|
+//! | `LEDGER/SHARD/claims/CLAIM` | Nothing |
+//! | `LEDGER/SHARD/bases/CLAIM` | The history that the claimant took over |
+//! | `LEDGER/SHARD/records/CLAIM/NUMBER` | Rows, which only the store can read |
+//! | `marks/LEDGER-MARK` | Nothing |
+//!
+//! A base or a record begins with a hash of its name and the rest.
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+
+use crate::{Claim, Halt, LedgerId, Op};
+
+const MARKS: &str = "marks/";
+
+/// One shard's part of a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chain {
+    /// The ledger.
+    pub ledger: LedgerId,
+    /// The shard.
+    pub shard: u16,
+}
+
+impl Chain {
+    fn folder(self, kind: &str) -> String {
+        format!("{:016x}/{:05}/{kind}/", self.ledger, self.shard)
+    }
+
+    pub(crate) fn put_claim(self, claim: Claim) -> Op {
+        Op::Put { name: format!("{}{claim}", self.folder("claims")), bytes: Bytes::new() }
+    }
+
+    /// Those whose count is at least that of `from`.
+    pub(crate) fn list_claims(self, from: Option<Claim>) -> Op {
+        let after = from.map(Claim::count_name).unwrap_or_default();
+        Op::List { folder: self.folder("claims"), after }
+    }
+
+    pub(crate) fn base(self, claim: Claim) -> String {
+        format!("{}{claim}", self.folder("bases"))
+    }
+
+    pub(crate) fn list_bases(self) -> Op {
+        Op::List { folder: self.folder("bases"), after: String::new() }
+    }
+
+    pub(crate) fn record(self, claim: Claim, number: u64) -> String {
+        format!("{}{claim}/{number:016x}", self.folder("records"))
+    }
+
+    /// Those from the number `from` on.
+    pub(crate) fn list_records(self, claim: Claim, from: u64) -> Op {
+        let after = from.checked_sub(1).map(|it| format!("{it:016x}")).unwrap_or_default();
+        Op::List { folder: format!("{}{claim}/", self.folder("records")), after }
+    }
+}
+
+pub(crate) fn parse_number(name: &str) -> Option<u64> {
+    u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16)
+}
+
+fn checksum(name: &str, content: &[u8]) -> Hash {
+    Hash::of("lanternpost 6 ledger object", &[name.as_bytes(), content])
+}
+
+pub(crate) fn put_checked(name: String, content: &[u8]) -> Op {
+    Op::Put { bytes: [&checksum(&name, content).0, content].concat().into(), name }
+}
+
+/// The content of an object that must exist.
+pub(crate) fn check(name: &str, object: Option<Bytes>) -> Result<Bytes, Halt> {
+    let object = object.ok_or(Halt::Damaged)?;
+    let (hash, content) = object.split_first_chunk().ok_or(Halt::Damaged)?;
+    (checksum(name, content) == Hash(*hash)).then(|| object.slice_ref(content)).ok_or(Halt::Damaged)
+}
+
+/// Something that is said of a whole ledger, and never taken back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// A shard has opened it.
+    Begun,
+    /// It has all of this shard's rows, and the shard was in no quarantine.
+    Whole(u16),
+    /// The restore that begins this era goes on without it.
+    Ended(u64),
+    /// The operator has given it up, or these objects are a copy, in which a claim stops no one.
+    Retired,
+}
+
+impl Mark {
+    /// Stores the mark.
+    pub fn put(self, ledger: LedgerId) -> Op {
+        let mark = match self {
+            Self::Begun => "begun".into(),
+            Self::Whole(shard) => format!("whole-{shard}"),
+            Self::Ended(era) => format!("ended-{era}"),
+            Self::Retired => "retired".into(),
+        };
+        Op::Put { name: format!("{MARKS}{ledger:016x}-{mark}"), bytes: Bytes::new() }
+    }
+
+    /// Lists those of every ledger in the store.
+    pub fn list() -> Op {
+        Op::List { folder: MARKS.into(), after: String::new() }
+    }
+
+    pub(crate) fn parse(name: &str) -> Option<(LedgerId, Self)> {
+        let (ledger, mark) = name.split_once('-')?;
+        let mark = match mark.split_once('-').unwrap_or((mark, "")) {
+            ("begun", "") => Self::Begun,
+            ("whole", shard) => Self::Whole(shard.parse().ok()?),
+            ("ended", era) => Self::Ended(era.parse().ok()?),
+            ("retired", "") => Self::Retired,
+            _ => return None,
+        };
+        Some((parse_number(ledger)?, mark))
+    }
+}

@@ -1,0 +1,84 @@
+//! What is asked of the store that holds a ledger.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use minicbor::{Decode, Encode};
+
+/// One request. Names are paths of ASCII letters, digits and `-`, with `/` between their parts.
+///
+/// A request that has failed may still take effect, at any later time.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Op {
+    /// Stores an object whole. Answered [`Reply::Stored`] once it is durable, and every later request sees it.
+    #[n(0)]
+    Put {
+        /// It is never given another content.
+        #[n(0)]
+        name: String,
+        /// The content.
+        #[cbor(n(1), with = "cbor::bytes")]
+        bytes: Bytes,
+    },
+    /// Answered [`Reply::Object`].
+    #[n(1)]
+    Get {
+        /// The object.
+        #[n(0)]
+        name: String,
+    },
+    /// Answered [`Reply::Names`].
+    #[n(2)]
+    List {
+        /// It ends in `/`, and has only objects below it.
+        #[n(0)]
+        folder: String,
+        /// Only the names that sort after this, which does not repeat the folder. It may be empty.
+        #[n(1)]
+        after: String,
+    },
+}
+
+/// The answer to an [`Op`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Reply {
+    /// The object is durable.
+    #[n(0)]
+    Stored,
+    /// The content, if there is such an object.
+    #[n(1)]
+    Object(#[cbor(n(0), with = "cbor::bytes")] Option<Bytes>),
+    /// All the names, without their folder, in any order. A folder that does not exist has none.
+    #[n(2)]
+    Names(#[n(0)] Vec<String>),
+}
+
+impl Reply {
+    pub(crate) fn names(&self) -> Option<impl Iterator<Item = &str>> {
+        let Self::Names(names) = self else { return None };
+        Some(names.iter().map(String::as_str))
+    }
+}
+
+/// A store in memory, which shows what any other must do.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryStore(pub BTreeMap<String, Bytes>);
+
+impl MemoryStore {
+    /// Carries a request out.
+    pub fn run(&mut self, op: &Op) -> Reply {
+        match op {
+            Op::Put { name, bytes } => {
+                self.0.insert(name.clone(), bytes.clone());
+                Reply::Stored
+            }
+            Op::Get { name } => Reply::Object(self.0.get(name).cloned()),
+            Op::List { folder, after } => {
+                let names = self.0.range(format!("{folder}{after}")..);
+                let names = names.map_while(|(name, _)| name.strip_prefix(folder.as_str()));
+                Reply::Names(names.filter(|name| name != after).map(Into::into).collect())
+            }
+        }
+    }
+}

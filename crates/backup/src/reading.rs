@@ -1,0 +1,82 @@
+//! Finds a shard's history: the highest base, and the unbroken records under that base's claim.
+
+use lanternpost_cbor as cbor;
+
+use crate::{Chain, Claim, Halt, History, Op, Place, Reply, names};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Reading {
+    chain: Chain,
+    /// The first record that the reader has not applied.
+    next: Option<Place>,
+    stage: Stage,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Bases,
+    Base(Claim),
+    Records(Claim, History),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Found {
+    /// The claim of the highest base.
+    pub sealed_by: Option<Claim>,
+    pub history: History,
+}
+
+impl Reading {
+    pub fn new(chain: Chain, next: Option<Place>) -> Self {
+        Self { chain, next, stage: Stage::Bases }
+    }
+
+    pub fn op(&self) -> Op {
+        match self.stage {
+            Stage::Bases => self.chain.list_bases(),
+            Stage::Base(claim) => Op::Get { name: self.chain.base(claim) },
+            Stage::Records(claim, _) => self.chain.list_records(claim, self.first_listed(claim)),
+        }
+    }
+
+    /// The last one that the reader has applied is listed too, to show that the ledger still has it.
+    fn first_listed(&self, claim: Claim) -> u64 {
+        self.next.filter(|it| it.claim == claim).map_or(0, |it| it.number.saturating_sub(1))
+    }
+
+    pub fn handle(&mut self, reply: Reply) -> Result<Option<Found>, Halt> {
+        match (&self.stage, reply) {
+            (Stage::Bases, Reply::Names(names)) => {
+                match names.iter().filter_map(|it| Claim::parse(it)).max() {
+                    Some(claim) => self.stage = Stage::Base(claim),
+                    None => return self.end(Found::default()),
+                }
+            }
+            (&Stage::Base(claim), Reply::Object(object)) => {
+                let base = names::check(&self.chain.base(claim), object)?;
+                let history = cbor::from_slice(&base).map_err(|_| Halt::Damaged)?;
+                self.stage = Stage::Records(claim, history);
+            }
+            (Stage::Records(claim, history), Reply::Names(names)) => {
+                let (first, mut history) = (self.first_listed(*claim), history.clone());
+                let mut numbers =
+                    Vec::from_iter(names.iter().filter_map(|it| names::parse_number(it)));
+                numbers.sort_unstable();
+                // A record is written only once the one before it is stored.
+                let end = first + numbers.len() as u64;
+                if !numbers.into_iter().eq(first..end) {
+                    return Err(Halt::Damaged);
+                }
+                history.extend(Place { claim: *claim, number: end });
+                return self.end(Found { sealed_by: Some(*claim), history });
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn end(&self, found: Found) -> Result<Option<Found>, Halt> {
+        let has = |next: Place| found.sealed_by >= Some(next.claim) && found.history.reaches(next);
+        if self.next.is_none_or(has) { Ok(Some(found)) } else { Err(Halt::Damaged) }
+    }
+}

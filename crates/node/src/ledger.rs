@@ -1,0 +1,71 @@
+//! What a node asks of its cluster's ledger, and what it reports of that.
+
+use std::collections::BTreeMap;
+
+use lanternpost_backup::{Choice, Halt, LedgerId, Op, Reply};
+use lanternpost_replica::ShardId;
+use serde::{Deserialize, Serialize};
+
+/// An operation on a ledger. The runtime tries it once, and answers within about five seconds.
+#[derive(Clone, Debug)]
+pub struct LedgerRequest {
+    /// For [`crate::Node::ledger_done`].
+    pub ticket: LedgerTicket,
+    /// The ledger.
+    pub ledger: LedgerId,
+    /// Where it is, as in its [`Choice`].
+    pub place: String,
+    /// What to do there.
+    pub op: Op,
+}
+
+/// Names a [`LedgerRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerTicket {
+    /// `None` for the hub's own.
+    pub(crate) shard: Option<ShardId>,
+    pub(crate) number: u64,
+}
+
+/// The answer, or the cause of a failure in words for an operator.
+pub type LedgerResult = Result<Reply, String>;
+
+/// One node's view of the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerStatus {
+    /// The latest word that it has heard, if a ledger was ever named.
+    pub choice: Option<Choice>,
+    /// Whether it has written into the last retired ledger that this is retired.
+    pub has_marked_retirement: bool,
+    /// The shards that it leads.
+    pub shards: BTreeMap<ShardId, ShardLedger>,
+}
+
+/// How one shard stands with the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLedger {
+    /// How far it has come.
+    pub stage: LedgerStage,
+    /// Whether it takes messages.
+    pub serves: bool,
+    /// Why the ledger does not answer, if it has not for a while.
+    pub outage: Option<String>,
+}
+
+/// See [`ShardLedger`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerStage {
+    /// It uses no ledger.
+    Without,
+    /// It is claiming the ledger, or applying what that has.
+    Opening,
+    /// Its changes wait for the ledger, which lacks some earlier ones, or it is in quarantine.
+    Copying,
+    /// The ledger has all its changes.
+    Whole,
+    /// It can't go on with the ledger.
+    Halted(Halt),
+    /// The ledger that it waited for has been retired, so it waits for `trust-disk`.
+    AwaitsRecovery,
+}

@@ -1,0 +1,77 @@
+//! How a runtime and an operator name the ledger, and answer for it.
+
+use lanternpost_backup::{Choice, LedgerId};
+
+use super::Node;
+use crate::ledger::{LedgerResult, LedgerStatus, LedgerTicket};
+use crate::shard::{self, Naming};
+
+impl Node {
+    /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
+    /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
+    pub fn learn_ledger(&mut self, word: Choice) {
+        self.naming(|it, cx| it.learn(cx, word));
+    }
+
+    /// An operator's word that the ledger is to be at `place`. That retires one that is elsewhere.
+    /// `None` if the cluster's version has no ledgers.
+    pub fn name_ledger(&mut self, place: &str) -> Option<LedgerId> {
+        let present = self.naming.choice.clone().filter(|it| !it.is_retired && it.place == place);
+        let word = present.or_else(|| self.naming(|it, cx| it.name(cx, place)))?;
+        let id = word.id;
+        self.learn_ledger(word);
+        Some(id)
+    }
+
+    /// Says that `place` answers, and may hold the ledger if the cluster has none. `found` is the
+    /// [live one](lanternpost_backup::Survey::live) there. To be called on every node, again and again.
+    pub fn offer_ledger(&mut self, place: &str, found: Option<LedgerId>) {
+        if let Some(id) = found {
+            self.learn_ledger(Choice {
+                id,
+                is_retired: false,
+                place: place.into(),
+                previous: None,
+            });
+        }
+        // One node decides, so that two places don't take turns.
+        if self.naming.choice.as_ref().is_none_or(|it| it.is_retired)
+            && self.host.leader(0) == Some(self.links.me)
+        {
+            self.name_ledger(place);
+        }
+    }
+
+    /// An operator's word that this ledger will never be used again.
+    pub fn retire_ledger(&mut self, ledger: LedgerId) {
+        if let Some(word) = self.naming.choice.clone().filter(|it| it.id == ledger) {
+            self.learn_ledger(Choice { is_retired: true, ..word });
+        }
+    }
+
+    /// Takes the result of an [`crate::Output::Ledger`].
+    pub fn ledger_done(&mut self, ticket: LedgerTicket, result: LedgerResult) {
+        if ticket.shard.is_none() {
+            self.naming.done(ticket.number, &result);
+        }
+    }
+
+    /// The ledger, and how the shards that this node leads stand with it.
+    pub fn ledger_status(&mut self) -> LedgerStatus {
+        LedgerStatus {
+            choice: self.naming.choice.clone(),
+            has_marked_retirement: self.naming.has_marked_retirement(),
+            shards: Default::default(),
+        }
+    }
+
+    pub(super) fn naming<R>(
+        &mut self,
+        act: impl FnOnce(&mut Naming, &mut shard::Context) -> R,
+    ) -> R {
+        let mut naming = std::mem::take(&mut self.naming);
+        let result = self.shards(|_, cx| act(&mut naming, cx));
+        self.naming = naming;
+        result
+    }
+}
