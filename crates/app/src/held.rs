@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use lanternpost_client::{ChatCommand, Error, Held};
-use lanternpost_wire::Outage;
 
 use crate::device::ask_chat;
 use crate::{App, Event, HeldLine, Out};
@@ -27,7 +26,7 @@ impl App {
             while pulse.wait_for(|it| it.is_withheld).await.is_ok() {
                 sleep(WITHHELD_PATIENCE).await;
                 if pulse.borrow().is_withheld {
-                    return Some(quarantine());
+                    return Some(Error::Quarantined);
                 }
             }
             None
@@ -77,9 +76,5 @@ pub(crate) fn despite_held<T>(synced: Result<T, Error>) -> Result<(), Error> {
 
 /// Whether a sync failed since the account is in quarantine. That stands in for `NotCurrent`.
 pub(crate) fn is_quarantine(error: &Error) -> bool {
-    *error == quarantine()
-}
-
-fn quarantine() -> Error {
-    Error::Unavailable(Outage::AccountInQuarantine.to_string())
+    *error == Error::Quarantined
 }

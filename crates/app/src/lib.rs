@@ -302,6 +302,7 @@ impl From<&Error> for Outcome {
             | Error::AccountLost(_)
             | Error::Refused(_)
             | Error::Restricted(_)
+            | Error::Quarantined
             | Error::Unavailable(_) => Self::Refused,
             Error::Unreachable | Error::NotCurrent | Error::Held | Error::Unconfirmed => {
                 Self::Unconfirmed

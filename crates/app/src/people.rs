@@ -243,7 +243,7 @@ impl App {
 /// `Unreachable` and `Unavailable` say that nothing was changed, which is untrue once a command has made its change.
 pub(crate) fn after_acting(error: Error) -> Error {
     match error {
-        Error::Unreachable | Error::Unavailable(_) => Error::Unconfirmed,
+        Error::Unreachable | Error::Unavailable(_) | Error::Quarantined => Error::Unconfirmed,
         error => error,
     }
 }

@@ -1,7 +1,6 @@
 //! The device's news.
 
-use lanternpost_client::{ChatEvent, Event};
-use lanternpost_wire::Outage;
+use lanternpost_client::{ChatEvent, Error, Event, Warning};
 use serde::{Deserialize, Serialize};
 
 /// The device repeats at its next start any that are crowded out before they are shown.
@@ -63,6 +62,7 @@ impl Pulse {
                 self.current = matches!(event, Event::Current);
                 self.chats = self.chats.wrapping_add(1);
             }
+            Event::State(_) => {}
             Event::Behind => (self.caught_up, self.current) = (false, false),
             Event::Online { .. } | Event::Offline => {
                 self.is_withheld = false;
@@ -72,7 +72,7 @@ impl Pulse {
             Event::Warning(warning) => {
                 self.has_synced &= !warning.is_suspension();
                 let text = warning.to_string();
-                self.is_withheld |= text.ends_with(&Outage::AccountInQuarantine.to_string());
+                self.is_withheld |= *warning == Warning::Failed(Error::Quarantined);
                 self.warnings.retain(|(_, earlier)| *earlier != text);
                 self.warnings.push((rand::random(), text));
                 self.warnings.drain(..self.warnings.len().saturating_sub(MOST_WARNINGS));

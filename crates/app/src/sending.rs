@@ -357,7 +357,7 @@ impl App {
         match self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await {
             // Under a key, an earlier try may have saved it.
             Err(why) if send.key.is_none() && refuses_a_lookup(&why) => Ok(Err(why)),
-            Err(Error::Unavailable(_)) => Err(Error::NotCurrent),
+            Err(Error::Unavailable(_) | Error::Quarantined) => Err(Error::NotCurrent),
             Err(
                 why @ (Error::Restricted(_)
                 | Error::Removed { .. }
@@ -378,7 +378,10 @@ impl App {
         let deadline = self.deadline();
         match self.prepare_name(name).await {
             Err(why) if keep_trying && why.may_end() => Ok(Ok(self.clone())),
-            Err(why) if refuses_a_send(&why) || matches!(why, Error::Unavailable(_)) => {
+            Err(why)
+                if refuses_a_send(&why)
+                    || matches!(why, Error::Unavailable(_) | Error::Quarantined) =>
+            {
                 Ok(Err(why))
             }
             Err(error) => Err(error),
@@ -443,6 +446,7 @@ fn refuses_a_lookup(error: &Error) -> bool {
             | AccountLost(_)
             | Restricted(_)
             | Unavailable(_)
+            | Quarantined
     )
 }
 

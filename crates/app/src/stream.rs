@@ -1092,7 +1092,7 @@ mod tests {
     #[tokio::test]
     async fn a_watch_that_starts_in_quarantine_waits_for_its_end() {
         let barred = Error::Barred { by: DeviceId::default() };
-        let why = Error::Unavailable(lanternpost_wire::Outage::AccountInQuarantine.to_string());
+        let why = Error::Quarantined;
         watch_waits_out_two_causes(vec![barred, why.clone(), why]).await;
     }
 

@@ -5,6 +5,7 @@ pub(crate) mod attachment;
 pub(crate) mod chat;
 pub(crate) mod content;
 pub(crate) mod group_event;
+pub(crate) mod state;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -203,6 +204,9 @@ pub enum Event {
     Warning(Warning),
     /// Something happened in a conversation.
     Chat(ChatEvent),
+    /// The state has changed, or is `Current` again after a lag too short to report. `Current`,
+    /// `Holding` and `Behind` only repeat what this says.
+    State(state::SyncState),
 }
 
 /// A problem that no command was waiting to hear of.

@@ -15,6 +15,7 @@ use rand_chacha::ChaCha20Rng;
 use sender_sessions::SenderSessions;
 pub(crate) use warnings::Kept;
 
+use crate::catch_up::CatchUp;
 use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};
 use crate::foreground::Foreground;
@@ -58,12 +59,7 @@ pub(crate) struct Ctx {
     /// Groups whose confirmation waits until any facts that the store has lost are back.
     pub(crate) awaited_groups: BTreeSet<ChatId>,
     pub(crate) session_state: SessionState,
-    /// As of the latest flush or command.
-    pub(crate) chats_are_current: bool,
-    /// Those that the node has just said it hears nothing of.
-    pub(crate) silent_shards: Option<lanternpost_wire::SomeShards>,
-    /// Whether the device needs one of those, and has had no answer from it since.
-    pub(crate) is_cut_off: bool,
+    pub(crate) catch_up: CatchUp,
     /// If this device is out, the conversations in which it has unconfirmed sends to ask about.
     pub(crate) uncancelled: Vec<ChatId>,
     /// Whether the stored warnings are among the events that are being handed out.
@@ -122,9 +118,7 @@ impl Ctx {
             confirmations: Confirmations::default(),
             awaited_groups: BTreeSet::new(),
             session_state: SessionState::default(),
-            chats_are_current: false,
-            silent_shards: None,
-            is_cut_off: false,
+            catch_up: CatchUp::default(),
             uncancelled: Vec::new(),
             has_warned: false,
         }
@@ -132,7 +126,7 @@ impl Ctx {
 
     /// Drops all that was derived from storage, after a failed commit.
     pub(crate) fn forget(&mut self) {
-        (self.contacts, self.signals, self.session_state) = Default::default();
+        (self.contacts, self.signals, self.session_state, self.catch_up) = Default::default();
         self.session.happenings.clear();
         self.has_warned = false;
     }

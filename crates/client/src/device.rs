@@ -6,19 +6,18 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternpost_crypto::Secret;
 #[cfg(feature = "testing")]
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
-use lanternpost_wire::{ClusterFile, FromNode, Notice, Retired};
+use lanternpost_wire::{ClusterFile, Denial, Failure, FromNode, Limit, Notice, Outage, Retired};
 
 use crate::account::{Account, ChatsState};
 use crate::chat::{self, Chats};
 use crate::ctx::{Ctx, Tag};
 use crate::file_link::FileLink;
-use crate::freshness::{Announcer, Freshness};
 use crate::io::{Input, Output};
 use crate::session::Happening;
 use crate::signal::Signal;
 use crate::{
-    ChatReply, Command, CommandId, Config, Error, Event, Reply, SendStatus, Sent, Storage, Warning,
-    app_table,
+    ChatReply, Command, CommandId, Config, Error, Event, Lost, Reply, SendStatus, Sent, Storage,
+    SyncState, Warning, app_table,
 };
 
 /// After a failed commit the device stays off the network this long, so a full disk is no busy loop.
@@ -61,7 +60,6 @@ pub struct Device {
     dirty: bool,
     wanted: bool,
     paused_until_ms: Option<u64>,
-    announcer: Announcer,
     /// Whether a send was open at the last commit, if rests are counted.
     is_sending: bool,
 }
@@ -96,7 +94,6 @@ impl Device {
             dirty: true,
             wanted: true,
             paused_until_ms: None,
-            announcer: Announcer::default(),
             is_sending: false,
         })
     }
@@ -105,6 +102,11 @@ impl Device {
     pub fn at_rest(&self) -> Option<u64> {
         let config = &self.cx.config;
         config.lineage.filter(|_| config.counts_rests && !self.is_sending).map(|it| it.this)
+    }
+
+    /// Whether it is current, as of the last [`poll`](Self::poll).
+    pub fn state(&self) -> SyncState {
+        self.cx.catch_up.state()
     }
 
     /// The cluster that this device uses.
@@ -197,7 +199,7 @@ impl Device {
             self.files.as_ref().and_then(|files| files.next_wake_ms()),
             self.cx.sender_sessions.next_wake_ms(self.cx.now_ms),
             self.cx.foreground.next_wake_ms(self.cx.now_ms),
-            self.announcer.next_wake_ms(),
+            self.cx.catch_up.next_wake_ms(),
             self.paused_until_ms,
         ];
         parts.into_iter().flatten().min()
@@ -244,7 +246,7 @@ impl Device {
 
     fn start(&mut self, id: CommandId, deadline_ms: u64, command: Command) {
         let cx = &mut self.cx;
-        cx.chats_are_current = self.chats.is_current();
+        cx.catch_up.on_chats(self.chats.progress());
         cx.confirmations.begin(id, deadline_ms, &command);
         match command {
             Command::Chat(command) if cx.member().is_some() => {
@@ -295,6 +297,9 @@ impl Device {
 
     fn route_happening(&mut self, happening: Happening<Tag>) {
         let Self { cx, account, chats, .. } = self;
+        if let Happening::Answer(_, Err(Lost::Failed(failure))) = &happening {
+            note_obstacle(cx, chats, failure);
+        }
         match happening {
             Happening::Up | Happening::Down => {
                 cx.sender_sessions.on_link_changed();
@@ -348,7 +353,6 @@ impl Device {
                 groups.retain(|chat| chats.may_lack_changes(cx, *chat));
                 cx.awaited_groups = groups;
             }
-            cx.chats_are_current = chats.is_current();
             account.step(
                 cx,
                 ChatsState {
@@ -376,12 +380,7 @@ impl Device {
                 break;
             }
         }
-        let freshness = match self.account.is_current(&self.cx) {
-            true if self.chats.is_current() => Freshness::Current,
-            true if self.chats.is_caught_up() => Freshness::Holding,
-            _ => Freshness::Behind,
-        };
-        self.announcer.update(&mut self.cx, freshness);
+        self.announce_state();
         if self.cx.config.counts_rests
             && let Some(lineage) = &mut self.cx.config.lineage
             && self.is_sending != self.chats.is_sending()
@@ -394,6 +393,19 @@ impl Device {
             Err(error) => self.roll_back(&error),
         }
         self.ready.extend(self.files.iter_mut().flat_map(|files| files.outputs()));
+    }
+
+    fn announce_state(&mut self) {
+        let (standing, cx) = (self.account.standing(&self.cx), &mut self.cx);
+        let was_caught_up = cx.catch_up.state().is_caught_up();
+        let Some(state) = cx.catch_up.decide(cx.now_ms, standing) else { return };
+        cx.emit(Event::State(state));
+        match state {
+            SyncState::Current => cx.emit(Event::Current),
+            SyncState::Holding => cx.emit(Event::Holding),
+            _ if was_caught_up && cx.online() => cx.emit(Event::Behind),
+            _ => {}
+        }
     }
 
     /// Forgets everything since the last commit, as a crash would, and fails the open commands.
@@ -422,7 +434,11 @@ impl Device {
         }
         self.cx.load_sender_sessions();
         self.chats = Chats::open(&mut self.cx);
-        let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
+        let events = [
+            Event::Offline,
+            Event::State(SyncState::Offline),
+            Event::Warning(Warning::Failed(error.clone())),
+        ];
         self.ready.extend(events.map(Output::Event));
         for id in open {
             let sent = sends.remove(&id).and_then(|sent| {
@@ -435,6 +451,25 @@ impl Device {
             self.ready.push_back(Output::Reply(id, reply.ok_or_else(|| error.clone())));
         }
         self.paused_until_ms = Some(self.cx.now_ms + DISK_RETRY_MS);
-        self.announcer = Announcer::default();
+    }
+}
+
+/// Any call may be the first to meet a suspension or a quarantine.
+fn note_obstacle(cx: &mut Ctx, chats: &mut Chats, failure: &Failure) {
+    match failure {
+        Failure::Unavailable { why: Outage::AccountInQuarantine, .. }
+            if cx.catch_up.on_quarantine() =>
+        {
+            cx.emit(Event::Warning(Warning::Failed(Error::Quarantined)));
+        }
+        Failure::Denied(Denial::Limit(limit @ Limit::Suspended)) if cx.catch_up.on_suspension() => {
+            // Nothing is pushed meanwhile, and only a listing shows that it has ended.
+            chats.relist();
+            // A device that has never caught up says why in the answer to its command.
+            if cx.catch_up.has_ever_caught_up() {
+                cx.emit(Event::Warning(Warning::Failed(Error::Restricted(*limit))));
+            }
+        }
+        _ => {}
     }
 }

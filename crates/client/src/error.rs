@@ -4,7 +4,7 @@ use std::fmt;
 use std::fmt::Display;
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Denial, Limit};
+use lanternpost_wire::{Denial, Limit, Outage};
 use serde::{Deserialize, Serialize};
 
 /// A failed command. The message names the cause and the next step.
@@ -110,6 +110,9 @@ pub enum Error {
         "this version of Lanternpost is too old for its cluster; update the program, which keeps your keys and messages"
     )]
     TooOld,
+    /// The account gets no new messages until its quarantine has ended. Nothing was changed.
+    #[error("{}", Outage::AccountInQuarantine)]
+    Quarantined,
 }
 
 impl Error {
@@ -118,7 +121,13 @@ impl Error {
         use Error::*;
         matches!(
             self,
-            Unavailable(_) | Unreachable | NotCurrent | Unconfirmed | HomeInUse(_) | Disk { .. }
+            Unavailable(_)
+                | Quarantined
+                | Unreachable
+                | NotCurrent
+                | Unconfirmed
+                | HomeInUse(_)
+                | Disk { .. }
         )
     }
 

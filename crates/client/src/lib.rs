@@ -9,6 +9,7 @@ mod account;
 mod api;
 mod app_table;
 mod calls;
+mod catch_up;
 mod chat;
 mod cluster_time;
 mod config;
@@ -20,7 +21,6 @@ mod error;
 mod file_link;
 mod files;
 mod foreground;
-mod freshness;
 mod io;
 mod mention;
 mod migrate;
@@ -34,6 +34,7 @@ mod storage;
 
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;
+pub use api::state::{Blocker, SyncState};
 pub use api::*;
 #[cfg(feature = "testing")]
 pub use chat::fuzzing::check_plaintext;

@@ -447,8 +447,7 @@ async fn a_sync_that_ends_a_muting_is_not_done_until_that_conversation_is_read()
 #[tokio::test]
 async fn a_standing_that_is_saved_in_quarantine_is_not_called_refused() {
     let home = Home::default();
-    let why = lanternpost_wire::Outage::AccountInQuarantine.to_string();
-    home.model().sync_error = Some(Error::Unavailable(why));
+    home.model().sync_error = Some(Error::Quarantined);
     for standing in [ContactStatus::Blocked, ContactStatus::Stranger, ContactStatus::Contact] {
         home.set(standing).await;
         assert_eq!(home.bob_at_the_cluster(), stance(standing));

@@ -46,14 +46,15 @@ use self::flow::{Env, Flow, Running, Wake, done, synced_if_possible};
 use self::own::{Own, Purpose};
 use self::profile::Stage;
 use crate::calls::AccountTag;
+use crate::catch_up::Standing;
 use crate::signal::Signal;
 use crate::storage::Table;
-use crate::{Command, CommandId, Ctx, Error, Event, Lost, Membership, Reply, Warning};
+use crate::{Blocker, Command, CommandId, Ctx, Error, Event, Lost, Membership, Reply, Warning};
 
 /// Background work that failed is not begun again for this long.
 const UPKEEP_REST_MS: u64 = 1_000;
 
-/// What the account's flows need to know of the conversations.
+/// What the account's flows wait for in the conversations. Nothing holds but just after a flush.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ChatsState {
     /// They have shown all that the store had, or reported it as held.
@@ -113,8 +114,16 @@ impl Account {
         self.own.profile.use_cluster(cx, cluster)
     }
 
-    pub(crate) fn is_current(&self, cx: &Ctx) -> bool {
-        self.own.is_current(cx) && !cx.is_cut_off
+    pub(crate) fn standing(&self, cx: &Ctx) -> Standing {
+        let state = &cx.session_state;
+        match state.barred_by {
+            _ if cx.removed() => Standing::ShutOut(Blocker::Removed),
+            _ if self.own.is_current(cx) => Standing::Confirmed,
+            _ if state.lost.is_some() => Standing::ShutOut(Blocker::Closed),
+            Some(by) => Standing::ShutOut(Blocker::Barred { by }),
+            None if cx.online() => Standing::Unconfirmed,
+            None => Standing::Offline,
+        }
     }
 
     pub(crate) fn needs_network(&self, cx: &Ctx) -> bool {
@@ -222,7 +231,7 @@ impl Account {
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out | Notice::GoAway => self.want_facts(),
-            Notice::Silent(shards) => cx.silent_shards = Some(shards),
+            Notice::Silent(shards) => cx.catch_up.on_silence(shards),
             Notice::Role => self.own.sign_out(cx),
             Notice::Resync => {
                 // One may have ended unseen. The node tells of any that are new.

@@ -513,8 +513,8 @@ impl Own {
             super::describe::name_awaited(cx, &attendance.awaited);
         }
         self.attendance = attendance;
-        cx.session.owes_quarantine_warning =
-            self.attendance.quarantine.is_some() && !self.attendance.owes_account;
+        cx.catch_up
+            .on_sign_in(self.attendance.quarantine.is_some() && !self.attendance.owes_account);
         let may_wait = welcome.proposals > 0 || is_stale;
         self.reviews_ballots = may_wait || differ(cx, welcome.ballots);
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();

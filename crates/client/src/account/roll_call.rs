@@ -1,6 +1,6 @@
 //! Telling a restored cluster that this device has given back all that it holds (S10).
 
-use lanternpost_wire::{Attendance, CheckIn, Outage, Request};
+use lanternpost_wire::{Attendance, CheckIn, Request};
 
 use super::flow::{Env, Flow, call, done, synced, synced_if_possible, when, when_if_soon};
 use super::losses::must_refill;
@@ -48,7 +48,7 @@ pub(super) fn is_under_way(env: &Env<'_>) -> bool {
     (owes_account || owes_groups || is_signing_in)
         && !env.cx.session_state.out
         && env.cx.shut_out().is_none()
-        && !env.cx.session.is_suspended
+        && !env.cx.catch_up.is_suspended()
         && !env.own.holds_lost_facts(env.cx)
 }
 
@@ -81,6 +81,5 @@ pub(super) fn reply(env: &mut Env<'_>, reply: Reply) -> Flow {
 
 /// Why the account gets no new messages, if it is in quarantine.
 pub(super) fn obstacle(env: &Env<'_>) -> Option<Error> {
-    let why = |_| Error::Unavailable(Outage::AccountInQuarantine.to_string());
-    env.own.attendance.quarantine.map(why)
+    env.own.attendance.quarantine.map(|_| Error::Quarantined)
 }

@@ -21,7 +21,8 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         grant: policy.grant,
         revoke: policy.revoke,
         // Being out is final, so there is nothing left to catch up with.
-        current: is_current && cx.chats_are_current && !cx.is_cut_off || cx.session_state.out,
+        current: is_current && cx.catch_up.has_shown_all() && !cx.catch_up.is_cut_off()
+            || cx.session_state.out,
         account_current: is_current || cx.session_state.out,
         removed: cx.session_state.out,
         removed_by: env.own.removed_by(cx),

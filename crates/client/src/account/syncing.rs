@@ -13,7 +13,7 @@ use crate::{Error, Event, Reply, Status, Warning};
 pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
     refresh_chats(env);
-    env.cx.session.is_suspended = false;
+    env.cx.catch_up.question_suspension();
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
@@ -110,7 +110,7 @@ fn refresh_chats(env: &mut Env<'_>) {
 fn has_caught_up(env: &Env<'_>) -> bool {
     env.cx.session_state.out
         || env.cx.shut_out().is_some()
-        || env.cx.session.is_suspended
+        || env.cx.catch_up.is_suspended()
         || env.cx.online() && env.chats.caught_up
 }
 
@@ -119,7 +119,7 @@ fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
         true => return Err(env.denied(Denial::Removed)),
         false => env.cx.shut_out().map_or(Ok(()), Err)?,
     }
-    match env.cx.session.is_suspended && !env.chats.caught_up {
+    match env.cx.catch_up.is_suspended() && !env.chats.caught_up {
         true => Err(Error::Restricted(Limit::Suspended)),
         false => Ok(()),
     }
@@ -129,7 +129,7 @@ fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
 /// and any change that has waited long enough.
 fn finish_changes(env: &mut Env<'_>) -> Flow {
     check_admitted(env)?;
-    let was_current = env.cx.chats_are_current;
+    let was_current = env.cx.catch_up.has_shown_all();
     *env.at_deadline = verdict(env, was_current);
     finishing::finish_all(env, move |env| match env.own.removals != Removals::Confirmed {
         true => submit::confirm_removals(move |env, _| {
@@ -140,7 +140,7 @@ fn finish_changes(env: &mut Env<'_>) -> Flow {
             refresh_chats(env);
             when(has_caught_up, |env| {
                 check_admitted(env)?;
-                done(verdict(env, env.cx.chats_are_current)?)
+                done(verdict(env, env.cx.catch_up.has_shown_all())?)
             })
         }),
         false => done(verdict(env, was_current)?),

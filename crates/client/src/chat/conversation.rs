@@ -560,7 +560,7 @@ impl Conversation {
         }
         // Another's answer may be further on, in this log or in the one-to-one conversation.
         let is_verified = !self.holds.contains(Waiter::Roster(self.chat));
-        if !(around.shared.knows_heads && self.log.is_caught_up() && is_verified) {
+        if !(around.shared.listing.is_complete() && self.log.is_caught_up() && is_verified) {
             return;
         }
         for request in self.repair.keys.due_requests(cx, &mut self.alarm) {
@@ -582,10 +582,10 @@ impl Conversation {
 
     fn pass_on_missed(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
         // The answer to an addition has told this log's head, whatever other shards do.
-        let knows_head = around.shared.knows_heads || !self.additions.is_empty();
+        let knows_head = around.shared.listing.is_complete() || !self.additions.is_empty();
         let has_read_all = cx.online() && knows_head && self.log.is_caught_up();
         let known = (&mut self.members, &*self.log);
-        let progress = (has_read_all, !around.shared.has_caught_up);
+        let progress = (has_read_all, !cx.catch_up.has_ever_caught_up());
         for envelope in self.repair.missed.due(cx, known, progress, &mut self.alarm) {
             self.sender(around).add_chore(cx, Task::disclosure(envelope));
         }

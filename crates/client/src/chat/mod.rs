@@ -9,6 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `common` | Tables, timers, and questions to account journals |
+//! | `listing` | Whether it is known where each conversation ends |
 //! | `checkpoints` | Whether all that was seen of a log is one log |
 //! | `log` | How far the store's log has been read |
 //! | `history_checkpoints` | How much of a new device's history a fork has left |
@@ -37,6 +38,7 @@ pub(crate) mod fuzzing;
 mod history;
 pub(crate) mod history_checkpoints;
 mod keys;
+mod listing;
 mod log;
 mod membership;
 mod receiving;
@@ -63,6 +65,7 @@ use self::commands::{Commands, NameState, OpenCommand};
 use self::common::timing::Alarm;
 use self::common::watchers::Topic;
 pub use self::keys::{cipher, statement};
+use self::listing::Questions;
 use self::schedule::Scheduler;
 use self::schedule::agenda::Priority;
 use self::schedule::namesakes::own_chat;
@@ -75,8 +78,9 @@ use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
 use crate::calls::Purpose;
 pub(crate) use crate::calls::Tag;
+use crate::catch_up::Progress;
 use crate::signal::Boundary;
-use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
+use crate::{CommandId, Ctx, Error, Lost};
 
 /// How long after connecting no long read starts, for the sake of a send that was waiting.
 const HEAD_START_MS: u64 = 150;
@@ -102,12 +106,8 @@ pub(crate) struct Chats {
     online_ms: u64,
     /// Until when a caller who has looked a name up is taken to be about to send.
     expects_send_until_ms: u64,
-    /// Whether the present suspension of the account has been reported.
-    has_told_suspension: bool,
     /// Whether the conversations have been told that the device is shut out.
     is_shut_out: bool,
-    /// The last question for heads that was asked before a shard that it needs fell silent.
-    cut_off_after: Option<u64>,
     alarm: Alarm,
 }
 
@@ -125,21 +125,22 @@ impl Chats {
             hearing: Hearing::default(),
             online_ms: 0,
             expects_send_until_ms: 0,
-            has_told_suspension: false,
             is_shut_out: false,
-            cut_off_after: None,
             alarm: Alarm::default(),
         }
     }
 
-    /// Whether every message that the store had has been shown.
-    pub(crate) fn is_current(&self) -> bool {
-        self.is_caught_up() && (self.scheduler.load().holding == 0 || broken(Rule::D8))
+    pub(crate) fn progress(&self) -> Progress {
+        match self.is_caught_up() {
+            true if self.scheduler.load().holding == 0 || broken(Rule::D8) => Progress::Shown,
+            true => Progress::Holding,
+            false => Progress::Reading,
+        }
     }
 
     /// Whether all that the store had has been read, and then either shown or reported as held.
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.heads.are_known()
+        self.scheduler.shared.listing.is_complete()
             && self.heads.awaited_history_checkpoints == 0
             && self.scheduler.load().unfinished == 0
     }
@@ -219,6 +220,11 @@ impl Chats {
         self.scheduler.shared.on_interruption();
     }
 
+    /// Has the store asked afresh what has moved.
+    pub(crate) fn relist(&mut self) {
+        self.scheduler.shared.listing.renew();
+    }
+
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.hearing.on_interruption();
@@ -270,15 +276,14 @@ impl Chats {
             }
             _ => {}
         }
-        if !self.scheduler.shared.has_caught_up
+        if !cx.catch_up.has_ever_caught_up()
             && matches!(command, ChatCommand::Info(ChatRef::Name(_)))
         {
             self.expects_send_until_ms = cx.now_ms + BACKFILL_YIELDS_MS;
         }
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
-            self.heads.begin_sync_pass();
-            self.scheduler.shared.wants_heads = true;
+            self.relist();
         }
         let serial = self.scheduler.shared.next_serial();
         let (names, open) = (self.names(), OpenCommand { id, serial, deadline_ms, command });
@@ -330,21 +335,9 @@ impl Chats {
     }
 
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
-        if let Err(Lost::Failed(Failure::Unavailable { why, .. })) = &answer
-            && *why == lanternpost_wire::Outage::AccountInQuarantine
-            && std::mem::take(&mut cx.session.owes_quarantine_warning)
-        {
-            cx.emit(Event::Warning(Warning::Failed(Error::Unavailable(why.to_string()))));
-        }
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
         {
-            // A device that has never caught up says why in the answer to its command.
-            if self.scheduler.shared.has_caught_up
-                && !std::mem::replace(&mut self.has_told_suspension, true)
-            {
-                cx.emit(Event::Warning(Warning::Failed(Error::Restricted(*limit))));
-            }
             self.awaited.values_mut().for_each(OneChat::give_up);
             self.scheduler.update_active(cx, |_, conversation, _| {
                 conversation
@@ -356,9 +349,6 @@ impl Chats {
         match tag {
             Tag::ChangesSince { resets } => {
                 self.heads.on_changes(cx, &mut self.scheduler, resets, answer);
-                if self.heads.are_known() {
-                    (cx.session.is_suspended, self.has_told_suspension) = (false, false);
-                }
             }
             Tag::Signals { command, chats } => self.telling.on_answer(cx, command, chats, &answer),
             Tag::WatchSignals { chat, number } => self.hearing.on_answer(cx, chat, number, answer),
@@ -376,7 +366,7 @@ impl Chats {
                 let is_answered =
                     matches!(answer, Ok(Answer::Chat(_))) || calls::denial(&answer).is_some();
                 if matches!(purpose, Purpose::Open { for_outbox: false, .. }) && !is_answered {
-                    self.heads.begin_sync_pass();
+                    self.relist();
                 }
                 self.scheduler.update(cx, chat, |cx, conversation, around| {
                     conversation.on_answer(cx, around, (purpose, rewinds), answer);
@@ -408,7 +398,8 @@ impl Chats {
         self.open_gates(cx);
         self.telling.step(cx, &mut self.scheduler, &mut self.alarm);
         // The answer that a busy node owes will bring what the device lacks, but a caller can't wait for that.
-        let is_owed = cx.session.is_in_line() || self.heads.are_asked() && cx.session.rest_ms() > 0;
+        let is_owed = cx.session.is_in_line()
+            || self.scheduler.shared.listing.is_asked() && cx.session.rest_ms() > 0;
         let may_ask = !is_owed
             || self.own_sends.needs_backlog
             || self.awaited.values().any(OneChat::is_awaited);
@@ -425,7 +416,7 @@ impl Chats {
             }
         }
         if self.is_caught_up() {
-            self.scheduler.shared.has_caught_up = true;
+            cx.catch_up.on_chats(self.progress());
             self.scheduler.shared.doubts_keys_until_ms = None;
             // A title that no group has is certain only now.
             self.retry_commands(cx);
@@ -438,43 +429,37 @@ impl Chats {
         let wakes = [
             self.scheduler.next_wake_ms(cx.now_ms, last_priority),
             self.commands.next_deadline_ms(),
+            self.scheduler.shared.listing.due_ms().filter(|_| cx.online()),
         ];
         wakes.into_iter().flatten().for_each(|at_ms| self.alarm.set(at_ms));
         self.scheduler.save(&mut cx.db);
+        cx.catch_up.on_chats(self.progress());
     }
 
     /// Whether the store may have lost changes to a group that this device knows of.
     pub(crate) fn may_lack_changes(&mut self, cx: &Ctx, chat: ChatId) -> bool {
-        let is_informed = cx.online() && self.scheduler.shared.has_heard_heads;
+        let is_informed = cx.online() && self.scheduler.shared.listing.has_heard();
+        let knows_heads = self.scheduler.shared.listing.is_complete();
         let group = self.scheduler.get(&cx.db, chat);
-        let is_compared = group.log.listed > 0 || self.heads.are_known();
+        let is_compared = group.log.listed > 0 || knows_heads;
         !(is_informed && is_compared && group.log.checkpoints.are_sure())
             || group.members.has_unreturned()
     }
 
     /// Only what the device says of itself changes. It asks nothing, since all its neighbours would too.
     fn note_silence(&mut self, cx: &mut Ctx) {
-        let questions = self.scheduler.shared.questions;
-        if let Some(silent) = cx.silent_shards.take() {
-            let is_needed = silent.hold(&cx.me().account.0)
-                || self.scheduler.all(&cx.db).into_iter().any(|chat| {
-                    silent.hold(&chat.0) && self.scheduler.get(&cx.db, chat).log.head > 0
-                });
-            self.cut_off_after = is_needed.then_some(questions.asked);
-        }
-        cx.is_cut_off = self.cut_off_after >= Some(questions.complete);
+        let Questions { asked, complete, .. } = self.scheduler.shared.listing.questions;
+        let (account, db) = (cx.me().account, &cx.db);
+        cx.catch_up.review_silence((asked, complete), |silent| {
+            let mut chats = self.scheduler.all(db).into_iter();
+            silent.hold(&account.0)
+                || chats
+                    .any(|chat| silent.hold(&chat.0) && self.scheduler.get(db, chat).log.head > 0)
+        });
     }
 
     /// Tells the conversations what the device as a whole has come to know.
     fn open_gates(&mut self, cx: &mut Ctx) {
-        if std::mem::take(&mut self.scheduler.shared.wants_heads) {
-            self.heads.begin_sync_pass();
-        }
-        let knew_heads =
-            std::mem::replace(&mut self.scheduler.shared.knows_heads, self.heads.are_known());
-        if self.heads.are_known() && !knew_heads {
-            self.scheduler.update_active(cx, |_, conversation, _| conversation.holds.wake_hinted());
-        }
         let may_send =
             self.own_sends.step(cx, &mut self.scheduler, &mut self.alarm, self.online_ms);
         self.scheduler.shared.may_send = may_send;

@@ -12,6 +12,7 @@ use crate::calls::{ChainId, Reach};
 use crate::chat::common::watchers::Watchers;
 use crate::chat::history::History;
 use crate::chat::history::last_sent::LastSent;
+use crate::chat::listing::Listing;
 use crate::chat::repair::keys::{KeyChore, KeyNews};
 
 const MAX_VOID_HINTS: usize = 1024;
@@ -28,41 +29,18 @@ pub enum Mail {
     Confirmed { chat: ChatId, other: ChatId, reach: Reach },
 }
 
-/// The questions about what has moved are numbered from 1. These are the latest of each kind.
-#[derive(Clone, Copy, Default)]
-pub struct Questions {
-    pub asked: u64,
-    /// Answered with all that the shards within reach had to say.
-    pub answered: u64,
-    /// Answered by every shard.
-    pub complete: u64,
-    /// Refused, since the account is suspended.
-    pub denied: u64,
-    /// The serial at which the latest was asked, and that of the latest which had any answer.
-    pub asked_at: u64,
-    pub heard_at: u64,
-}
-
 pub struct Shared {
     pub history: History,
     pub last_sent: LastSent,
     pub watchers: Watchers,
     pub mail: VecDeque<Mail>,
-    /// Whether the head of every conversation is known, and kept up by pushes.
-    pub knows_heads: bool,
-    /// Whether the store has said what moved since the device was opened, or last saw it lose data.
-    pub has_heard_heads: bool,
-    pub questions: Questions,
+    pub listing: Listing,
     /// The groups that have been asked for their titles since the last search or interruption,
     /// each with the serial of its latest question.
     pub titles_asked: BTreeMap<ChatId, u64>,
-    /// Whether the device has caught up at any time since it was opened.
-    pub has_caught_up: bool,
     /// Until when a send asks the store for the key first, unless the device has caught up by then.
     /// That is `None` unless it has lost a connection or waited in line since it last did.
     pub doubts_keys_until_ms: Option<u64>,
-    /// Whether the store is to be asked afresh what has moved.
-    pub wants_heads: bool,
     /// Whether the device knows enough of its own earlier sends to seal a message (D5).
     pub may_send: bool,
     /// Whether no message may leave any more, because another process is to take the device over.
@@ -74,8 +52,6 @@ pub struct Shared {
     pub blocked: Arc<[AccountId]>,
     /// The latest hints that were found not to be met, each with the head from which it may be.
     void_hints: VecDeque<(DeviceId, Target, u64)>,
-    /// The serial at which pushes were last interrupted.
-    interrupted_at: u64,
     last_serial: u64,
     last_id: u128,
 }
@@ -87,38 +63,22 @@ impl Shared {
             last_sent: LastSent::default(),
             watchers: Watchers::default(),
             mail: VecDeque::new(),
-            knows_heads: false,
-            has_heard_heads: false,
-            questions: Questions::default(),
+            listing: Listing::default(),
             titles_asked: BTreeMap::new(),
-            has_caught_up: false,
             doubts_keys_until_ms: None,
-            wants_heads: false,
             may_send: false,
             is_handing_over: false,
             has_forked: false,
             blocked: Arc::default(),
             void_hints: VecDeque::new(),
-            interrupted_at: 0,
             last_serial: 0,
             last_id: 0,
         }
     }
 
-    /// Whether the store has yet to say what has moved, and no shard has been found out of reach.
-    pub fn awaits_heads(&self) -> bool {
-        (self.wants_heads || !self.knows_heads)
-            && self.questions.answered == self.questions.complete
-    }
-
-    /// Whether pushes from before `serial` may have been missed, and the store has said nothing since.
-    pub fn has_slept_before(&self, serial: u64) -> bool {
-        self.questions.heard_at < self.interrupted_at.min(serial)
-    }
-
     pub fn on_interruption(&mut self) {
-        self.interrupted_at = self.next_serial();
-        self.knows_heads = false;
+        let serial = self.next_serial();
+        self.listing.on_interruption(serial);
         self.titles_asked.clear();
     }
 
@@ -147,7 +107,7 @@ impl Shared {
         if self.void_hints.contains(&(device, target, until)) {
             return;
         }
-        (self.knows_heads, self.wants_heads) = (false, true);
+        self.listing.renew();
         if self.void_hints.len() == MAX_VOID_HINTS {
             self.void_hints.pop_front();
         }

@@ -19,7 +19,7 @@ mod versions;
 use std::collections::{BTreeSet, VecDeque};
 
 use lanternpost_wire::{
-    Answer, Binding, Denial, Failure, FromNode, Limit, NodeAddress, NodeId, Notice, Outage, Request,
+    Answer, Binding, Denial, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Request,
 };
 
 use self::calls::Calls;
@@ -109,10 +109,6 @@ pub(crate) struct Session<T> {
     pub(crate) wanted: bool,
     /// Whether someone is waiting on a command.
     pub(crate) hurried: bool,
-    /// Whether a call has been denied, since this was last cleared, because the account is suspended.
-    pub(crate) is_suspended: bool,
-    /// Whether the user has yet to hear of a quarantine that this device's check-in has not ended.
-    pub(crate) owes_quarantine_warning: bool,
     pub(crate) versions: Versions,
     failover: Failover,
     nodes: Nodes,
@@ -158,8 +154,6 @@ impl<T> Session<T> {
             outputs: VecDeque::new(),
             happenings: VecDeque::new(),
             wanted: true,
-            is_suspended: false,
-            owes_quarantine_warning: false,
             hurried: false,
             versions: Versions::default(),
             failover,
@@ -323,9 +317,6 @@ impl<T> Session<T> {
                         for overload in &mut self.overloads[lane as usize..] {
                             overload.note(now_ms, *retry_ms, |span_ms| self.nodes.jitter(span_ms));
                         }
-                    }
-                    (Err(Failure::Denied(Denial::Limit(Limit::Suspended))), _) => {
-                        self.is_suspended = true
                     }
                     (Ok(_), Some(lane)) => self.overloads[lane as usize].note_served(),
                     _ => {}

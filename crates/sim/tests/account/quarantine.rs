@@ -78,7 +78,7 @@ fn with_a_sleeper(seed: u64) -> (World, [Who; 3], Vec<String>) {
     restore(&mut world, &backup);
     world.say(bob, "@ada", "after");
     let why = world.call(phone, Command::Sync).expect_err("a message is withheld");
-    assert!(matches!(&why, Error::Unavailable(it) if it.contains("restored")), "{why}");
+    assert!(why == Error::Quarantined && why.to_string().contains("restored"), "{why}");
     assert_eq!(world.shown(phone), ["before"]);
     (world, [phone, laptop, bob], shares)
 }

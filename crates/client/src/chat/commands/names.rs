@@ -144,7 +144,7 @@ impl Names<'_> {
                 !roster.is_group() && peer.is_none_or(|peer| may_be_named(cx, peer, name))
             }
             (Title(title), Id(chat)) | (Id(chat), Title(title)) => {
-                let has_heard = self.scheduler.shared.has_heard_heads;
+                let has_heard = self.scheduler.shared.listing.has_heard();
                 let group = self.scheduler.get(&cx.db, *chat);
                 let held = group.members.roster.title.as_ref();
                 group.may_be_retitled()
@@ -152,7 +152,7 @@ impl Names<'_> {
                     || held.is_some_and(|it| !has_heard || is_same_name(it, title))
                     // The push that gives it a title which no group has may be on its way.
                     || held.is_some()
-                        && self.scheduler.shared.awaits_heads()
+                        && self.scheduler.shared.listing.is_awaited()
                         && self.scheduler.titled(cx, title).is_empty()
             }
         }
@@ -186,7 +186,7 @@ impl Names<'_> {
         if intent != Intent::Read
             && (titles::seek_renamings(cx, self.scheduler)
                 || titles::may_lack_groups(self.scheduler)
-                || !self.is_over && self.scheduler.shared.has_slept_before(self.serial)
+                || !self.is_over && self.scheduler.shared.listing.has_slept_before(self.serial)
                 || self.is_moving(title))
         {
             return Err(Halt::Lookup);

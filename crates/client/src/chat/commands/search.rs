@@ -24,15 +24,15 @@ pub struct Search {
 
 impl Search {
     pub fn begin(id: CommandId, deadline_ms: u64, shared: &mut Shared) -> Self {
-        shared.wants_heads = true;
+        shared.listing.renew();
         shared.titles_asked.clear();
-        let too_early = shared.questions.asked;
+        let too_early = shared.listing.questions.asked;
         Self { id, deadline_ms, too_early, heard_ms: None, due_ms: deadline_ms }
     }
 
     /// Answers the command, or says that it still waits.
     pub fn waits(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
-        let questions = scheduler.shared.questions;
+        let questions = scheduler.shared.listing.questions;
         let has_heads = questions.complete > self.too_early;
         if questions.answered > self.too_early {
             let heard_ms = *self.heard_ms.get_or_insert(cx.now_ms);

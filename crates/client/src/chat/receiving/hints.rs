@@ -53,7 +53,7 @@ impl Receiver<'_> {
             return true;
         }
         // What was read of a log that has forked says nothing of that `seq`.
-        if !(self.shared.has_heard_heads && other.log.checkpoints.are_sure()) {
+        if !(self.shared.listing.has_heard() && other.log.checkpoints.are_sure()) {
             return false;
         }
         if self.is_lost(cx, device, target) {
@@ -83,7 +83,7 @@ impl Receiver<'_> {
     /// shard can go back while pushes from the others go on, so nothing earlier rules out a fork.
     fn is_confirmed(&self, target: Target, own_seq: u64) -> bool {
         let is_from_0_2_0 = (target.entry, target.rank) == Default::default();
-        is_from_0_2_0 && self.shared.knows_heads
+        is_from_0_2_0 && self.shared.listing.is_complete()
             || self.log.confirmed.get(&target.chat) >= Some(&(self.log.rewinds, own_seq))
     }
 
@@ -91,7 +91,7 @@ impl Receiver<'_> {
     /// that is lost may have stood for earlier ones in any conversation. Later ones wait for this one,
     /// or for a lost one of at least its `rank`.
     fn has_shown_all_before(&mut self, cx: &Ctx, device: DeviceId, rank: u64) -> bool {
-        if !self.shared.knows_heads || self.others.are_reading() {
+        if !self.shared.listing.is_complete() || self.others.are_reading() {
             return false;
         }
         let waits = self.others.waits_of(device);

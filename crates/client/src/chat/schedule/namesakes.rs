@@ -53,7 +53,7 @@ pub fn told(cx: &Ctx, chat: ChatId) -> Vec<ChatId> {
 
 /// Whether `title` may also be that of a group on a shard that has not answered.
 pub fn may_lack(cx: &mut Ctx, scheduler: &mut Scheduler, title: &str) -> bool {
-    if scheduler.shared.knows_heads {
+    if scheduler.shared.listing.is_complete() {
         return false;
     }
     let titled = scheduler.titled(cx, title);

@@ -48,7 +48,7 @@ pub fn may_lack_groups(scheduler: &Scheduler) -> bool {
         let is_coming = log.head > 0 && !(log.is_caught_up() && holds.is_empty());
         (members.roster.generation == 0 && is_coming || it.is_verifying()) && reported.is_empty()
     };
-    !scheduler.shared.has_heard_heads || scheduler.active().any(|(it, _)| is_unread(it))
+    !scheduler.shared.listing.has_heard() || scheduler.active().any(|(it, _)| is_unread(it))
 }
 
 /// Whether a renaming may lie unread in a group that is within reach. It has those read ahead of
@@ -68,7 +68,7 @@ pub fn seek_renamings(cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
 /// A link can be dead unnoticed, so only a question after the serial `since` will do. That is 0 for a
 /// caller who has just searched for groups.
 pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, since: u64) -> bool {
-    let knows_heads = scheduler.shared.knows_heads && since == 0;
+    let knows_heads = scheduler.shared.listing.is_complete() && since == 0;
     let group = scheduler.get(&cx.db, chat);
     let is_listed = knows_heads && group.log.has_control(group.log.muted_head);
     let is_settled = match group.members.roster.generation {

@@ -358,15 +358,16 @@ impl Sender<'_> {
     /// The store would refuse a message under a replaced key, but a node would have seen it.
     fn may_be_stale(&self, cx: &Ctx) -> bool {
         let (shared, log) = (&*self.shared, &*self.log);
-        let is_current = shared.knows_heads
+        let is_current = shared.listing.is_complete()
             && log.is_caught_up()
             && log.checkpoints.are_sure()
             && !self.holds.contains(Waiter::Roster(self.chat));
-        let is_returning = shared.doubts_keys_until_ms.is_some() || !shared.has_caught_up;
+        let is_returning =
+            shared.doubts_keys_until_ms.is_some() || !cx.catch_up.has_ever_caught_up();
         log.stale_seq > self.members.roster.seq
             || !log.has_control(log.muted_head)
             || shared.doubts_keys_until_ms > Some(cx.now_ms) && !is_current
-            || is_returning && !(shared.has_heard_heads && log.is_read(Lane::Live))
+            || is_returning && !(shared.listing.has_heard() && log.is_read(Lane::Live))
     }
 
     /// Stops if a device that is out may know the current generation's key (D3).

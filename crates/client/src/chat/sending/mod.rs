@@ -61,7 +61,7 @@ impl Sender<'_> {
     /// Ends the jobs whose time is up, and sends what can be sent.
     pub fn step(&mut self, cx: &mut Ctx) {
         if cx.online() && self.outbox.has_messages() && !self.shared.may_send {
-            self.outbox.obstacle = match cx.session.is_suspended {
+            self.outbox.obstacle = match cx.catch_up.is_suspended() {
                 true => Error::refused(Limit::Suspended),
                 false => cx.sender_sessions.obstacle(),
             };
@@ -80,7 +80,7 @@ impl Sender<'_> {
 
     /// Whether every entry that this device has had saved here has been read back.
     fn has_read_own_chain(&self, cx: &Ctx) -> bool {
-        self.shared.knows_heads
+        self.shared.listing.is_complete()
             && self.log.is_caught_up()
             && !self.holds.contains_device(self.chat, cx.me().device)
     }

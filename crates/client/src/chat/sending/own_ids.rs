@@ -86,10 +86,10 @@ impl Sender<'_> {
             return false;
         };
         // Only the store can say that this home is not an old copy.
-        let has_read_all =
-            self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
+        let has_read_all = cx.catch_up.has_ever_caught_up()
+            && !self.holds.contains_device(self.chat, cx.me().device);
         // A device that may not read can't look for what it has forgotten, as in an outage.
-        let may_not_read = cx.session.is_suspended || cx.shut_out().is_some() || cx.removed();
+        let may_not_read = cx.catch_up.is_suspended() || cx.shut_out().is_some() || cx.removed();
         let cannot_know =
             why.is_passing() || may_not_read && cx.sender_sessions.may_have_forgotten();
         let may_be_a_copy =
@@ -116,7 +116,7 @@ impl Sender<'_> {
     /// are then cuts, which it will never read, so an outage hides none of its messages.
     fn has_read_until_leaving(&self, cx: &Ctx) -> bool {
         let (roster, me) = (&self.members.roster, cx.me());
-        self.shared.has_caught_up
+        cx.catch_up.has_ever_caught_up()
             && roster.generation > 0
             && !roster.is_member(&me.account)
             && self.log.is_caught_up()

@@ -117,7 +117,7 @@ fn compose(
     chat: ChatId,
     subject: Subject,
 ) -> Result<(Statement, Signal), Stop> {
-    let knows_heads = scheduler.shared.has_heard_heads;
+    let knows_heads = scheduler.shared.listing.has_heard();
     let (me, it) = (cx.me().account, scheduler.get(&cx.db, chat));
     let (roster, n) = (&it.members.roster, it.log.tip.n);
     if !roster.is_member(&me)

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::boundary::FirstHeads;
 use crate::chat::calls;
 use crate::chat::common::tables::Table;
-use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::common::timing::Alarm;
 use crate::chat::conversation::Baseline;
 use crate::chat::log::Log;
 
@@ -59,23 +59,9 @@ pub struct Heads {
     /// The calls for history checkpoints that are open. A device that stopped before their answers would have none.
     #[serde(skip)]
     pub awaited_history_checkpoints: usize,
-    #[serde(skip)]
-    round: SyncPass,
-    #[serde(skip)]
-    retry: Retry,
     /// How far each unlisted conversation had been seen when the open question was asked.
     #[serde(skip)]
     expected: BTreeMap<ChatId, u64>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum SyncPass {
-    #[default]
-    Due,
-    Asked,
-    /// Asked, but too early for someone who has since wanted a fresh answer.
-    Outdated,
-    Done,
 }
 
 impl Heads {
@@ -94,27 +80,9 @@ impl Heads {
         Baseline { boundary: self.knows_boundary.then_some(0), rollbacks: self.rollbacks }
     }
 
-    /// Whether the head of every conversation is known, and kept up by pushes.
-    pub fn are_known(&self) -> bool {
-        self.round == SyncPass::Done
-    }
-
-    pub fn are_asked(&self) -> bool {
-        matches!(self.round, SyncPass::Asked | SyncPass::Outdated)
-    }
-
-    pub fn begin_sync_pass(&mut self) {
-        self.retry = Retry::default();
-        self.round = match self.round {
-            SyncPass::Asked | SyncPass::Outdated => SyncPass::Outdated,
-            SyncPass::Due | SyncPass::Done => SyncPass::Due,
-        };
-    }
-
     /// The store may lose data unseen from now on.
     pub fn on_interruption(&mut self) {
         (self.is_reset, self.has_warned) = (false, false);
-        self.begin_sync_pass();
     }
 
     pub fn set_boundary(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, boundary: Boundary) {
@@ -164,19 +132,16 @@ impl Heads {
                 scheduler.update(cx, chat, |_, conversation, _| conversation.log.listed = 0);
             }
         }
-        scheduler.shared.has_heard_heads = false;
+        scheduler.shared.listing.forget();
         (self.cursor, self.resets, self.is_reset) = (Bytes::new(), self.resets + 1, true);
-        self.begin_sync_pass();
         self.save(&mut cx.db);
     }
 
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
-        if self.round == SyncPass::Due && alarm.is_due(cx, self.retry.due_ms) {
+        if scheduler.shared.listing.due_ms().is_some_and(|due_ms| alarm.is_due(cx, due_ms)) {
             if !self.knows_boundary && self.began_ms.is_none() {
                 self.set_began(&mut cx.db, cx.session_state.signed_in);
             }
-            // Bare heads are given to a suspended account too, so they vouch for no pushes.
-            self.round = if self.knows_boundary { SyncPass::Asked } else { SyncPass::Outdated };
             let unlisted = std::mem::take(&mut scheduler.unlisted);
             let seen = |chat| {
                 let log = &scheduler.get(&cx.db, chat).log;
@@ -186,8 +151,9 @@ impl Heads {
             scheduler.unlisted = self.expected.keys().copied().collect();
             let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
             let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
-            scheduler.shared.questions.asked += 1;
-            scheduler.shared.questions.asked_at = scheduler.shared.next_serial();
+            let serial = scheduler.shared.next_serial();
+            // Bare heads are given to a suspended account too, so they vouch for no pushes.
+            scheduler.shared.listing.on_asked(serial, self.knows_boundary);
             cx.request(Tag::ChangesSince { resets: self.resets }, request);
         }
     }
@@ -213,30 +179,47 @@ impl Heads {
         resets: u64,
         answer: Result<Answer, Lost>,
     ) {
-        let is_fresh = std::mem::take(&mut self.round) == SyncPass::Asked;
+        let is_whole = self.take_changes(cx, scheduler, resets, answer);
+        scheduler.shared.listing.on_ended(is_whole);
+        if scheduler.shared.listing.is_complete() {
+            cx.catch_up.on_listed();
+            scheduler.update_active(cx, |_, conversation, _| conversation.holds.wake_hinted());
+        }
+    }
+
+    /// Says whether the answer has ended the list of all that has moved.
+    fn take_changes(
+        &mut self,
+        cx: &mut Ctx,
+        scheduler: &mut Scheduler,
+        resets: u64,
+        answer: Result<Answer, Lost>,
+    ) -> bool {
+        let listing = &mut scheduler.shared.listing;
         let mut expected = std::mem::take(&mut self.expected);
         let ChangesSince { heads, cursor, complete, backlog, muted } = match answer {
             Ok(Answer::ChangesSince(moved)) if resets == self.resets => moved,
             _ => {
                 self.is_late |= answer.is_err();
                 if matches!(calls::denial(&answer), Some(Denial::Limit(Limit::Suspended))) {
-                    scheduler.shared.questions.denied = scheduler.shared.questions.asked;
+                    listing.questions.denied = listing.questions.asked;
                 }
-                return self.retry.back_off(cx, 1, MAX_RETRY_MS);
+                listing.retry.back_off(cx, 1, MAX_RETRY_MS);
+                return false;
             }
         };
         if cursor.is_empty() && !self.cursor.is_empty() {
-            return self.reset(cx, scheduler);
+            self.reset(cx, scheduler);
+            return false;
         }
-        scheduler.shared.has_heard_heads = true;
-        let questions = &mut scheduler.shared.questions;
-        questions.heard_at = questions.asked_at;
+        listing.on_heard();
+        let questions = &mut listing.questions;
         if complete && !self.first_heads.is_taking {
             (questions.answered, questions.complete) = (questions.asked, questions.asked);
         }
         if heads.is_empty() && !complete {
             questions.answered = questions.asked;
-            self.retry.back_off(cx, 1, MAX_RETRY_MS);
+            listing.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
         let is_bounding = !self.first_heads.is_taking && !self.knows_boundary;
         if let Some(began) = self.began().filter(|_| is_bounding && self.is_late) {
@@ -298,20 +281,18 @@ impl Heads {
             if !self.first_heads.is_taking {
                 // The next answer lists every conversation again.
                 self.cursor = Bytes::new();
-                self.begin_sync_pass();
+                scheduler.shared.listing.renew();
             }
-            return;
+            return false;
         }
         if complete && !self.knows_boundary {
             self.close_history(cx, scheduler);
-        }
-        if complete && is_fresh {
-            self.round = SyncPass::Done;
         }
         if cursor != self.cursor {
             self.cursor = cursor;
             self.save(&mut cx.db);
         }
+        complete
     }
 
     fn began(&self) -> Option<ClusterTime> {

@@ -80,7 +80,7 @@ impl OneChat {
         if self.callers.is_empty() {
             return;
         }
-        let (chat, knows_heads) = (self.chat, scheduler.shared.knows_heads);
+        let (chat, knows_heads) = (self.chat, scheduler.shared.listing.is_complete());
         let own = scheduler.get(&cx.db, chat);
         let others_reported = own.holds.unhinted().reduce(|all, it| all && it);
         let is_read = own.log.is_caught_up()

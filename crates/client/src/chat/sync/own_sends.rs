@@ -82,7 +82,7 @@ impl FindOwnSends {
     /// or is out of reach.
     fn compare(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) -> bool {
         let sent = scheduler.shared.last_sent.positions(&cx.db);
-        if !sent.is_empty() && !scheduler.shared.has_heard_heads {
+        if !sent.is_empty() && !scheduler.shared.listing.has_heard() {
             return false;
         }
         // The vault is written first, so a cache that has the latest message has them all.
@@ -137,7 +137,7 @@ impl FindOwnSends {
         if !reads_on {
             unanswered.iter().for_each(|&chat| self.ask(cx, scheduler, alarm, chat));
         }
-        scheduler.shared.knows_heads && unanswered.is_empty() && !has_forgotten
+        scheduler.shared.listing.is_complete() && unanswered.is_empty() && !has_forgotten
     }
 
     fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm, chat: ChatId) {
