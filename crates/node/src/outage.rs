@@ -11,6 +11,7 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
         | Outage::TooManyConnections
         | Outage::Other
         | Outage::Bucket
+        | Outage::LedgerDown
         | Outage::BackupBehind => 1000,
     };
     Failure::Unavailable { why, retry_ms }

@@ -103,6 +103,24 @@ impl Kv {
         self.dry_run(&mut Loaded::default(), change);
     }
 
+    /// Runs `change`, takes its writes back, and returns what it left under each key that it wrote.
+    /// It appends no record. Rehearsals nest.
+    pub fn rehearse<R>(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> R,
+    ) -> (R, Vec<(Bytes, Option<Bytes>)>) {
+        let (mode, first) = (std::mem::replace(&mut self.mode, Mode::DryRun), self.written.len());
+        let result = change(self);
+        self.mode = mode;
+        let left = self.written[first..].iter().filter_map(|write| match write {
+            Write::Key(key, _) => Some((key.clone(), self.fresh.get(key)?.clone())),
+            Write::Record(..) => None,
+        });
+        let left = Keys::from_iter(left);
+        self.undo_writes(first);
+        (result, left.into_iter().collect())
+    }
+
     /// The value under `key`.
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         if let Some(value) = self.rows.borrow().get(key) {
@@ -306,7 +324,12 @@ impl Kv {
         if mode == Mode::Attempt && missed.is_empty() {
             self.written.clear();
         }
-        while let Some(write) = self.written.pop() {
+        self.undo_writes(0);
+        missed
+    }
+
+    fn undo_writes(&mut self, first: usize) {
+        for write in self.written.split_off(first).into_iter().rev() {
             if let Write::Key(key, _) = &write {
                 self.rows.get_mut().forget(key);
             }
@@ -316,7 +339,6 @@ impl Kv {
                 Write::Record(log, pos) => drop(self.history.0.tail().fresh.remove(&(log, pos))),
             }
         }
-        missed
     }
 
     fn set(&mut self, key: &[u8], value: Option<Bytes>) {

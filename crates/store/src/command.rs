@@ -16,6 +16,7 @@ use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::caller::{Caller, Origin, Times};
+use crate::ledger::{LEDGER_VERSION, LedgerStep};
 use crate::{
     AccountLimits, Bar, Claim, Closure, DeviceSet, GroupRequest, HeldDeviceSet, Placed,
     Restriction, Usage,
@@ -495,6 +496,14 @@ pub enum Command {
         #[n(2)]
         era: u64,
     },
+    /// A step that the leader of `shard` takes with the ledger. Safe to repeat.
+    #[n(200)]
+    Ledger {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        step: LedgerStep,
+    },
 }
 
 impl Command {
@@ -524,6 +533,7 @@ impl Command {
         match self {
             Self::Echo { .. } => next::VERSION,
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
+            Self::Ledger { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
             _ => 4,
         }
@@ -558,6 +568,7 @@ impl Placed for Command {
             | Self::Assured { shard, .. }
             | Self::BeginRollCall { shard, .. }
             | Self::CheckIn { shard, .. }
+            | Self::Ledger { shard, .. }
             | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }

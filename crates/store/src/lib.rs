@@ -20,6 +20,7 @@ mod file_copiers;
 mod file_quota;
 mod files;
 mod keys;
+pub mod ledger;
 mod log_hash;
 mod mend;
 mod migrate;
@@ -53,8 +54,8 @@ pub use files::{FILE_HOLDS_VERSION, Files};
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{
-    Applied, Change, Listeners, Outcome, Progress, ReadJob, Reply, SavedEntry, Session, Telling,
-    Work,
+    Applied, Change, Held, Listeners, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
+    Telling, Work, Written,
 };
 pub use placement::{Claim, Placed};
 pub use query::Query;

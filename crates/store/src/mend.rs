@@ -90,6 +90,7 @@ impl Mend {
             | Command::StanceTurn { .. }
             | Command::Consent { .. }
             | Command::File(_)
+            | Command::Ledger { .. }
             | Command::ReserveOffer { .. } => Self::default(),
         }
     }

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
 use minicbor::{Decode, Encode};
+use std::ops::Range;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, PublicKey, Seal};
-use lanternpost_identity::{AccountId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
 use lanternpost_wire::{
     Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingChainEnd, Role,
@@ -151,6 +152,13 @@ pub enum Outcome {
     /// With whom an account exchanges signals.
     #[n(130)]
     Listeners(#[n(0)] crate::Listeners),
+    /// The ledger is down, so the change was not taken.
+    #[n(200)]
+    LedgerDown,
+    /// The change, or one that it follows, is prepared, and takes effect once the ledger has it. Every
+    /// shard bars these devices meanwhile.
+    #[n(201)]
+    Unwritten(#[n(0)] Vec<DeviceId>),
 }
 
 /// Those with whom one account exchanges signals. For a stranger there are none.
@@ -261,6 +269,28 @@ pub enum Work {
     Ready(Reply),
     /// To be run off the core thread. It changes nothing, so it may be dropped.
     Job(ReadJob),
+    /// The reply rests on a prepared change, so no one may have it before that is [`Written`].
+    Held(Held),
+}
+
+/// A reply that waits for the ledger.
+#[derive(Debug)]
+pub struct Held {
+    /// The count of the prepared change that it waits for.
+    pub change: u64,
+    /// Whether this command has prepared that.
+    pub is_new: bool,
+    /// What to answer then, unless [`Written::replies`] has another.
+    pub reply: Reply,
+}
+
+/// The prepared changes that a command has applied.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// Their counts.
+    pub changes: Range<u64>,
+    /// The replies to those that had none until now.
+    pub replies: Vec<(u64, Reply)>,
 }
 
 /// Reads history that the caller has been found entitled to.
@@ -289,6 +319,7 @@ impl Work {
         match self {
             Self::Ready(reply) => Ok(reply),
             Self::Job(job) => job.run(),
+            Self::Held(_) => Ok(Ok(Outcome::Unwritten(Vec::new()))),
         }
     }
 }
@@ -300,6 +331,8 @@ pub struct Applied {
     pub work: Work,
     /// For the devices that are online.
     pub change: Option<Change>,
+    /// For the gateways whose replies are [held](Work::Held).
+    pub written: Option<Written>,
 }
 
 /// Something that devices are told unasked.
@@ -328,6 +361,21 @@ pub enum Change {
     Closed(AccountId),
     /// One command has done all of these.
     Several(Vec<Self>),
+}
+
+impl Change {
+    /// All of `changes` as one.
+    pub(crate) fn all(mut changes: Vec<Self>) -> Option<Self> {
+        if changes.len() > 1 { Some(Self::Several(changes)) } else { changes.pop() }
+    }
+
+    /// Whether it changes an account, which may then owe other shards its device set.
+    pub fn is_of_account(&self) -> bool {
+        match self {
+            Self::Several(all) => all.iter().any(Self::is_of_account),
+            change => matches!(change, Self::Account(_)),
+        }
+    }
 }
 
 /// A saved entry, with what travels beside it for all its readers.

@@ -99,6 +99,26 @@ pub enum Restriction {
     FileBytes(#[n(0)] u64),
 }
 
+/// All that an operator has set for one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Restrictions {
+    #[n(0)]
+    pub limits: OwnLimits,
+    #[n(1)]
+    pub file_bytes: Option<u64>,
+    #[n(2)]
+    pub is_suspended: bool,
+}
+
+impl Restrictions {
+    /// What leads to them from any others.
+    pub fn steps(self) -> impl Iterator<Item = Restriction> {
+        let suspension = if self.is_suspended { Restriction::Suspend } else { Restriction::Resume };
+        let steps = [Restriction::DefaultLimits, Restriction::Limits(self.limits), suspension];
+        steps.into_iter().chain(self.file_bytes.map(Restriction::FileBytes))
+    }
+}
+
 /// What some calls have used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Usage {
@@ -214,6 +234,10 @@ impl Quota {
 
     pub(crate) fn load(account: &AccountId, kv: &Kv) -> Self {
         Space::Quota.of(account).get(kv).unwrap_or_default()
+    }
+
+    pub(crate) fn restrictions(&self, file_bytes: Option<u64>) -> Restrictions {
+        Restrictions { limits: self.own, file_bytes, is_suspended: self.is_suspended }
     }
 
     fn after_removal(self, removal_index: u64) -> Self {

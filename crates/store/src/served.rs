@@ -4,7 +4,8 @@
 //! one may be open, the shard's leader writes the time into the log, and a backup has it too.
 //!
 //! The cluster may serve while this shard does not, and then no owner here can answer. So the shard
-//! has a time of its own, which leaves out the long gaps between those entries.
+//! has a time of its own, which leaves out the long gaps between those entries. Nor can an
+//! owner answer while the ledger is down, so that time is left out too.
 
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -30,6 +31,9 @@ pub struct Watch {
     /// Whether that row exists. Before version 5, the time was not watched for bars.
     #[serde(skip)]
     covers_bars: bool,
+    /// Whether the ledger is down, so that no owner can answer.
+    #[serde(skip)]
+    stands_still: bool,
 }
 
 impl Watch {
@@ -55,6 +59,11 @@ impl Watch {
             .map(move |step| Times { now_ms: from.now_ms + ms.min(step * step_ms), ..from })
     }
 
+    /// The same, with the shard's time stopped or running.
+    pub(crate) fn stopped(self, stands_still: bool) -> Self {
+        Self { stands_still, ..self }
+    }
+
     /// The latest time that the shard has noted.
     pub(crate) fn seen(self) -> Times {
         self.seen
@@ -69,7 +78,7 @@ impl Watch {
     pub(crate) fn advanced(self, cluster: Times, until_ms: u64, rules: Rules) -> Self {
         let mut own = self.on_count_of(cluster);
         if own.is_on() && rules >= Rules::V5 {
-            let latest_ms = own.seen.now_ms + MAX_GAP_MS;
+            let latest_ms = own.seen.now_ms + if own.stands_still { 0 } else { MAX_GAP_MS };
             own.behind_ms = own.behind_ms.max(cluster.now_ms.saturating_sub(latest_ms));
         }
         if rules >= Rules::V5 && self.may_miss_bars() {
@@ -121,8 +130,8 @@ impl Served {
     }
 
     /// Stores the watch as it has [`advanced`](Watch::advanced).
-    pub fn note(cluster: Times, until_ms: u64, rules: Rules, kv: &mut Kv) -> Watch {
-        let Self { watch: old, mut earlier } = Self::load(kv);
+    pub fn note(old: Watch, cluster: Times, until_ms: u64, rules: Rules, kv: &mut Kv) -> Watch {
+        let mut earlier = Self::load(kv).earlier;
         if old.seen.restored_ms != cluster.restored_ms {
             earlier.push(old.seen);
         }

@@ -1,22 +1,29 @@
 //! The state machine: passes each command and query to the part that holds its subject.
 
+mod applying;
+mod copying;
+mod preparing;
+mod queue;
+mod replaying;
+
 use bytes::Bytes;
-use lanternpost_identity::{AccountId, FullFact};
+use lanternpost_identity::{AccountId, DeviceId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, CheckIn, Denial, ERA_SHIFT, LogHash, Version};
+use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
+use crate::ledger::LedgerState;
 use crate::log_hash::Trail;
 use crate::roll_call::{self, Loss, RollCall};
 use crate::rules::Rules;
 use crate::served::{Served, Watch};
 use crate::{
-    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldDeviceSet, IndexJump, Moment,
-    Offered, Outcome, Query, Telling, Times, Work, closure, directory, hash_command, offers, quota,
-    reconcile, sender_sessions, strangers,
+    AccountChange, Applied, Asker, Change, Claim, Closure, Command, Commit, HeldDeviceSet,
+    IndexJump, Moment, Offered, Outcome, Query, Restriction, Telling, Times, Work, closure,
+    directory, hash_command, offers, quota, reconcile, sender_sessions, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -46,6 +53,8 @@ pub struct Shard {
     roll_call: Option<RollCall>,
     /// Those six, as of the last command that can't be undone.
     kept: (u64, LogHash, IndexJump, Watch, Files, Option<RollCall>),
+    queue: queue::Queue,
+    kept_queue: queue::Queue,
     flushed_hash: LogHash,
     trail: Trail,
     has_subscribers: bool,
@@ -62,8 +71,9 @@ impl Machine for Shard {
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
-        let (index_jump, watch, files) =
-            (IndexJump::load(kv), Served::load(kv).watch, Files::load(kv));
+        let (index_jump, files, queue) =
+            (IndexJump::load(kv), Files::load(kv), queue::Queue::load(kv));
+        let watch = Served::load(kv).watch.stopped(queue.state().is_down);
         let roll_call = RollCall::load(kv).and_then(|it| it.at(watch.seen()));
         Self {
             id,
@@ -74,6 +84,8 @@ impl Machine for Shard {
             files,
             roll_call,
             kept: (applied, log_hash, index_jump, watch, files, roll_call),
+            queue,
+            kept_queue: queue,
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
@@ -96,33 +108,30 @@ impl Machine for Shard {
         }
         self.log_hash = hash_command(self.log_hash, command);
         self.trail.push(self.moment());
-        let result = Command::decode(command).and_then(|(version, decoded)| {
-            let (bytes, command) = (command.len() as u64, decoded);
-            let author = match &command {
-                Command::Admit { account, facts, .. } if version >= 5 && self.has_subscribers => {
-                    wakeups::undisputed_author(account, facts, kv)
-                }
-                _ => None,
-            };
-            let (work, change) = self.execute(version, command, bytes, kv)?;
-            if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
-                quota::follow(change, bytes, self.account_index(), kv);
-                if self.has_subscribers {
-                    wakeups::follow(change, author, self.account_index(), kv);
-                }
+        let (bytes, queue, mut written) = (command.len() as u64, self.queue, None);
+        let result = Command::decode(command).and_then(|(version, command)| match command {
+            Command::Ledger { step, .. } => {
+                let change;
+                (change, written) = self.take_step(step, kv);
+                Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), change))
             }
-            Ok((work, change))
+            command if self.queue.is_recording() => self.prepare(version, command, bytes, kv),
+            command => self.run(version, command, bytes, kv),
         });
+        if self.queue != queue {
+            self.queue.save(kv);
+        }
         if !kv.may_undo() {
             self.keep(kv);
         }
         let (work, change) = result.unwrap_or_else(|denial| (Work::Ready(Err(denial)), None));
-        Applied { work, change }
+        Applied { work, change, written }
     }
 
     fn keep(&mut self, kv: &mut Kv) {
         self.kept =
             (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call);
+        self.kept_queue = self.queue;
         self.accounts.keep();
         self.chats.keep(kv);
     }
@@ -130,6 +139,7 @@ impl Machine for Shard {
     fn undo(&mut self) {
         (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call) =
             self.kept;
+        self.queue = self.kept_queue;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -209,6 +219,16 @@ impl Shard {
         self.watch
     }
 
+    /// How far it has come with its ledger.
+    pub fn ledger(&self) -> LedgerState {
+        self.queue.state()
+    }
+
+    /// The record that the ledger is to have next. Every replica has the same bytes.
+    pub fn unwritten(&self, kv: &Kv) -> Option<crate::ledger::Record> {
+        self.queue.record(kv)
+    }
+
     /// How its files stand.
     pub fn files(&self) -> Files {
         self.files
@@ -227,7 +247,7 @@ impl Shard {
     }
 
     fn note_time(&mut self, times: Times, until_ms: u64, rules: Rules, kv: &mut Kv) {
-        self.watch = Served::note(times, until_ms, rules, kv);
+        self.watch = Served::note(self.watch, times, until_ms, rules, kv);
         if let Some(call) = self.roll_call {
             self.roll_call = call.at(self.watch.seen());
             if self.roll_call.is_none() {
@@ -254,6 +274,42 @@ impl Shard {
     /// What other shards have not acknowledged: up to `limit` standings for each.
     pub fn pending(&self, limit: usize) -> Vec<Telling> {
         self.accounts.outbox.pending(self.id, limit)
+    }
+
+    /// Executes a command, with all that follows from a change to an account.
+    fn run(
+        &mut self,
+        version: Version,
+        command: Command,
+        bytes: u64,
+        kv: &mut Kv,
+    ) -> Result<(Work, Option<Change>), Denial> {
+        let author = match &command {
+            Command::Admit { account, facts, .. } if version >= 5 && self.has_subscribers => {
+                wakeups::undisputed_author(account, facts, kv)
+            }
+            _ => None,
+        };
+        let (work, change) = self.execute(version, command, bytes, kv)?;
+        if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
+            self.follow(change, author, bytes, kv);
+        }
+        Ok((work, change))
+    }
+
+    fn follow(&self, change: &AccountChange, author: Option<DeviceId>, bytes: u64, kv: &mut Kv) {
+        quota::follow(change, bytes, self.account_index(), kv);
+        if self.has_subscribers {
+            wakeups::follow(change, author, self.account_index(), kv);
+        }
+    }
+
+    fn restrict(&self, account: AccountId, restriction: Restriction, kv: &mut Kv) -> Change {
+        let index = self.account_index();
+        Space::Restricted.of(account).put(kv, &index);
+        crate::file_quota::restrict(&account, restriction, kv);
+        let quota = quota::edit(&account, index, kv, |it| it.restrict(restriction));
+        Change::Restricted(account, quota.into())
     }
 
     /// A command that is denied has changed nothing that a query shows.
@@ -361,7 +417,14 @@ impl Shard {
                 if !origin.has_receipts() {
                     closure::check_open(&account, &[account], kv)?;
                 }
-                let terms = Terms { times: own(times), origin, rules, is_vouched_for: false };
+                let has_unseen_facts = self.queue.has_changes_of(account, kv);
+                let terms = Terms {
+                    times: own(times),
+                    origin,
+                    rules,
+                    is_vouched_for: false,
+                    has_unseen_facts,
+                };
                 let result = match self.roll_call {
                     Some(call) => {
                         accounts.submit_in(call, &account, facts, (terms, account_index), kv)
@@ -533,14 +596,10 @@ impl Shard {
                 return Ok((Work::Ready(Ok(Outcome::Quotas(quotas))), None));
             }
             Command::Restrict { account, restriction, seen } => {
-                let last = Space::Restricted.of(account);
-                if last.get(kv) > Some(seen) {
+                if Space::Restricted.of(account).get(kv) > Some(seen) {
                     return Ok((Work::Ready(Ok(Outcome::Overtaken)), None));
                 }
-                last.put(kv, &account_index);
-                crate::file_quota::restrict(&account, restriction, kv);
-                let quota = quota::edit(&account, account_index, kv, |it| it.restrict(restriction));
-                (Answer::Done, Some(Change::Restricted(account, quota.into())))
+                (Answer::Done, Some(self.restrict(account, restriction, kv)))
             }
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
@@ -562,6 +621,7 @@ impl Shard {
                 directory::release(&claim, &account, kv);
                 (Answer::Done, None)
             }
+            Command::Ledger { .. } => unreachable!("`apply` takes these steps"),
             Command::Confirmed { account, index } => done(account::confirm(&account, index, kv)?),
         };
         Ok((Work::Ready(Ok(Outcome::Answer(answer))), change))
@@ -570,10 +630,14 @@ impl Shard {
     /// A restore runs this before the shard's index is of the new `era`.
     fn close(&mut self, closures: &[Closure], era: u64, kv: &mut Kv) -> Option<Change> {
         let closed: Vec<_> = closures.iter().filter_map(|it| it.apply(kv)).collect();
+        self.unseat(&closed, era, kv)
+    }
+
+    fn unseat(&mut self, closed: &[Closing], era: u64, kv: &mut Kv) -> Option<Change> {
         let at_ms = closed.iter().map(|it| it.number).max()?;
         let restores = (self.account_index() >> INDEX_ERA_SHIFT).max(era >> ERA_SHIFT);
         let occasion = Occasion { index: self.applied, restores, era, at_ms };
-        let markers = self.chats.unseat(&closed, occasion, kv);
+        let markers = self.chats.unseat(closed, occasion, kv);
         let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());
         Some(Change::Several(own.map(Change::Closed).chain(markers).collect()))
     }

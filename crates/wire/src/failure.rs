@@ -91,6 +91,12 @@ pub enum Outage {
     )]
     #[n(66)]
     GroupInQuarantine,
+    /// The cluster can't write to its ledger, so it takes no change to an account or a group.
+    #[error(
+        "the cluster can't reach its ledger, so accounts and groups can't be changed for now; messages still work. Try again later, or tell its operator"
+    )]
+    #[n(200)]
+    LedgerDown,
 }
 
 /// Why the store will not do what was asked.

@@ -9,6 +9,7 @@
 mod backups;
 mod feed;
 mod files;
+mod held;
 mod ledger;
 mod lulls;
 mod outbox;
@@ -166,10 +167,10 @@ impl Shards {
         &mut self,
         cx: &mut Context,
         at: (ShardId, u64),
-        Applied { work, change }: Applied,
+        Applied { work, change, written }: Applied,
         token: Option<Token>,
     ) {
-        let is_of_account = matches!(change, Some(Change::Account(_)));
+        let is_of_account = change.as_ref().is_some_and(Change::is_of_account);
         let gateway =
             token.and_then(|token| self.server.applied((at.0, token), work, is_of_account, cx));
         if is_of_account {
@@ -177,6 +178,7 @@ impl Shards {
         }
         change.iter().for_each(|change| self.wakeups.applied(cx, at.0, change));
         self.feed.applied(at, change, gateway, cx.now_ms, cx.links);
+        written.into_iter().for_each(|it| self.server.held.release(at.0, it, cx.links));
     }
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
@@ -231,6 +233,7 @@ impl Shards {
 
     pub fn sweep(&mut self, cx: &mut Context) {
         self.server.lulls.sweep(cx.now_ms);
+        self.server.held.sweep(cx.now_ms, cx.links);
         self.feed.sweep(cx.now_ms, cx.host.patience(), self.limits.ring_bytes, cx.links);
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();

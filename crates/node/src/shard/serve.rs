@@ -8,6 +8,7 @@ use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, NodeId, Stale};
 
+use super::held::HeldReplies;
 use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
 use super::{Common, Context};
@@ -44,6 +45,7 @@ pub(super) struct Server {
     share: usize,
     most_reads: usize,
     pub lulls: Lulls,
+    pub held: HeldReplies,
     pub signals: Signals,
 }
 
@@ -174,13 +176,24 @@ impl Server {
     ) -> Option<NodeId> {
         let (asker, subject) = self.proposed.remove(&token)?;
         match (subject, &work) {
+            (Subject::Change(change), store::Work::Held(held)) if held.is_new => {
+                self.lulls.count(change)
+            }
             (Subject::Change(change), _) if has_changed_account => self.lulls.count(change),
             (Subject::Entry(chat), store::Work::Ready(Ok(Outcome::Answer(Answer::Stale(it))))) => {
                 self.note_refusal((shard, chat), it, cx)
             }
             _ => {}
         }
-        self.answer(Recipient { asker, call: None, committed: true }, work, Urgency::Live, cx);
+        match work {
+            store::Work::Held(held) => self.held.hold(shard, asker, held, cx.now_ms),
+            work => self.answer(
+                Recipient { asker, call: None, committed: true },
+                work,
+                Urgency::Live,
+                cx,
+            ),
+        }
         Some(asker.node)
     }
 
@@ -292,6 +305,7 @@ impl Server {
         match work {
             store::Work::Ready(reply) => cx.links.answer(recipient.asker, recipient.ended(reply)),
             store::Work::Job(read) => self.start(Read::History(read), recipient, urgency, cx),
+            store::Work::Held(_) => unreachable!("only a command's reply is held"),
         }
     }
 }

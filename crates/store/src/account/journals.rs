@@ -45,6 +45,12 @@ impl Journals {
         self.open.push_mut(journal)
     }
 
+    /// Has the account's journal read from the store again, whose rows have changed under it.
+    pub fn close(&mut self, account: &AccountId) {
+        self.open.retain(|journal| journal.account() != *account);
+        self.edited.push(*account);
+    }
+
     /// Closes the journals that were edited, so that they are read from the store again.
     pub fn undo(&mut self) {
         self.open.retain(|journal| !self.edited.contains(&journal.account()));

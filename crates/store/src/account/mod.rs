@@ -2,7 +2,9 @@
 
 mod ballot;
 mod dispute;
+mod early_bars;
 mod given_up;
+mod installing;
 mod journals;
 mod limits;
 mod outbox;
@@ -19,6 +21,9 @@ pub(crate) mod wakeups;
 use std::collections::BTreeSet;
 
 use dispute::{Dispute, Scene};
+use early_bars::BarsInForce;
+pub(crate) use early_bars::EarlyBars;
+pub(crate) use installing::Before;
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
@@ -48,6 +53,8 @@ pub(crate) struct Terms {
     pub rules: Rules,
     /// Whether enough of the account's devices have checked in since a restore (S10).
     pub is_vouched_for: bool,
+    /// Whether some of the account's facts are only prepared.
+    pub has_unseen_facts: bool,
 }
 
 /// Takes a first fact without its seals, which a sign-up of version 0.2.0 did not keep.
@@ -108,6 +115,30 @@ impl Account {
         self.removal_index > self.confirmed_index
     }
 
+    /// Takes note of new facts in `journal`, which had these `holders`, and returns those that are out.
+    fn note_facts(
+        &mut self,
+        journal: &Journal,
+        holders: &[DeviceId],
+        arrival: Option<(Origin, Times)>,
+        index: u64,
+        kv: &mut Kv,
+    ) -> Vec<PublicKey> {
+        let out = holders.iter().filter(|key| !journal.is_holder(**key));
+        if let Some((origin, times)) = arrival {
+            let who = |device| Caller { account: journal.account(), device };
+            out.clone().for_each(|it| unconnected::remove(&who(*it), kv));
+            let joined = journal.members().into_iter().filter(|it| !holders.contains(it));
+            joined.for_each(|it| unconnected::insert(&who(it), origin, times, kv));
+        }
+        let out: Vec<_> = out.map(DeviceId::key).collect();
+        self.index = index;
+        if !out.is_empty() {
+            self.removal_index = index;
+        }
+        out
+    }
+
     fn device_set(&self, journal: &Journal) -> DeviceSet {
         let epoch = journal.published_epoch().unwrap_or_default();
         DeviceSet { index: self.index, epoch, devices: journal.members() }
@@ -131,7 +162,7 @@ impl Accounts {
 
     pub(crate) fn undo(&mut self) {
         self.journals.undo();
-        self.outbox.undo();
+        self.outbox.undo(0);
     }
 
     pub(crate) fn create(
@@ -151,11 +182,15 @@ impl Accounts {
         let is_bare = version > 3 && first.secrets.are_missing();
         let created = self.admit(id, account, (&[first], is_bare), None, index, kv)?;
         // Only now, so that they aren't told the first device set: theirs is at least as new.
+        self.register_awaiting(id, kv);
+        Ok(created)
+    }
+
+    fn register_awaiting(&mut self, id: &AccountId, kv: &mut Kv) {
         if let Some(shards) = Space::Awaiting.of(id).get::<BTreeSet<ShardId>>(kv) {
             Space::Awaiting.of(id).delete(kv);
             shards.into_iter().for_each(|at| self.reregister(id, at, kv));
         }
-        Ok(created)
     }
 
     /// `terms` is `None` for a command of version 0.2.0, to which S7 and S8 don't apply.
@@ -213,6 +248,13 @@ impl Accounts {
         let admitted = match admitted {
             Ok(admitted) if admitted.added.is_empty() => return Ok((Answer::Done, None)),
             Ok(admitted) => admitted,
+            // Its author can't make it again on heads that no device has been given.
+            Err(Refusal::Behind | Refusal::Voids)
+                if let Some(terms) = terms.filter(|it| it.has_unseen_facts)
+                    && let Some(dispute) = early_bars::as_vote(batch, terms, journal, kv) =>
+            {
+                return self.save_dispute(id, dispute, false, (terms.times, index), kv);
+            }
             Err(Refusal::Behind | Refusal::StaleSelfRemoval) => {
                 let parents = batch.iter().flat_map(|full| full.fact.parents());
                 let have: Vec<_> = parents.copied().collect();
@@ -247,18 +289,8 @@ impl Accounts {
         if added.any(|it| Some(it.fact.author()) == recovery) {
             recovering::release(id, kv);
         }
-        let out = holders.iter().filter(|key| !journal.is_holder(**key));
-        if let Some(terms) = terms.filter(|it| it.rules >= Rules::V5) {
-            let who = |device| Caller { account: *id, device };
-            out.clone().for_each(|it| unconnected::remove(&who(*it), kv));
-            let joined = journal.members().into_iter().filter(|it| !holders.contains(it));
-            joined.for_each(|it| unconnected::insert(&who(it), terms.origin, terms.times, kv));
-        }
-        let out: Vec<_> = out.map(DeviceId::key).collect();
-        account.index = index;
-        if !out.is_empty() {
-            account.removal_index = index;
-        }
+        let arrival = terms.filter(|it| it.rules >= Rules::V5).map(|it| (it.origin, it.times));
+        let out = account.note_facts(journal, &holders, arrival, index, kv);
         let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
         if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() || was_alone {
             self.outbox.publish(*id, account.device_set(journal), &account.shards, kv);
@@ -372,8 +404,8 @@ fn replaces_shares(fact: &Fact, journal: &Journal) -> bool {
 
 /// The bars that go with the account's latest device set. Any change to them makes a later one.
 pub(crate) fn bars(id: &AccountId, device_set: &DeviceSet, kv: &Kv) -> Vec<Bar> {
-    let (dispute, index) = (Dispute::load(id, kv), device_set.index);
-    let bar = |&device| Some(Bar { account: *id, device, by: dispute.barred_by(device)?, index });
+    let (bars, index) = (BarsInForce::load(id, kv), device_set.index);
+    let bar = |&device| Some(Bar { account: *id, device, by: bars.by(device)?, index });
     device_set.devices.iter().filter_map(bar).collect()
 }
 

@@ -56,8 +56,14 @@ impl Outbox {
         self.earlier.clear();
     }
 
-    pub(super) fn undo(&mut self) {
-        while let Some((account, owed, dirty)) = self.earlier.pop() {
+    /// How many changes may be undone.
+    pub(super) fn changes(&self) -> usize {
+        self.earlier.len()
+    }
+
+    /// Takes back all but the first `kept` of those.
+    pub(super) fn undo(&mut self, kept: usize) {
+        for (account, owed, dirty) in self.earlier.split_off(kept).into_iter().rev() {
             self.owed.remove(&account);
             self.owed.extend(owed.map(|owed| (account, owed)));
             self.dirty = dirty;

@@ -29,6 +29,10 @@ impl Proposals {
     /// Returns how many there are.
     pub fn save(&self, account: &AccountId, kv: &mut Kv) -> u32 {
         Space::Proposals.of(account).put(kv, self);
+        self.count()
+    }
+
+    pub fn count(&self) -> u32 {
         self.0.len() as u32
     }
 

@@ -10,7 +10,7 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 use super::journals::Reading;
 use super::proposals::Proposals;
 use super::roll::Roll;
-use super::{Account, Accounts, Dispute, dispute, require_holder, unconnected};
+use super::{Account, Accounts, BarsInForce, Dispute, dispute, require_holder, unconnected};
 use crate::keys::{Space, encode};
 use crate::roll_call::RollCall;
 use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
@@ -28,10 +28,10 @@ impl Accounts {
     ) -> Result<Session, Denial> {
         let (account, journal) = self.load(id, kv)?;
         crate::closure::check_open(id, &[*id], kv)?;
-        let (dispute, device) = (Dispute::load(id, kv), DeviceId(key.0));
+        let (bars, device) = (BarsInForce::load(id, kv), DeviceId(key.0));
         let role = match require_holder(journal, key) {
             Ok(()) if journal.is_member(device) => {
-                dispute.barred_by(device).map_or(Role::Member, |by| Role::Barred { by })
+                bars.by(device).map_or(Role::Member, |by| Role::Barred { by })
             }
             Ok(()) => Role::Recovery,
             Err(Denial::Removed) => Role::Out,
@@ -39,7 +39,7 @@ impl Accounts {
         };
         let (facts, removing) = (journal.len() as u64, account.is_removing());
         let Account { index, proposals, shards, .. } = account;
-        let proposals = proposals + dispute.removals().len() as u32;
+        let proposals = proposals + bars.dispute.removals().len() as u32;
         let epoch = journal.sending_epoch().filter(|_| role == Role::Member);
         let root = journal.root();
         let run = sender_sessions::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);

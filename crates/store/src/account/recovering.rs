@@ -36,8 +36,12 @@ pub(super) fn is_held(journal: &Journal, times: Times, kv: &Kv) -> bool {
     })
 }
 
+pub(super) fn has_hold(account: &AccountId, kv: &Kv) -> bool {
+    Space::Recovering.of(account).get::<(DeviceId, u64)>(kv).is_some()
+}
+
 pub(super) fn release(account: &AccountId, kv: &mut Kv) {
-    if Space::Recovering.of(account).get::<(DeviceId, u64)>(kv).is_some() {
+    if has_hold(account, kv) {
         Space::Recovering.of(account).delete(kv);
     }
 }

@@ -120,7 +120,7 @@ impl Referee for Ruling {
 
 impl Ruling {
     pub fn new(dispute: Dispute, terms: Terms, is_held: bool) -> Self {
-        let Terms { times, origin, rules, is_vouched_for: has_checked_in } = terms;
+        let Terms { times, origin, rules, is_vouched_for: has_checked_in, .. } = terms;
         Self {
             dispute,
             times,

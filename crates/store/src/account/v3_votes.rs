@@ -30,7 +30,13 @@ impl Accounts {
             Vote::Sign => count_vote(&account, device, kv),
         }
         let (_, journal) = self.load(&account, kv)?;
-        let terms = Terms { times, origin: Origin::New, rules: Rules::V3, is_vouched_for: false };
+        let terms = Terms {
+            times,
+            origin: Origin::New,
+            rules: Rules::V3,
+            is_vouched_for: false,
+            has_unseen_facts: false,
+        };
         let (mut dispute, holders) = (Dispute::under(terms, journal, kv), journal.holders_today());
         let scene = Scene { holders: &holders, now_ms: times.now_ms, rules: terms.rules };
         match vote {

@@ -8,7 +8,7 @@ use lanternpost_wire::{ChatId, Denial, Stance};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Accounts, Dispute, require_holder};
+use super::{Accounts, BarsInForce, Dispute, require_holder};
 use crate::keys::Space;
 use crate::migrate::v1_rows::{Fields, Row};
 use crate::wakeups::{Cause, Subscriber, WakeupChange, WakeupList};
@@ -173,8 +173,8 @@ fn list(query: &WakeupQuery, account: AccountId, causes: &[Cause], kv: &Kv) -> W
     if subscribers.is_empty() || closure::check_open(&account, &[account], kv).is_err() {
         return WakeupList { account, ..WakeupList::default() };
     }
-    let dispute = Dispute::load(&account, kv);
-    let counts = |it: &Mutes| it.by.is_none_or(|by| dispute.barred_by(by).is_none());
+    let bars = BarsInForce::load(&account, kv);
+    let counts = |it: &Mutes| it.by.is_none_or(|by| bars.by(by).is_none());
     let muted = Space::Muted.of(account).get(kv).filter(counts).unwrap_or_default().chats;
     let stance = |on| strangers::stance(&account, &on, kv);
     let deserves = |cause: &Cause| match stance(query.host(account, cause)) {
@@ -189,8 +189,7 @@ fn list(query: &WakeupQuery, account: AccountId, causes: &[Cause], kv: &Kv) -> W
     let gets_through =
         |it: &Cause| it.mention.is_some() && muted.contains(&it.chat) && deserves(it);
     let mentions = (0..causes.len()).filter(|at| gets_through(&causes[*at])).collect();
-    let barred =
-        subscribers.iter().filter(|it| it.is_out || dispute.barred_by(it.device).is_some());
+    let barred = subscribers.iter().filter(|it| it.is_out || bars.by(it.device).is_some());
     let barred = barred.map(|it| it.device).collect();
     WakeupList { account, subscribers, barred, latest, mentions }
 }

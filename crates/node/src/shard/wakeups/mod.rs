@@ -52,6 +52,7 @@ impl Wakeups {
                     waker.look_again(*account, now_ms(cx));
                 }
             }
+            Change::Several(all) => all.iter().for_each(|it| self.applied(cx, shard, it)),
             _ => {}
         }
     }

@@ -197,6 +197,7 @@ impl Account {
         let (signed, both) = ((id(author), ids(fact.signers)), (self.holders(), after));
         let effect = Effect::new(signed, Some(&change), fact.follows_removals, both);
         let terms = Terms {
+            has_unseen_facts: false,
             times: self.times(),
             origin: Origin::New,
             rules: self.rules,

@@ -1,0 +1,88 @@
+//! What a record holds. It is a CBOR array of parts, and names no rule.
+
+use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use lanternpost_identity::AccountId;
+use minicbor::{Decode, Encode};
+
+use super::{LedgerClaim, LedgerStep, OpeningDate};
+use crate::quota::Restrictions;
+
+/// A replay's command is full once it has this much.
+const STEP_BYTES: usize = 128 << 10;
+
+/// One change, or a page of earlier rows.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) enum Part {
+    /// Rows of the spaces that the ledger holds as they are.
+    #[n(0)]
+    Rows(#[n(0)] Vec<Row>),
+    /// What an operator has set for an account.
+    #[n(1)]
+    Restrictions(#[n(0)] AccountId, #[n(1)] Restrictions),
+}
+
+/// A stored key, and its value unless it is deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Row {
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub key: Bytes,
+    #[cbor(n(1), with = "cbor::bytes")]
+    pub value: Option<Bytes>,
+}
+
+/// The bytes are no record that this version can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BadRecord;
+
+impl Row {
+    pub fn bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+impl Part {
+    /// Roughly its size.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.iter().map(Row::bytes).sum(),
+            Self::Restrictions(..) => size_of::<(AccountId, Restrictions)>(),
+        }
+    }
+
+    /// The same, in the smallest pieces that can be replayed.
+    fn split(self) -> Vec<Self> {
+        match self {
+            Self::Rows(rows) => rows.into_iter().map(|row| Self::Rows(vec![row])).collect(),
+            Self::Restrictions(..) => vec![self],
+        }
+    }
+}
+
+pub(crate) fn encode(parts: &[Part]) -> Bytes {
+    cbor::to_vec(&parts).into()
+}
+
+pub(crate) fn decode(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
+    cbor::from_slice(record).map_err(|_| BadRecord)
+}
+
+/// The steps that install a record on a shard which is about to open under `claim`.
+///
+/// Records are replayed in order, and up to the last. They may begin with some that the shard has.
+pub fn replay_steps(
+    claim: LedgerClaim,
+    date: OpeningDate,
+    record: &[u8],
+) -> Result<Vec<LedgerStep>, BadRecord> {
+    let (mut steps, mut room_bytes) = (Vec::<Vec<Part>>::new(), 0);
+    for part in decode(record)?.into_iter().flat_map(Part::split) {
+        if room_bytes == 0 {
+            steps.push(Vec::new());
+            room_bytes = STEP_BYTES;
+        }
+        room_bytes = room_bytes.saturating_sub(part.bytes());
+        steps.last_mut().expect("one has been begun").push(part);
+    }
+    Ok(steps.iter().map(|parts| LedgerStep::Replay { claim, parts: encode(parts), date }).collect())
+}

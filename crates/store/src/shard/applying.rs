@@ -1,0 +1,137 @@
+//! Takes the leader's steps with the ledger, and applies the changes that it has written.
+
+use lanternpost_backup::Claim as LedgerClaim;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+
+use super::Shard;
+use super::queue::{Phase, Prepared, Sequel};
+use crate::keys::Space;
+use crate::ledger::LedgerStep;
+use crate::ledger::record::{Part, Row};
+use crate::{Change, Written, closure};
+
+impl Shard {
+    pub(super) fn take_step(
+        &mut self,
+        step: LedgerStep,
+        kv: &mut Kv,
+    ) -> (Option<Change>, Option<Written>) {
+        let (mut changes, mut written) = (Vec::new(), None);
+        let claim = match step {
+            LedgerStep::Open { claim, .. } | LedgerStep::Replay { claim, .. } => {
+                if Some(claim) > self.queue.claim {
+                    changes = self.take_up(claim, kv);
+                }
+                claim
+            }
+            LedgerStep::Written { claim, .. }
+            | LedgerStep::Reach { claim, .. }
+            | LedgerStep::End { claim, .. } => claim,
+        };
+        match (step, self.queue.phase) {
+            _ if Some(claim) != self.queue.claim => {}
+            (LedgerStep::Replay { parts, .. }, Phase::Replaying) => {
+                changes.extend(self.replay(&parts, kv));
+            }
+            (LedgerStep::Open { copies, date, .. }, Phase::Replaying | Phase::Settling) => {
+                self.queue.phase = Phase::Settling;
+                if self.settle_replay(date, &mut changes, kv).is_break() {
+                    self.queue.phase = Phase::Recording;
+                    if copies {
+                        self.queue.begin_copy(kv);
+                    }
+                }
+            }
+            (LedgerStep::Written { number, .. }, Phase::Recording)
+                if number == self.queue.state().applied =>
+            {
+                self.queue.is_down = false;
+                written = self.apply_record(&mut changes, kv);
+            }
+            (LedgerStep::Reach { is_down, .. }, Phase::Recording) => self.queue.is_down = is_down,
+            (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
+                changes = self.take_up(claim, kv);
+                self.queue.phase = Phase::Off;
+            }
+            (LedgerStep::End { .. }, Phase::Recording | Phase::Ending) => {
+                (self.queue.phase, self.queue.is_down) = (Phase::Ending, false);
+                self.queue.end_copy();
+                written = self.apply_record(&mut changes, kv);
+                if self.queue.counts().is_empty() {
+                    self.queue.phase = Phase::Off;
+                }
+            }
+            _ => {}
+        }
+        if matches!(self.queue.phase, Phase::Recording | Phase::Ending) {
+            self.queue.fix_record(kv);
+        }
+        self.watch = self.watch.stopped(self.queue.is_down);
+        (Change::all(changes), written)
+    }
+
+    /// Drops what is prepared, since the base of `claim` says whether the ledger has it.
+    fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) -> Vec<Change> {
+        let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
+        self.queue.take_up(claim, kv);
+        let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
+        barring.filter_map(|account| self.renew_early_bars(&account, kv)).collect()
+    }
+
+    fn apply_record(&mut self, changes: &mut Vec<Change>, kv: &mut Kv) -> Option<Written> {
+        let written = Written { changes: self.queue.close_record(kv)?, replies: Vec::new() };
+        for _ in written.changes.clone() {
+            let Some(change) = self.queue.pop(kv) else { continue };
+            let closure = match change.sequel {
+                Sequel::Closure(era) => account_of(&change).map(|account| (account, era)),
+                _ => None,
+            };
+            changes.extend(self.install(change, kv));
+            if let Some((account, era)) = closure {
+                changes.extend(self.unseat(closure::closing(&account, kv).as_slice(), era, kv));
+            }
+        }
+        Some(written)
+    }
+
+    /// Makes a change to an account or a claim. It leaves conversations alone, so it can be rehearsed.
+    pub(super) fn install(&mut self, change: Prepared, kv: &mut Kv) -> Vec<Change> {
+        match (account_of(&change), change.part, change.sequel) {
+            (Some(account), _, Sequel::Restriction(restriction)) => {
+                vec![self.restrict(account, restriction, kv)]
+            }
+            (Some(account), Part::Rows(rows), Sequel::Account { arrival, author, bytes }) => {
+                let mut before = self.accounts.before(&account, kv);
+                let has = |wanted| rows.iter().any(|row| row.key.first() == Some(&(wanted as u8)));
+                let has_checked_in = has(Space::AccountRoll);
+                before.has_other_facts = has(Space::Journal);
+                put_rows(rows, kv);
+                self.save_early_bars(&account, kv);
+                let change =
+                    self.accounts.settle(&account, before, arrival, self.account_index(), kv);
+                change.iter().for_each(|change| self.follow(change, author, bytes, kv));
+                let check_in = has_checked_in.then_some(Change::Registered(account));
+                change.map(Change::Account).into_iter().chain(check_in).collect()
+            }
+            (_, Part::Rows(rows), _) => {
+                put_rows(rows, kv);
+                Vec::new()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+pub(super) fn put_rows(rows: Vec<Row>, kv: &mut Kv) {
+    for Row { key, value } in rows {
+        match value {
+            Some(value) => kv.put(&key, value),
+            None => kv.delete(&key),
+        }
+    }
+}
+
+fn account_of(change: &Prepared) -> Option<AccountId> {
+    change.subject.as_ref().try_into().ok().map(AccountId)
+}

@@ -1,0 +1,267 @@
+//! The changes that are prepared, in order, and the record that holds the first of them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lanternpost_backup::Claim as LedgerClaim;
+use lanternpost_cbor as cbor;
+use lanternpost_identity::DeviceId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::Tagged;
+use minicbor::{Decode, Encode};
+
+use super::copying;
+use crate::account::EarlyBars;
+use crate::keys::{Key, Space};
+use crate::ledger::record::{self, Part};
+use crate::ledger::{LedgerState, Record};
+use crate::{Origin, Restriction, Times};
+
+/// A record takes no further change once it has this much.
+const RECORD_BYTES: usize = 1 << 20;
+/// Past this much, or so many changes of one subject, only those that bar someone are prepared.
+const MAX_PREPARED_BYTES: u64 = 32 << 20;
+const MAX_CHANGES_EACH: usize = 8;
+
+/// A change that has been judged, and is yet to be applied.
+#[derive(Encode, Decode)]
+pub(super) struct Prepared {
+    /// The account, claim or group whose next change is judged as if this one had been made.
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub subject: Bytes,
+    #[n(1)]
+    pub part: Part,
+    #[n(2)]
+    pub sequel: Sequel,
+    /// The devices of that account which it bars or puts out.
+    #[n(3)]
+    pub bars: EarlyBars,
+}
+
+/// What applying a change needs to know, and a recovery does not.
+#[derive(Clone, Encode, Decode)]
+pub(super) enum Sequel {
+    #[n(0)]
+    None,
+    /// It changes an account.
+    #[n(1)]
+    Account {
+        /// Where its facts are from, and the shard's time then.
+        #[n(0)]
+        arrival: Option<(Origin, Times)>,
+        /// Their one author, unless that was barred.
+        #[n(1)]
+        author: Option<DeviceId>,
+        /// The size of its command.
+        #[n(2)]
+        bytes: u64,
+    },
+    #[n(2)]
+    Restriction(#[n(0)] Restriction),
+    /// It closes or opens an account, in this era.
+    #[n(3)]
+    Closure(#[n(0)] u64),
+}
+
+/// What a shard is doing under its claim.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub(super) enum Phase {
+    /// It has no ledger, and makes each change at once.
+    #[default]
+    #[n(0)]
+    Off,
+    #[n(1)]
+    Replaying,
+    /// All is replayed, and it is deriving what follows.
+    #[n(2)]
+    Settling,
+    #[n(3)]
+    Recording,
+    /// It is applying what it had prepared when its ledger went.
+    #[n(4)]
+    Ending,
+}
+
+/// How far the earlier rows have been copied.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+enum Copying {
+    #[default]
+    #[n(0)]
+    Unasked,
+    #[n(1)]
+    Going,
+    /// This record has the last of them.
+    #[n(2)]
+    Through(#[n(0)] u64),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub(super) struct Queue {
+    /// The highest that it has taken up.
+    #[n(0)]
+    pub claim: Option<LedgerClaim>,
+    #[n(1)]
+    pub phase: Phase,
+    #[n(2)]
+    pub is_down: bool,
+    /// How many records have been applied under the claim.
+    #[n(3)]
+    applied: u64,
+    #[n(4)]
+    copying: Copying,
+    /// The count of the first prepared change. No count is ever used again.
+    #[n(5)]
+    first: u64,
+    /// That of the first one after those in the record, if there is a record.
+    #[n(6)]
+    record_end: Option<u64>,
+    #[n(7)]
+    end: u64,
+    #[n(8)]
+    bytes: u64,
+}
+
+impl Queue {
+    pub fn load(kv: &Kv) -> Self {
+        Space::Ledger.key().get(kv).map(|Tagged(it)| it).unwrap_or_default()
+    }
+
+    pub fn save(&self, kv: &mut Kv) {
+        Space::Ledger.key().put(kv, &Tagged(self));
+    }
+
+    pub fn state(&self) -> LedgerState {
+        let copied_through = match self.copying {
+            Copying::Through(number) if number < self.applied => Some(number),
+            _ => None,
+        };
+        LedgerState {
+            claim: self.claim.filter(|_| self.is_recording()),
+            applied: self.applied,
+            has_record: self.record_end.is_some(),
+            is_down: self.is_down,
+            is_copying: self.copying != Copying::Unasked && copied_through.is_none(),
+            copied_through,
+            is_replaying: matches!(self.phase, Phase::Replaying | Phase::Settling),
+        }
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.phase != Phase::Off
+    }
+
+    pub fn record(&self, kv: &Kv) -> Option<Record> {
+        let (claim, _) = self.claim.zip(self.record_end)?;
+        Some(Record { claim, number: self.applied, bytes: kv.get(Space::Record.key().bytes())? })
+    }
+
+    pub fn has_changes_of(&self, subject: impl AsRef<[u8]>, kv: &Kv) -> bool {
+        !self.counts_of(subject.as_ref(), kv).is_empty()
+    }
+
+    /// The prepared changes of `subject` with their counts, oldest first.
+    pub fn changes_of(&self, subject: &[u8], kv: &Kv) -> Vec<(u64, Prepared)> {
+        let counts = self.counts_of(subject, kv).into_iter();
+        counts.filter_map(|count| Some((count, load(count, kv)?))).collect()
+    }
+
+    fn counts_of(&self, subject: &[u8], kv: &Kv) -> Vec<u64> {
+        let row = (self.first < self.end).then(|| Space::PreparedFor.of(subject).get(kv));
+        row.flatten().unwrap_or_default()
+    }
+
+    pub fn has_room(&self, subject: &[u8], kv: &Kv) -> bool {
+        self.bytes < MAX_PREPARED_BYTES && self.counts_of(subject, kv).len() < MAX_CHANGES_EACH
+    }
+
+    /// Returns the change's count.
+    pub fn push(&mut self, change: &Prepared, kv: &mut Kv) -> u64 {
+        let (count, mut counts) = (self.end, self.counts_of(&change.subject, kv));
+        counts.push(count);
+        Space::PreparedFor.of(&change.subject).put(kv, &counts);
+        key(count).put(kv, &Tagged(change));
+        self.end += 1;
+        self.bytes += change.part.bytes() as u64;
+        count
+    }
+
+    /// Takes out the oldest change.
+    pub fn pop(&mut self, kv: &mut Kv) -> Option<Prepared> {
+        let count = self.first;
+        let change = load(count, kv);
+        if let Some(change) = &change {
+            let mut counts = self.counts_of(&change.subject, kv);
+            counts.retain(|it| *it != count);
+            match counts.is_empty() {
+                true => Space::PreparedFor.of(&change.subject).delete(kv),
+                false => Space::PreparedFor.of(&change.subject).put(kv, &counts),
+            }
+            self.bytes = self.bytes.saturating_sub(change.part.bytes() as u64);
+        }
+        key(count).delete(kv);
+        self.first += 1;
+        change
+    }
+
+    /// The counts of all prepared changes.
+    pub fn counts(&self) -> Range<u64> {
+        self.first..self.end
+    }
+
+    /// Begins again under `claim`. Nothing may be prepared.
+    pub fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
+        let Self { first, end, .. } = *self;
+        *self = Self { claim: Some(claim), phase: Phase::Replaying, first, end, ..Self::default() };
+        Space::Record.key().delete(kv);
+    }
+
+    pub fn begin_copy(&mut self, kv: &mut Kv) {
+        self.copying = Copying::Going;
+        copying::begin(kv);
+    }
+
+    pub fn end_copy(&mut self) {
+        self.copying = Copying::Unasked;
+    }
+
+    /// Fixes the next record, unless there is one or nothing is to be written.
+    ///
+    /// All earlier records are applied, so rows that are copied now belong just before its changes.
+    pub fn fix_record(&mut self, kv: &mut Kv) {
+        let is_copying = self.copying == Copying::Going;
+        if self.record_end.is_some() || !is_copying && self.counts().is_empty() {
+            return;
+        }
+        let mut parts = Vec::new();
+        if is_copying && copying::next_page(&mut parts, kv).is_break() {
+            self.copying = Copying::Through(self.applied);
+        }
+        let (mut end, mut bytes) = (self.first, 0);
+        while end < self.end && bytes < RECORD_BYTES {
+            if let Some(change) = load(end, kv) {
+                bytes += change.part.bytes();
+                parts.push(change.part);
+            }
+            end += 1;
+        }
+        kv.put(Space::Record.key().bytes(), record::encode(&parts));
+        self.record_end = Some(end);
+    }
+
+    /// Counts the record as applied, and returns the counts of its changes, which are to be taken out.
+    pub fn close_record(&mut self, kv: &mut Kv) -> Option<Range<u64>> {
+        let end = self.record_end.take()?;
+        self.applied += 1;
+        Space::Record.key().delete(kv);
+        Some(self.first..end)
+    }
+}
+
+fn key(count: u64) -> Key {
+    Space::Prepared.of(count.to_be_bytes())
+}
+
+fn load(count: u64, kv: &Kv) -> Option<Prepared> {
+    key(count).get(kv).map(|Tagged(it)| it)
+}

@@ -1,0 +1,74 @@
+//! Installs the ledger's records on a shard that lacks them.
+//!
+//! An account's rows may be spread over many records, and may at first be older than the shard's own.
+//! So they are only put in place, and what follows from them is derived once all are there.
+
+use std::ops::ControlFlow;
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::Tagged;
+
+use super::applying::put_rows;
+use super::{Shard, copying};
+use crate::account::Before;
+use crate::keys::{Space, decode};
+use crate::ledger::OpeningDate;
+use crate::ledger::record::{self, Part};
+use crate::{Change, Origin, closure};
+
+/// How many accounts one command settles.
+const PAGE_ACCOUNTS: usize = 256;
+
+impl Shard {
+    pub(super) fn replay(&mut self, parts: &[u8], kv: &mut Kv) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for part in record::decode(parts).unwrap_or_default() {
+            match part {
+                Part::Rows(rows) => {
+                    let of_accounts = rows.iter().filter(|it| it.key[0] != Space::Claim as u8);
+                    for account in of_accounts.filter_map(|it| copying::account_in(&it.key)) {
+                        let key = Space::Replayed.of(account);
+                        if kv.get(key.bytes()).is_none() {
+                            let before = self.accounts.before(&account, kv);
+                            key.put(kv, &Tagged(Before { has_other_facts: true, ..before }));
+                        }
+                    }
+                    put_rows(rows, kv);
+                }
+                Part::Restrictions(account, all) if part != copying::restrictions(account, kv) => {
+                    let steps =
+                        Vec::from_iter(all.steps().map(|it| self.restrict(account, it, kv)));
+                    changes.extend(steps.into_iter().next_back());
+                }
+                Part::Restrictions(..) => {}
+            }
+        }
+        changes
+    }
+
+    /// Derives what follows for some of the accounts that were replayed, and breaks once none is left.
+    pub(super) fn settle_replay(
+        &mut self,
+        date: OpeningDate,
+        changes: &mut Vec<Change>,
+        kv: &mut Kv,
+    ) -> ControlFlow<()> {
+        let page = Space::Replayed.key().page(kv, None, PAGE_ACCOUNTS);
+        let is_last = page.len() < PAGE_ACCOUNTS;
+        for (mut rest, row) in page {
+            let (account, Tagged::<Before>(before)) = (AccountId(rest.take()), decode(&row));
+            Space::Replayed.of(account).delete(kv);
+            // Whether a new device has signed in may have been lost, as with a fact that is given back.
+            let arrival = Some((Origin::Lost, self.watch.seen()));
+            if let Some(change) =
+                self.accounts.settle(&account, before, arrival, self.account_index(), kv)
+            {
+                self.follow(&change, None, 0, kv);
+                changes.push(Change::Account(change));
+            }
+            changes.extend(self.unseat(closure::closing(&account, kv).as_slice(), date.era, kv));
+        }
+        if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
