@@ -2,21 +2,46 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lanternpost_replica::{ShardId, sync_path};
 use lanternpost_server::files;
 
-use super::{Backup, MANIFEST, Manifest, Pieces, log};
+use super::{Backup, BackupSummary, MANIFEST, Manifest, Pieces, log, verify_backup};
 
-/// Copies the latest cut in `from` to the new folder `to`, which is no backup until that has ended.
-pub fn copy_backup(from: &Path, to: &Path) -> Result<()> {
+/// Copies the latest cut in `from` to the new folder `to`, and verifies the copy. That gets its name
+/// last, so a copy that was interrupted can be repeated.
+pub fn copy_backup(from: &Path, to: &Path) -> Result<BackupSummary> {
     let backup = Backup::open(from)?;
-    let made = fs::DirBuilder::new().mode(0o700).create(to);
-    made.with_context(|| format!("can't create {}", to.display()))?;
-    backup.copy_to(to)
+    let cannot = || format!("can't create {}", to.display());
+    ensure!(to.symlink_metadata().is_err(), "{}, since it exists", cannot());
+    let name = to.file_name().with_context(cannot)?;
+    let unfinished = to.with_file_name(format!(".{}.unfinished", name.display()));
+    let _lock = claim_empty(&unfinished).with_context(cannot)?;
+    backup.copy_to(&unfinished)?;
+    // A copy that lacks files can still be restored, so it is kept.
+    let verdict = verify_backup(&unfinished);
+    fs::rename(&unfinished, to).and_then(|()| sync_path(to)).with_context(cannot)?;
+    verdict.with_context(|| format!("the copy in {} is not whole", to.display()))
+}
+
+/// Makes and locks a folder, or empties one that an earlier try has left.
+fn claim_empty(dir: &Path) -> Result<File> {
+    match fs::DirBuilder::new().mode(0o700).create(dir) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && !dir.is_symlink() => {}
+        made => made?,
+    }
+    let folder = File::open(dir)?;
+    ensure!(folder.try_lock().is_ok(), "another command is writing it");
+    for entry in dir.read_dir()? {
+        let entry = entry?;
+        let remove = if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
+        remove(entry.path())?;
+    }
+    Ok(folder)
 }
 
 impl Backup {

@@ -9,7 +9,7 @@ use lanternpost_server::runtime::{LAST_WAIT, StopSignals, exit_soon};
 use serde_json::json;
 
 use super::{remark, say};
-use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
+use crate::{BackupEvent, BackupSummary, Operator};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
     let mut tell = printer(dir.display().to_string(), json);
@@ -96,8 +96,9 @@ fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
     }
 }
 
-pub(super) fn verify(dir: &Path, json: bool) -> Result<BackupSummary> {
-    let (now_s, summary) = (UNIX_EPOCH.elapsed()?.as_secs(), verify_backup(dir)?);
+/// Prints what was found in a backup that has been verified.
+pub(super) fn describe(dir: &Path, summary: &BackupSummary, json: bool) -> Result<()> {
+    let now_s = UNIX_EPOCH.elapsed()?.as_secs();
     let BackupSummary {
         bytes,
         taken_at_s,
@@ -134,5 +135,5 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<BackupSummary> {
         "lost_pieces": lost_pieces, "pieces_left_out": pieces_left_out, "era": era,
         "unreadable_pieces": unreadable_pieces
     });
-    say(json, line, text).map(|()| summary)
+    say(json, line, text)
 }

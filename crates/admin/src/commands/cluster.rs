@@ -269,14 +269,14 @@ impl ClusterArgs {
                 ))?;
             }
             Command::Verify { backup, skip_bucket } => {
-                let summary = backup::verify(backup, json)?;
+                let summary = crate::verify_backup(backup)?;
+                backup::describe(backup, &summary, json)?;
                 if summary.unreadable_pieces > 0 || summary.pieces_left_out > 0 && !skip_bucket {
                     return Ok(UNHEALTHY.into());
                 }
             }
             Command::CopyBackup { backup, to } => {
-                crate::archive::copy_backup(backup, to)?;
-                backup::verify(to, json)?;
+                backup::describe(to, &crate::archive::copy_backup(backup, to)?, json)?;
             }
             Command::Restore { backup, nodes, options } => {
                 let Restoring { tokens, is_noted, begins_quarantine } =

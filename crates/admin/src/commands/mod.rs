@@ -8,20 +8,20 @@ mod front;
 mod join;
 mod node;
 
-use std::io::{IsTerminal, Write};
+use std::io::{ErrorKind, IsTerminal, Write};
 
 pub use cluster::ClusterArgs;
 pub use node::NodeArgs;
 
-/// Prints one result: as a line of JSON for scripts, or as text for people.
+/// Prints one result: as a line of JSON for scripts, or as text for people. A reader that has had
+/// enough, as `head` does, changes neither what the command does nor its exit code.
 fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> anyhow::Result<()> {
     let mut out = std::io::stdout().lock();
-    if json {
-        writeln!(out, "{value}")?
-    } else {
-        writeln!(out, "{text}")?
+    let written = if json { writeln!(out, "{value}") } else { writeln!(out, "{text}") };
+    match written.and_then(|()| out.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
     }
-    Ok(out.flush()?)
 }
 
 /// Fails unless a person types yes. It asks only at a terminal.

@@ -12,6 +12,7 @@ mod followers;
 mod front;
 mod headway;
 mod holdings;
+mod init;
 mod invitations;
 mod line;
 mod roster;
@@ -44,7 +45,7 @@ pub use self::status::{ClusterStatus, NodeStatus, Risk};
 use crate::archive::Backup;
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
-use lanternpost_server::pki::{Authority, CONTROL_PROTOCOL, Credentials, ensure_no_keys};
+use lanternpost_server::pki::{Authority, CONTROL_PROTOCOL, Credentials};
 use lanternpost_server::settings::Plan;
 use lanternpost_server::token::{InvitationKey, Restore, Token};
 
@@ -121,35 +122,6 @@ pub struct Operator {
 }
 
 impl Operator {
-    /// Creates a cluster's authority in `dir`, and returns a token for each founding node.
-    pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
-        plan.check()?;
-        let mut roster = Roster::new(plan, sites)?;
-        std::fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
-        let ensure_unused = || {
-            ensure!(
-                !dir.join(ROSTER).exists(),
-                "{} already holds a cluster; choose another folder",
-                dir.display()
-            );
-            ensure_no_keys(dir, None)
-        };
-        // A running node never lets go of its folder's lock.
-        ensure_unused()?;
-        let _lock = lock(dir)?;
-        ensure_unused()?;
-        Authority::create(dir)?.issue_operator()?.save(dir)?;
-        InvitationKey(rand::random()).save(dir)?;
-        roster.save(dir)?;
-        let operator = Self::open(dir)?;
-        roster.place = Some(operator.place()?);
-        operator.save(&roster)?;
-        let founders: Vec<_> = roster.current().cloned().collect();
-        let issue = |node| operator.issue(&roster, node, roster.era, founders.clone());
-        let tokens = founders.iter().map(issue).collect::<Result<_>>()?;
-        Ok((operator, tokens))
-    }
-
     /// Opens a folder that [`Operator::init`] made.
     pub fn open(dir: &Path) -> Result<Self> {
         ensure!(
@@ -157,6 +129,10 @@ impl Operator {
             "{} holds no operator's credentials; name the folder that `lanternpost cluster init` made with --operator",
             dir.display()
         );
+        Self::with_keys_in(dir)
+    }
+
+    fn with_keys_in(dir: &Path) -> Result<Self> {
         let credentials = Credentials::load(dir)?;
         Ok(Self { dir: dir.into(), tls: credentials.client_config(CONTROL_PROTOCOL)?, credentials })
     }
@@ -168,6 +144,10 @@ impl Operator {
     /// Needs the folder's [`lock`].
     fn save(&self, roster: &Roster) -> Result<()> {
         roster.save(&self.dir)?;
+        self.publish(roster)
+    }
+
+    fn publish(&self, roster: &Roster) -> Result<()> {
         let address = |node: &NodeInfo| NodeAddress { id: node.id, addr: node.addr.clone() };
         let nodes = roster.published().into_iter().map(address).collect();
         let file = ClusterFile {

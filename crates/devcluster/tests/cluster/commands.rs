@@ -225,6 +225,14 @@ fn dev_outlives_a_node_and_resumes_its_cluster() {
 }
 
 #[test]
+fn a_command_whose_reader_has_gone_does_its_work_quietly() {
+    let (shell, (_, pipe)) = (Shell::new(), std::io::pipe().unwrap());
+    let output = shell.command("cluster init a=node.invalid").stdout(pipe).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    shell.run("node join operator/a.token --dir a --no-run");
+}
+
+#[test]
 fn a_node_on_a_real_address_takes_no_faults() {
     let shell = Shell::new();
     shell.run("cluster init a=node.invalid");

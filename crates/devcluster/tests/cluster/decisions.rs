@@ -56,6 +56,21 @@ fn an_account_can_be_closed_by_its_id() {
 }
 
 #[test]
+fn a_node_logs_a_closing_and_a_reopening() {
+    let cluster = Cluster::new(1);
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let info = cluster.operator().accounts(1).unwrap().0.remove(0);
+    let logs = |change| {
+        let line = format!("an operator asks: {change}({:?})", info.account);
+        wait_until("it is logged", || cluster.log_tail(0).contains(&line));
+    };
+    cluster.operator().close_account(&info.name).unwrap();
+    logs("Close");
+    cluster.operator().reopen_account(&info.name).unwrap();
+    logs("Reopen");
+}
+
+#[test]
 fn a_name_that_spells_anothers_id_closes_only_its_own_account() {
     let cluster = Cluster::new(1);
     let _people = People::sign_up(&cluster.cluster_file(), 2);

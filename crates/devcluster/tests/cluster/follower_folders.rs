@@ -76,12 +76,18 @@ fn one_dead_follower_of_two_is_a_fault_until_it_is_retired_which_can_be_repeated
 }
 
 #[test]
-#[should_panic(expected = "the repeat is refused")]
-fn known_issue_a_copy_that_was_interrupted_can_be_repeated() {
+fn a_copy_that_was_interrupted_can_be_repeated() {
     let (cluster, shell) = (Cluster::new(1), Shell::new());
-    crate::founding::back_up(&cluster, &cluster.backup_dir());
-    // That is the command's first step.
-    fs::create_dir(shell.path("copied")).unwrap();
-    let copy = format!("cluster copy-backup {} copied", cluster.backup_dir().display());
-    assert!(shell.output(&copy).status.success(), "the repeat is refused");
+    let dir = cluster.backup_dir();
+    crate::founding::back_up(&cluster, &dir);
+    let copy = format!("cluster copy-backup {} copied", dir.display());
+    // The shards' files are copied in order of name, so others come before this one.
+    let names = fs::read_dir(&dir).unwrap().map(|file| file.unwrap().path());
+    let last = names.filter(|it| it.to_string_lossy().contains("/shard-")).max().unwrap();
+    fs::rename(&last, shell.path("aside")).unwrap();
+    shell.fails(&copy, "can't copy");
+    assert!(!shell.path("copied").exists());
+    fs::rename(shell.path("aside"), &last).unwrap();
+    assert!(shell.run(&copy).contains("is whole"));
+    assert_eq!(fs::read_dir(shell.path("")).unwrap().count(), 1);
 }

@@ -124,9 +124,7 @@ async fn obey(
 
 pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
     let start = |node: &mut Node, inquiry| {
-        if matches!(inquiry, Inquiry::Restrict(..) | Inquiry::Revoke(_)) {
-            tracing::info!("an operator asks: {inquiry:?}");
-        }
+        log_if_change(&inquiry);
         let (answer, answered) = oneshot::channel();
         node.inquire(inquiry, |result| drop(answer.send(result)));
         answered
@@ -139,4 +137,19 @@ pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<
             .push(answered.await.map_err(|_| anyhow!("the node has not joined the cluster yet"))?);
     }
     Ok(Reply::Outcomes(results, shared.settings.accounts))
+}
+
+fn log_if_change(inquiry: &Inquiry) {
+    match inquiry {
+        Inquiry::Restrict(..) | Inquiry::Revoke(_) => {
+            tracing::info!("an operator asks: {inquiry:?}")
+        }
+        Inquiry::Close(closures) => {
+            for Closure { account, signature, .. } in closures {
+                let change = if signature.is_some() { "Close" } else { "Reopen" };
+                tracing::info!("an operator asks: {change}({account:?})");
+            }
+        }
+        _ => {}
+    }
 }
