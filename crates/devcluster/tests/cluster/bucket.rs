@@ -1,91 +1,16 @@
-//! Files' pieces in a real S3 server, Garage, which the test starts on loopback.
+//! Files' pieces in a real S3 server.
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 
 use lanternpost_server::pieces::S3Settings;
 use lanternpost_wire::{Failure, Outage};
-use tempfile::TempDir;
 
 use crate::commands::free_addr;
 use crate::files::{flip_a_bit, pieces_in};
+use crate::s3_server::S3Server;
 use crate::uploader::Uploader;
 use crate::world::{Cluster, PATIENCE, wait_until};
-
-const KEY_ID: &str = "GK0123456789abcdef01234567";
-
-struct Garage {
-    dir: TempDir,
-    server: Option<Child>,
-    s3: S3Settings,
-}
-
-impl Garage {
-    fn new() -> Self {
-        let (dir, rpc, api) = (tempfile::tempdir().unwrap(), free_addr(), free_addr());
-        let [secret, rpc_secret] = [(); 2].map(|()| hex::encode(rand::random::<[u8; 32]>()));
-        let (place, credentials) = (dir.path().display(), dir.path().join("credentials"));
-        let settings = format!(
-            "metadata_dir = '{place}/meta'\ndata_dir = '{place}/data'\ndb_engine = 'sqlite'\n\
-             metadata_fsync = true\ndata_fsync = true\nreplication_factor = 1\n\
-             rpc_bind_addr = '{rpc}'\nrpc_public_addr = '{rpc}'\nrpc_secret = '{rpc_secret}'\n\
-             [s3_api]\ns3_region = 'garage'\napi_bind_addr = '{api}'\n"
-        );
-        fs::write(dir.path().join("garage.toml"), settings).unwrap();
-        fs::write(&credentials, format!("{KEY_ID}\r\n{secret}\r\n")).unwrap();
-        let (endpoint, region, bucket) = (format!("http://{api}"), "garage".into(), "files".into());
-        let mut garage = Self {
-            dir,
-            server: None,
-            s3: S3Settings { endpoint, region, bucket, credentials, skip_backups: false },
-        };
-        garage.start();
-        let node = garage.run("node id -q").unwrap();
-        for line in [
-            &format!("layout assign -z here -c 1G {}", &node[..16]),
-            "layout apply --version 1",
-            "bucket create files",
-            &format!("key import --yes {KEY_ID} {secret}"),
-            &format!("bucket allow --read --write files --key {KEY_ID}"),
-        ] {
-            garage.run(line).unwrap();
-        }
-        garage
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new("garage");
-        command.arg("-c").arg(self.dir.path().join("garage.toml")).args(line.split(' '));
-        command
-    }
-
-    fn run(&self, line: &str) -> Result<String, String> {
-        let output = self.command(line).output().unwrap();
-        let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
-    }
-
-    fn start(&mut self) {
-        self.server = Some(self.command("server").stderr(Stdio::null()).spawn().unwrap());
-        let api = self.s3.endpoint.trim_start_matches("http://");
-        wait_until("Garage serves", || {
-            std::net::TcpStream::connect(api).is_ok() && self.run("status").is_ok()
-        });
-    }
-
-    fn kill(&mut self) {
-        if let Some(mut server) = self.server.take() {
-            server.kill().and_then(|()| server.wait()).unwrap();
-        }
-    }
-}
-
-impl Drop for Garage {
-    fn drop(&mut self) {
-        self.kill();
-    }
-}
 
 pub fn restart_with(cluster: &mut Cluster, nodes: &[usize], s3: &S3Settings) {
     for &node in nodes {
@@ -102,23 +27,33 @@ fn blames_bucket(result: Result<(), Failure>) -> bool {
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn files_move_to_garage_and_outlast_its_death_and_a_restore() {
-    let (mut garage, mut cluster) = (Garage::new(), Cluster::new(3));
-    garage.s3.skip_backups = true;
+    move_files_to(S3Server::garage());
+}
+
+#[test]
+#[ignore = "it needs the program `minio`, which .ci/run installs"]
+fn files_move_to_minio_and_outlast_its_death_and_a_restore() {
+    move_files_to(S3Server::minio());
+}
+
+fn move_files_to(mut server: S3Server) {
+    let mut cluster = Cluster::new(3);
+    server.s3.skip_backups = true;
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();
-    restart_with(&mut cluster, &[0, 1, 2], &garage.s3);
+    restart_with(&mut cluster, &[0, 1, 2], &server.s3);
     cluster.wait_ready(PATIENCE).unwrap();
     uploader.send(&cluster, 1).unwrap();
     cluster.wait_settled(PATIENCE).unwrap();
     let on_disks = Vec::from_iter(cluster.nodes().iter().flat_map(|node| pieces_in(&node.data)));
     assert_eq!(on_disks, Vec::<PathBuf>::new());
 
-    garage.kill();
+    server.kill();
     assert!(
         blames_bucket(uploader.send(&cluster, 0)) && blames_bucket(uploader.check(&cluster, 0))
     );
     uploader.say(&cluster, 0, None);
-    garage.start();
+    server.start();
     uploader.send(&cluster, 2).unwrap();
 
     cluster.follow(PATIENCE).unwrap();
@@ -129,23 +64,23 @@ fn files_move_to_garage_and_outlast_its_death_and_a_restore() {
     restart_with(
         &mut cluster,
         &new,
-        &S3Settings { bucket: "mistyped".into(), ..garage.s3.clone() },
+        &S3Settings { bucket: "mistyped".into(), ..server.s3.clone() },
     );
     assert!(blames_bucket(uploader.check(&cluster, new[0])));
-    restart_with(&mut cluster, &new, &garage.s3);
+    restart_with(&mut cluster, &new, &server.s3);
     uploader.check(&cluster, new[0]).unwrap();
 }
 
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn an_abandoned_upload_is_deleted_from_garage() {
-    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    let (garage, mut cluster) = (S3Server::garage(), Cluster::new(1));
     restart_with(&mut cluster, &[0], &garage.s3);
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.upload(&cluster, 0).unwrap();
     uploader.send(&cluster, 0).unwrap();
     let holds = |count| {
-        let info = garage.run("bucket info files").unwrap();
+        let info = garage.ask_garage("bucket info files").unwrap();
         info.lines().any(|line| line.split_whitespace().eq(["Objects:", count]))
     };
     wait_until("Garage has counted the pieces", || holds("4"));
@@ -157,7 +92,7 @@ fn an_abandoned_upload_is_deleted_from_garage() {
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
-    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    let (garage, mut cluster) = (S3Server::garage(), Cluster::new(1));
     restart_with(&mut cluster, &[0], &garage.s3);
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();
@@ -209,7 +144,7 @@ fn a_node_does_not_start_without_the_buckets_credentials() {
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn a_backup_brings_back_files_that_were_lost_with_their_bucket() {
-    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    let (garage, mut cluster) = (S3Server::garage(), Cluster::new(1));
     restart_with(&mut cluster, &[0], &garage.s3);
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();
@@ -224,7 +159,7 @@ fn a_backup_brings_back_files_that_were_lost_with_their_bucket() {
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn a_running_follower_copies_the_bucket_once_it_is_no_longer_skipped() {
-    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    let (garage, mut cluster) = (S3Server::garage(), Cluster::new(1));
     restart_with(&mut cluster, &[0], &S3Settings { skip_backups: true, ..garage.s3.clone() });
     Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
     cluster.follow(PATIENCE).unwrap();
@@ -238,7 +173,7 @@ fn a_running_follower_copies_the_bucket_once_it_is_no_longer_skipped() {
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn a_node_is_removed_only_once_its_files_are_in_the_other_nodes_garage() {
     let (garages, mut cluster) = (
-        [(); 2].map(|()| Garage::new()),
+        [(); 2].map(|()| S3Server::garage()),
         Cluster::with(1, |options| {
             (options.replicas, options.tuning.copy_bytes_per_s) = (1, 2 << 20);
         }),
@@ -257,7 +192,7 @@ fn a_node_is_removed_only_once_its_files_are_in_the_other_nodes_garage() {
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 #[should_panic(expected = "the status is silent")]
 fn known_issue_the_status_tells_that_garage_is_dead() {
-    let (mut garage, mut cluster) = (Garage::new(), Cluster::with(1, |it| it.replicas = 1));
+    let (mut garage, mut cluster) = (S3Server::garage(), Cluster::with(1, |it| it.replicas = 1));
     restart_with(&mut cluster, &[0], &garage.s3);
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();

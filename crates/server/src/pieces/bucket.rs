@@ -2,19 +2,18 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use lanternpost_crypto::Hash;
 use lanternpost_files::{Bucket, PieceName};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::aws::AmazonS3;
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStoreExt, RetryConfig, StaticCredentialProvider};
+use object_store::{Error, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
+
+use crate::s3::{Access, AccessKey, cluster_prefix, unless_absent};
 
 /// A node's settings under `[files.s3]`. Nothing is taken from the environment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,84 +41,19 @@ pub(crate) struct S3Bucket {
     address: Hash,
 }
 
-/// Gives the store a client that talks only to the endpoint, with no redirects and no proxy.
-#[derive(Debug)]
-struct Direct(reqwest::Client);
-
-impl HttpConnector for Direct {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
-    }
-}
-
-fn direct() -> Result<Direct> {
-    let tls = rustls::ClientConfig::clone(&lanternpost_dial::tunnel::WEB);
-    let client = reqwest::Client::builder()
-        .tls_backend_preconfigured(tls)
-        .redirect(reqwest::redirect::Policy::none())
-        .no_proxy()
-        .http1_only()
-        .connect_timeout(Duration::from_secs(3));
-    Ok(Direct(client.build()?))
-}
-
-fn read_credentials(path: &std::path::Path) -> Result<AwsCredential> {
-    match Vec::from_iter(crate::files::read_text(path)?.split_whitespace())[..] {
-        [id, secret] => {
-            Ok(AwsCredential { key_id: id.into(), secret_key: secret.into(), token: None })
-        }
-        _ => bail!(
-            "{} must hold an access key's id on one line, and its secret on the next",
-            path.display()
-        ),
-    }
-}
-
 impl S3Bucket {
-    /// Makes no request. Objects' names begin with a digest of the cluster's key, which outlasts a
-    /// restore, so that two clusters never touch each other's.
+    /// Makes no request.
     pub fn open(settings: &S3Settings, cluster_key: &[u8]) -> Result<Self> {
-        let url = reqwest::Url::parse(settings.endpoint.trim()).ok();
-        let url = url.filter(|url| ["https", "http"].contains(&url.scheme()));
-        let url =
-            url.context("`files.s3.endpoint` must be a URL, such as https://s3.example.com")?;
-        let is_plain = |name: &String| {
-            !name.is_empty()
-                && name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
-        };
-        ensure!(
-            [&settings.bucket, &settings.region].into_iter().all(is_plain),
-            "`files.s3.bucket` and `files.s3.region` must be names of letters, digits, dots and dashes"
-        );
-        // Without these, the library would ask the cloud's metadata address for some.
-        let credentials = StaticCredentialProvider::new(read_credentials(&settings.credentials)?);
-        let store = AmazonS3Builder::new()
-            .with_credentials(Arc::new(credentials))
-            .with_endpoint(url)
-            .with_region(&settings.region)
-            .with_bucket_name(&settings.bucket)
-            .with_http_connector(direct()?)
-            // A bucket with Object Lock takes no object without one.
-            .with_checksum_algorithm(Checksum::SHA256)
-            .with_disable_bulk_delete(true)
-            .with_retry(RetryConfig { max_retries: 2, ..Default::default() })
-            .build()?;
-        let digest = Hash::of("lanternpost 1 bucket prefix", &[cluster_key]);
+        let S3Settings { endpoint, region, bucket, credentials, .. } = settings.clone();
+        let access = Access { endpoint, region, bucket, key: AccessKey::read(&credentials)? };
+        let store = access.client().context("can't use `files.s3`")?;
         let place = [settings.endpoint.trim().as_bytes(), settings.bucket.as_bytes()];
         let address = Hash::of("lanternpost 1 bucket address", &place);
-        Ok(Self { store, address, prefix: format!("lanternpost-{digest:.16}") })
+        Ok(Self { store, address, prefix: cluster_prefix(cluster_key) })
     }
 
     fn path(&self, name: PieceName) -> Path {
         format!("{}/{}", self.prefix, name.path()).into()
-    }
-}
-
-/// A 404 may also be a proxy's, or be about the bucket. Neither is a sign that a piece is lost.
-fn unless_absent<T>(result: object_store::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => Ok(None),
-        result => result.map(Some).map_err(io::Error::other),
     }
 }
 
