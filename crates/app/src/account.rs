@@ -50,7 +50,8 @@ impl App {
         let offer =
             Ask::Link { name: bare(&link.name), label: self.use_cluster(link.joining).await? };
         let offer = ask!(self.device, offer, Reply::Linking(offer) => offer).await?;
-        out.emit(Line::Linking { device: offer.device, code: offer.code }).await?;
+        let check_code = crate::pending::check_code(offer.device);
+        out.emit(Line::Linking { device: offer.device, code: offer.code, check_code }).await?;
         if link.no_wait {
             return Ok(Outcome::Done);
         }
@@ -165,7 +166,7 @@ impl App {
         let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
         let (id, act): (_, fn(ProposalId) -> Ask) = match command {
             ProposalCommand::List => {
-                let all = list().await?;
+                let all = self.proposals().await?;
                 self.forget_spared(out).await;
                 self.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
                 return out.finish(all.into_iter().map(|it| Line::Proposal(it.into()))).await;
@@ -188,7 +189,13 @@ impl App {
         } else {
             self.forget_spared(out).await;
         }
-        let outcome = self.change(act(id), out).await;
+        let mut outcome = self.change(act(id), out).await;
+        if declines
+            && matches!(outcome, Err(Error::Refused(_)))
+            && self.dismiss(id).await == Ok(true)
+        {
+            outcome = out.finish([Line::Change { status: Progress::Done, proposal: None }]).await;
+        }
         if declines && outcome.is_ok() {
             self.forget_spared(out).await;
         }

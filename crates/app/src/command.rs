@@ -68,6 +68,11 @@ pub enum Command {
         /// @name, or a group's name or id
         #[arg(long, value_name = "CHAT")]
         to: String,
+        // As for `send`.
+        /// Leave in a photo or a video where it was made
+        #[arg(long)]
+        #[serde(default)]
+        keep_location: bool,
         /// A page gives the same one each time that its user tries again.
         #[arg(skip)]
         key: Option<String>,
@@ -433,6 +438,9 @@ pub enum GroupCommand {
         name: String,
         #[arg(value_name = "@NAME")]
         people: Vec<String>,
+        /// A page gives the same one each time that its user tries again.
+        #[arg(skip)]
+        key: Option<String>,
     },
     /// Add people, who read from here on
     Add(Members),
@@ -598,7 +606,7 @@ pub enum ProposalCommand {
     List,
     /// Sign one
     Sign { id: String },
-    /// Drop one. A device cannot decline its own removal
+    /// Drop one, or dismiss here one that a removed device asks for
     Decline { id: String },
 }
 

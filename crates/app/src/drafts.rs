@@ -50,6 +50,7 @@ impl App {
             Row::read::<Drafts>(&self.device, ROW).await?.1
         {
             let reply_to = self.quote(&mut index, &chat, reply_to).await;
+            let is_edit_typed = matches!(edit, Some((_, Some(_))));
             let edit = match edit {
                 Some((at, typed)) => {
                     // What was typed is mostly the message's text, so it goes when that is deleted.
@@ -61,7 +62,7 @@ impl App {
                 }
                 None => None,
             };
-            out.emit(Line::Draft { chat, text, reply_to, edit }).await?;
+            out.emit(Line::Draft { chat, text, reply_to, edit, is_edit_typed }).await?;
         }
         Ok(Outcome::Done)
     }

@@ -8,7 +8,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_wire::{MAX_MUTED_CHATS, to_bytes};
 
 use crate::device::{ask, ask_chat};
-use crate::index::{Index, Row, Settings, Walk};
+use crate::index::{Index, Row, Settings, View, Walk};
 use crate::note::{Flag, Setting};
 use crate::people::after_acting;
 use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
@@ -18,29 +18,34 @@ const TOLD: &[u8] = b"mutes told";
 
 impl Flags {
     /// A new message brings a conversation out of the archive. If it is muted, only a mention
-    /// or the user's own message does, the latest of which is from `heeded_ms`.
-    pub(crate) fn of(chat: ChatId, last_at_ms: u64, heeded_ms: u64, settings: &Settings) -> Self {
+    /// or the user's own message does. `is_heeded` says that one has.
+    pub(crate) fn of(chat: ChatId, last_at_ms: u64, is_heeded: bool, settings: &Settings) -> Self {
         let since_ms = |flag| settings.flagged_ms(flag, chat);
         let [muted, pinned] = [Flag::Muted, Flag::Pinned].map(|it| since_ms(it).is_some());
-        let news_ms = if muted { heeded_ms } else { last_at_ms };
-        let archived = since_ms(Flag::Archived).is_some_and(|ms| news_ms <= ms);
-        Self { muted, pinned, archived }
+        let is_quiet = |ms| !is_heeded && (muted || last_at_ms <= ms);
+        Self { muted, pinned, archived: since_ms(Flag::Archived).is_some_and(is_quiet) }
     }
 }
 
-/// When the account last wrote or was mentioned in a muted conversation, since it archived that.
-pub(crate) async fn heeded_ms(index: &Index, mut walk: Walk) -> Result<Option<u64>, Error> {
-    let since_ms = |flag| index.settings().flagged_ms(flag, walk.chat);
-    let Some(archived_ms) = since_ms(Flag::Muted).and(since_ms(Flag::Archived)) else {
-        return Ok(None);
+/// Whether a message has brought an archived conversation back. Each is judged as it was when it
+/// came, so that no later edit, deletion or block puts the conversation away again.
+pub(crate) async fn is_heeded(index: &Index, mut walk: Walk) -> Result<bool, Error> {
+    let (settings, chat) = (index.settings(), walk.chat);
+    let Some(archived_ms) = settings.flagged_ms(Flag::Archived, chat) else { return Ok(false) };
+    let is_muted = settings.flagged_ms(Flag::Muted, chat).is_some();
+    let was_shown = |post: View<'_>| {
+        let blocked_ms = || settings.people.get(&post.author().account)?.version.date_ms();
+        !index.hides(post) || blocked_ms().is_some_and(|ms| post.at_ms() < ms)
+    };
+    let counts = |it: View<'_>| {
+        index.is_own(it) || was_shown(it) && (!is_muted || index.has_mentioned_me(it))
     };
     while let Some(page) = walk.next(index).await? {
-        let is_heeded = |it| index.is_own(it) || index.mentions_me(it) && !index.hides(it);
-        if let Some(post) = page.posts().rfind(|it| is_heeded(*it) || it.at_ms() <= archived_ms) {
-            return Ok(Some(post.at_ms()).filter(|at_ms| *at_ms > archived_ms));
+        if let Some(post) = page.posts().rfind(|it| it.at_ms() <= archived_ms || counts(*it)) {
+            return Ok(post.at_ms() > archived_ms);
         }
     }
-    Ok(None)
+    Ok(false)
 }
 
 fn muted(settings: &Settings) -> impl Iterator<Item = ChatId> {

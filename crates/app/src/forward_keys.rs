@@ -1,5 +1,5 @@
-//! The key of each forward that the page has tried without learning its fate, so that another try
-//! makes no second copy.
+//! The key of each forward and each new group that was tried without learning its fate, so that
+//! another try makes no second one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -23,6 +23,16 @@ impl App {
         key: Option<String>,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        let kept = self.keep_retry_key(copy, key).await?;
+        out.finish(kept.map(|key| Line::ForwardKey { key })).await
+    }
+
+    /// Gives the key of what `copy` describes, which is `key` if it has none. Without `key`, forgets it.
+    pub(crate) async fn keep_retry_key(
+        &self,
+        copy: &str,
+        key: Option<String>,
+    ) -> Result<Option<String>, Error> {
         let (copy, now) = (Hash::of("lanternpost forward", &[copy.as_bytes()]), system_time());
         let keep = |all: &mut Keys| {
             all.retain(|it, (_, at)| {
@@ -31,7 +41,6 @@ impl App {
             });
             Ok(key.clone().map(|key| all.entry(copy).or_insert((key, now)).0.clone()))
         };
-        let kept = Row::update(&self.device, ROW, keep).await?;
-        out.finish(kept.map(|key| Line::ForwardKey { key })).await
+        Row::update(&self.device, ROW, keep).await
     }
 }

@@ -7,6 +7,7 @@ use lanternpost_client::{
     ChatCommand, ChatId, ChatMember, ChatRef, ChatReply, Command as Ask, Error, GroupAct,
     GroupEvent, Person, Reply,
 };
+use lanternpost_crypto::Hash;
 use lanternpost_platform::{Instant, sleep};
 
 use crate::account::{bare, progress};
@@ -28,10 +29,9 @@ impl App {
     ) -> Result<Outcome, Error> {
         let mut members = None;
         let command = match command {
-            GroupCommand::Create { name, people } => ChatCommand::CreateGroup {
-                title: visible(name)?,
-                people: self.checked(&people).await?,
-            },
+            GroupCommand::Create { name, people, key } => {
+                return self.create_group(visible(name)?, &people, key, out).await;
+            }
             GroupCommand::Add(it) => {
                 let people = self.checked(&it.people).await?;
                 ChatCommand::AddToGroup { chat: self.destination(&it.chat).await?, people }
@@ -91,6 +91,42 @@ impl App {
             status => progress(status?),
         };
         out.emit(Line::Group { chat, status: Some(status) }).await?;
+        Ok(outcome)
+    }
+
+    /// Repeating a creation whose fate is unknown finishes it, and makes no second group.
+    async fn create_group(
+        &self,
+        title: String,
+        names: &[String],
+        key: Option<String>,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let (people, me) = (self.checked(names).await?, self.me().await?.account);
+        let invited = BTreeSet::from_iter(names.iter().map(|it| plain(it)));
+        let terms = serde_json::json!({"group": title.trim(), "people": invited}).to_string();
+        let nonce_of = |key: &str| {
+            let hash = Hash::of("lanternpost group nonce", &[key.as_bytes(), terms.as_bytes()]);
+            std::array::from_fn(|at| hash.0[at])
+        };
+        let fresh = key.unwrap_or_else(|| rand::random::<u128>().to_string());
+        let kept = self.keep_retry_key(&terms, Some(fresh.clone())).await?;
+        let mut nonce = nonce_of(kept.as_ref().unwrap_or(&fresh));
+        let earlier = ChatCommand::Info(ChatId::group(&me, &nonce).into());
+        // Whoever has left that group, or seen it renamed, means a new one.
+        if ask_chat!(self.device, earlier => Info)
+            .await
+            .is_ok_and(|it| it.left || !it.former_titles.is_empty())
+        {
+            self.keep_retry_key(&terms, None).await?;
+            self.keep_retry_key(&terms, Some(fresh.clone())).await?;
+            nonce = nonce_of(&fresh);
+        }
+        let create = ChatCommand::CreateGroupOnce { title, people, nonce };
+        let made = self.device.change(Ask::Chat(create)).await?;
+        let line = Line::Group { chat: ChatId::group(&me, &nonce), status: None };
+        let outcome = out.finish([line.backed_up(made.backed_up)]).await?;
+        self.keep_retry_key(&terms, None).await.ok();
         Ok(outcome)
     }
 

@@ -27,6 +27,7 @@ mod alone;
 mod command;
 mod cursor;
 mod device;
+mod dismissed;
 mod display_name;
 mod drafts;
 mod entrusting;
@@ -215,7 +216,10 @@ impl App {
             }
             #[cfg(not(target_family = "wasm"))]
             Command::Download { message, to } => self.download(message, to, out).await,
-            Command::Forward { message, to, key } => self.forward(message, to, key, out).await,
+            Command::Forward { message, to, keep_location, key } => {
+                let send = Send { chat: to, keep_location, key, ..Send::default() };
+                self.forward(message, send, out).await
+            }
             Command::Send(send) => for_scripts(|| self.send(send, out)).await,
             Command::Reply { to, text } => self.amend(to, sending::Amend::Reply(text), out).await,
             Command::React { to, emoji } => self.amend(to, sending::Amend::React(emoji), out).await,

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use lanternpost_client::{
-    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupEventStatus, HeldFor, MessageId,
-    Preview, PreviewKeys, Wakeup,
+    Attachment, ChangeInfo, ChatId, ChatMember, FileInfo, GroupAct, GroupEventStatus, HeldFor,
+    Mention, MessageId, Preview, PreviewKeys, Wakeup,
 };
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
@@ -56,6 +56,7 @@ pub enum Line {
     Linking {
         device: DeviceId,
         code: String,
+        check_code: String,
     },
     Recovered {
         account: AccountId,
@@ -139,6 +140,8 @@ pub enum Line {
         text: String,
         reply_to: Option<Quote>,
         edit: Option<(Quote, String)>,
+        /// Whether the edit's text differs from the message's own.
+        is_edit_typed: bool,
     },
     Event(Event),
     /// The line of a change that the backup may lack.
@@ -224,6 +227,10 @@ pub enum Event {
     },
     Warning {
         message: String,
+    },
+    /// Tells a page that the device could not store something. It comes again with each failure.
+    StorageFailed {
+        cause: String,
     },
 }
 
@@ -323,6 +330,16 @@ pub struct Proposal {
     pub change: String,
     pub signed_by: Vec<DeviceId>,
     pub needs: u8,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removes: Vec<DeviceId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub check_code: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_signers: Vec<DeviceId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub barred_signers: Vec<DeviceId>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub from_outside: bool,
     #[serde(flatten)]
     pub waiting: Waiting,
 }
@@ -429,6 +446,8 @@ pub struct Shown {
     pub edited: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub mentions_me: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mentions: Vec<Mention>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<Quote>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -605,9 +624,25 @@ impl From<lanternpost_client::Sent> for Sent {
 
 impl From<lanternpost_client::ProposalInfo> for Proposal {
     fn from(info: lanternpost_client::ProposalInfo) -> Self {
-        let waiting = Waiting::from(&info);
-        let (change, signed_by) = (info.change.to_string(), info.signed_by);
-        Self { proposal: info.proposal, change, signed_by, needs: info.needs, waiting }
+        let (removes, check_code) = match &info.change {
+            ChangeInfo::Remove(devices) => (devices.clone(), None),
+            ChangeInfo::Add { device, .. } => {
+                (Vec::new(), Some(crate::pending::check_code(*device)))
+            }
+            _ => (Vec::new(), None),
+        };
+        Self {
+            proposal: info.proposal,
+            change: info.change.to_string(),
+            needs: info.needs,
+            removes,
+            check_code,
+            waiting: Waiting::from(&info),
+            from_outside: info.is_from_outside(),
+            signed_by: info.signed_by,
+            removed_signers: info.removed_signers,
+            barred_signers: info.barred_signers,
+        }
     }
 }
 

@@ -118,7 +118,7 @@ impl News<'_> {
     }
 
     async fn proposals(&self) -> Result<Vec<ProposalInfo>, Error> {
-        self.wait(ask!(self.app.device, Ask::Proposals, Reply::Proposals(all) => all)).await
+        self.wait(self.app.proposals()).await
     }
 
     async fn tell_proposals(&self, mut all: Vec<ProposalInfo>) -> Result<(), Error> {

@@ -57,7 +57,11 @@ fn failure(error: &Error) -> String {
         Error::Disk { .. } => Some("disk"),
         _ => None,
     };
-    let (exit, error) = (Outcome::from(error) as u8, error.to_string());
+    let exit = Outcome::from(error) as u8;
+    let error = match error {
+        Error::Disk { cause, .. } => format!("this device's storage failed: {cause}"),
+        error => error.to_string(),
+    };
     serde_json::json!({"exit": exit, "error": error, "cause": cause}).to_string() + "\n"
 }
 

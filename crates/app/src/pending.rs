@@ -8,8 +8,30 @@ const HOUR_MS: u64 = 3_600_000;
 
 impl From<&ProposalInfo> for Waiting {
     fn from(info: &ProposalInfo) -> Self {
-        Self { barred: info.bars, wait_ms: info.wait_ms, advice: explain(info) + &exclude(info) }
+        let advice = caution(info) + &explain(info) + &exclude(info);
+        Self { barred: info.bars, wait_ms: info.wait_ms, advice }
     }
+}
+
+/// A request of a thief's would otherwise look like any other.
+fn caution(info: &ProposalInfo) -> String {
+    if !info.is_from_outside() {
+        return String::new();
+    }
+    let standing = match (&info.removed_signers[..], &info.barred_signers[..]) {
+        (_, []) => "removed",
+        ([], _) => "barred",
+        _ => "removed or barred",
+    };
+    format!(
+        "This comes from a {standing} device, which a thief may have. Sign it only if you asked for it there. "
+    )
+}
+
+/// What a device that waits to be linked shows, and so does each device that is asked to sign for it.
+pub(crate) fn check_code(device: DeviceId) -> String {
+    let digits = device.to_string();
+    [0, 5, 10, 15].map(|at| &digits[at..at + 5]).join(" ")
 }
 
 /// Without this, someone who has signed on a second device could not tell why that changed nothing.
@@ -54,7 +76,7 @@ fn explain(info: &ProposalInfo) -> String {
                 ),
             };
             format!(
-                "{barred} The cluster has lost data since {} signed, so run `lanternpost sync` there. The removal is final {then}. To finish it now, {shares}.",
+                "{barred} The cluster has lost data since {} signed, so connect there (`lanternpost sync`). The removal is final {then}. To finish it now, {shares}.",
                 short_ids(&info.must_connect).join(" and ")
             )
         }
@@ -101,10 +123,12 @@ mod tests {
             wait_ms: Some(72 * HOUR_MS),
             non_voters: Vec::new(),
             must_connect: vec![first],
+            removed_signers: Vec::new(),
+            barred_signers: Vec::new(),
         };
         let advice = Waiting::from(&info).advice;
         assert!(
-            advice.contains("since abababab signed, so run `lanternpost sync` there"),
+            advice.contains("since abababab signed, so connect there (`lanternpost sync`)"),
             "{advice}"
         );
         assert!(advice.contains("final then, or else in 72 hours"), "{advice}");
@@ -123,6 +147,8 @@ mod tests {
                 wait_ms: None,
                 non_voters,
                 must_connect: Vec::new(),
+                removed_signers: Vec::new(),
+                barred_signers: Vec::new(),
             };
             Waiting::from(&info).advice
         };

@@ -63,6 +63,10 @@ impl App {
             false => return Err(self.why_settings_lag().await?),
         };
         let standing = self.restand((account, &name), now, wanted).await?;
+        if now == Some(ContactStatus::Blocked) && standing != ContactStatus::Blocked {
+            let message = format!("you had blocked @{name}, and this has ended the block");
+            out.emit(crate::Event::Warning { message }).await?;
+        }
         let line = Line::Person { name, account, standing, safety_number: None };
         out.finish([line.backed_up(self.back_up_settings().await?)]).await
     }

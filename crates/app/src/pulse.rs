@@ -33,6 +33,8 @@ pub(crate) struct Pulse {
     pub is_withheld: bool,
     /// The latest warnings, oldest first, each with a number that tells it from a repetition.
     pub warnings: Vec<(u64, String)>,
+    /// The latest warning that the device's storage has failed, and its bare cause.
+    pub storage_failure: Option<(String, String)>,
 }
 
 impl Pulse {
@@ -73,6 +75,9 @@ impl Pulse {
                 self.has_synced &= !warning.is_suspension();
                 let text = warning.to_string();
                 self.is_withheld |= *warning == Warning::Failed(Error::Quarantined);
+                if let Warning::Failed(Error::Disk { cause, .. }) = warning {
+                    self.storage_failure = Some((text.clone(), cause.clone()));
+                }
                 self.warnings.retain(|(_, earlier)| *earlier != text);
                 self.warnings.push((rand::random(), text));
                 self.warnings.drain(..self.warnings.len().saturating_sub(MOST_WARNINGS));

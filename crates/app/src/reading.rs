@@ -9,7 +9,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
-use crate::flags::heeded_ms;
+use crate::flags::is_heeded;
 use crate::held::despite_held;
 use crate::index::{Index, Seen, Walk};
 use crate::names::{Circle, Welcome};
@@ -298,9 +298,9 @@ impl App {
             let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
             let walk = Walk::newest_first(info.chat).begun(index).await?;
             let unread = unread(index, walk.clone(), &marks).await?;
-            let heeded_ms = heeded_ms(index, walk.clone()).await?.unwrap_or(0);
+            let is_heeded = is_heeded(index, walk.clone()).await?;
             let mut chat = summarise(index, walk, me, info, unread, request).await?;
-            chat.flags = Flags::of(chat.chat, chat.last_at_ms, heeded_ms, settings);
+            chat.flags = Flags::of(chat.chat, chat.last_at_ms, is_heeded, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }

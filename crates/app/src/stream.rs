@@ -301,9 +301,7 @@ impl App {
         loop {
             match self.telling_stances(self.emit_changes(out)).await {
                 // A commit that fails takes every open command with it, but what is stored can still be read.
-                Err(error @ Error::Disk { .. }) => {
-                    out.emit(Event::Warning { message: error.to_string() }).await?;
-                }
+                Err(Error::Disk { cause, .. }) => out.emit(Event::StorageFailed { cause }).await?,
                 ended => return ended,
             }
             sleep(crate::sending::RETRY_PAUSE).await;
@@ -743,6 +741,7 @@ impl<'a> Reader<'a> {
             // If its key has been repaired since, the text comes at a later position.
             shown.body = Body::Event(Placeholder::Unreadable);
             (shown.reply_to, shown.file, shown.mentions_me) = (None, None, false);
+            shown.mentions.clear();
         }
         (shown.position, shown.title) = (position, Some(self.title(chat).await?));
         Ok(Some(shown.into()))

@@ -239,8 +239,10 @@ async fn a_forward_counts_the_lost_time_of_its_sync() {
         is_repair: false,
     };
     let message = MessageRef { chat: TEAM.to_string(), id: hello.id.to_string() };
-    let (forward, began) =
-        (Command::Forward { message, to: TEAM.to_string(), key: None }, Instant::now());
+    let (forward, began) = (
+        Command::Forward { message, to: TEAM.to_string(), keep_location: false, key: None },
+        Instant::now(),
+    );
     let (outcome, _) = run(forward, move |command| match command {
         Ask::Sync => Err(Error::NotCurrent),
         Ask::Chat(ChatCommand::SendNew { .. }) => Err(Error::Unreachable),

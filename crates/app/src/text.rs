@@ -143,9 +143,10 @@ impl Display for Line {
             Self::PushKey { key } | Self::ForwardKey { key } => f.write_str(key),
             Self::Notification(it) => write!(f, "{}: {}", Safe(&it.title), Safe(&it.body)),
             Self::Kit { kit } => f.write_str(kit),
-            Self::Linking { code, .. } => {
+            Self::Linking { code, check_code, .. } => {
                 write!(f, "On a device that is already linked, run:\n\n")?;
-                writeln!(f, "  lanternpost device approve {code}")
+                writeln!(f, "  lanternpost device approve {code}\n")?;
+                writeln!(f, "If a second device must sign, it shows the check code {check_code}.")
             }
             Self::Recovered { name, device, status, .. } => {
                 write!(f, "Recovered @{} on device {device:.8}. {status}", Safe(name))
@@ -296,6 +297,7 @@ impl Display for Event {
             }
             Self::Released { chat } => write!(f, "nothing in {chat} is held back any more"),
             Self::Changed { .. } => f.write_str("changed"),
+            Self::StorageFailed { cause } => write!(f, "the storage failed: {}", Safe(cause)),
             Self::Progress { messages } => write!(f, "catching up: {messages} messages so far"),
             Self::Transfer { done, total } => write!(f, "{} of {}", Size(*done), Size(*total)),
             Self::Warning { message } => write!(f, "warning: {}", Safe(message)),
@@ -404,6 +406,9 @@ impl Display for Proposal {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (change, by) = (Safe(&self.change), short(&self.signed_by));
         write!(f, "{:.12}  {change} (signed by {by}; needs {} more)", self.proposal, self.needs)?;
+        if let Some(code) = &self.check_code {
+            write!(f, "\n  Sign only if your new device shows the check code {code}.")?;
+        }
         write!(f, "\n  {}", self.waiting.advice)
     }
 }
@@ -492,6 +497,7 @@ mod tests {
             at_ms: 0,
             edited,
             mentions_me: false,
+            mentions: Vec::new(),
             reply_to,
             reactions,
             position,

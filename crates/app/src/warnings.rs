@@ -84,6 +84,12 @@ impl App {
             new.retain(|it| !reasons.contains(it));
             new.extend(reasons);
         }
+        let line = |message| match &pulse.storage_failure {
+            Some((text, cause)) if *text == message => {
+                Event::StorageFailed { cause: cause.clone() }.into()
+            }
+            _ => line(message),
+        };
         out.finish(new.into_iter().map(line)).await.map(drop)
     }
 

@@ -434,6 +434,18 @@ pub struct ProposalInfo {
     /// Those that signed a removal before the cluster lost data. Their signatures bar its targets, but
     /// help to make it final only once they have connected again.
     pub must_connect: Vec<DeviceId>,
+    /// Signers that have been removed. Such a device keeps a vote for three days, and may be a thief's.
+    pub removed_signers: Vec<DeviceId>,
+    /// Signers that are barred until their own removal is settled.
+    pub barred_signers: Vec<DeviceId>,
+}
+
+impl ProposalInfo {
+    /// Whether no device in good standing has signed it.
+    pub fn is_from_outside(&self) -> bool {
+        let outsiders = self.removed_signers.len() + self.barred_signers.len();
+        outsiders > 0 && outsiders == self.signed_by.len()
+    }
 }
 
 /// A change that was made.

@@ -69,6 +69,7 @@ impl Wait {
                 ChatCommand::AddToGroup { .. }
                 | ChatCommand::AppointAdmins { .. }
                 | ChatCommand::CreateGroup { .. }
+                | ChatCommand::CreateGroupOnce { .. }
                 | ChatCommand::DemoteAdmins { .. }
                 | ChatCommand::HandOver { .. }
                 | ChatCommand::LeaveGroup(_)

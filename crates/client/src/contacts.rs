@@ -30,6 +30,8 @@ pub(crate) struct Contacts {
     pub(crate) queue: BTreeSet<(u64, Lookup)>,
     /// Names that the cluster says belong to an account whose first fact has yet to prove it.
     pub(crate) unproven: BTreeMap<AccountId, Vec<String>>,
+    /// The conversations that were described without an account's name, which changes them when it comes.
+    pub(crate) unnamed_in: BTreeMap<AccountId, BTreeSet<lanternpost_wire::ChatId>>,
     pub(crate) wake_ms: Option<u64>,
 }
 

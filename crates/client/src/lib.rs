@@ -51,7 +51,7 @@ pub use io::{Input, LinkId, Output};
 pub use lanternpost_crypto::Secret;
 pub use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 pub use lanternpost_wire::{ClusterFile, Subscription, Wakeup};
-pub use mention::mentions;
+pub use mention::{Mention, mentions, mentions_in};
 pub use pool::JournalPool;
 pub use runtime::{ByteStream, Client, Opening, Options, Pending, StorageOptions, Transport};
 #[cfg(feature = "testing")]

@@ -1,20 +1,66 @@
 //! Mentions. One is just `@name` in a text, so any program can write it, and it needs no format.
 
-use lanternpost_identity::is_valid_name;
+use lanternpost_identity::{MAX_NAME_BYTES, is_valid_name};
+use serde::Serialize;
 
 /// These begin a part of a link, although their last marks often end one.
 const OPENERS: [&str; 3] = ["/?", "=\"", "='"];
 
+/// The invisible word joiner. After a name, it says that the marks before it belong to that name.
+const END_OF_NAME: char = '\u{2060}';
+
+/// Where a text mentions a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Mention {
+    /// In lower case. No account need have it.
+    pub name: String,
+    /// How many of the text's characters come before the `@`.
+    pub start: usize,
+    /// How many come before the name's end.
+    pub end: usize,
+}
+
 /// Whether `text` mentions the account with this name. An e-mail address or a link mentions no one.
 pub fn mentions(text: &str, name: &str) -> bool {
-    words(text).any(|word| {
-        let parts = word.split_at_checked(name.len());
-        parts.is_some_and(|(it, rest)| it.eq_ignore_ascii_case(name) && bare(rest).is_empty())
-    })
+    words(text).flat_map(|word| readings(text, word)).any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// Every name that `text` [`mentions`], in order. `@sam.` mentions both `sam` and `sam.`.
+pub fn mentions_in(text: &str) -> Vec<Mention> {
+    let mut names = Vec::from_iter(words(text).flat_map(|word| readings(text, word)));
+    names.sort_by_key(|name| offset(text, name));
+    let (mut bytes, mut characters) = (0, 0);
+    let locate = |typed: &str| {
+        let name = Some(typed.to_ascii_lowercase()).filter(|it| is_valid_name(it))?;
+        characters += text[bytes..offset(text, typed)].chars().count();
+        bytes = offset(text, typed);
+        Some(Mention { start: characters - 1, end: characters + name.len(), name })
+    };
+    names.into_iter().filter_map(locate).collect()
 }
 
 pub(crate) fn mentions_anyone(text: &str) -> bool {
-    words(text).any(|word| is_valid_name(&bare(word).to_ascii_lowercase()))
+    let mut names = words(text).flat_map(|word| readings(text, word));
+    names.any(|it| is_valid_name(&it.to_ascii_lowercase()))
+}
+
+/// The names that a `word` of `text` may stand for, shortest first.
+fn readings<'a>(text: &str, word: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+    let is_exact = text[offset(text, word) + word.len()..].starts_with(END_OF_NAME);
+    let ends = 1..=word.len().min(MAX_NAME_BYTES);
+    let is_end = move |end: &usize| match is_exact {
+        true => *end == word.len(),
+        false => {
+            let rest = &word[*end..];
+            rest.find(|it| !".-".contains(it)).is_none_or(|at| rest[..at].contains("..."))
+        }
+    };
+    ends.filter(is_end).map(|end| &word[..end])
+}
+
+/// Where `part`, which is a slice of `text`, begins in it.
+fn offset(text: &str, part: &str) -> usize {
+    part.as_ptr().addr() - text.as_ptr().addr()
 }
 
 /// Without the marks that a name may have, but that more often follow one.
@@ -102,6 +148,21 @@ mod tests {
         ] {
             assert!(!mentions_anyone(text), "{text}");
         }
+    }
+
+    #[test]
+    fn the_spans_are_those_of_the_names_that_count() {
+        let spans = |text| {
+            Vec::from_iter(mentions_in(text).into_iter().map(|it| (it.name, it.start, it.end)))
+        };
+        let span = |name: &str, start, end| (name.to_owned(), start, end);
+        assert_eq!(
+            spans("🎉 _@Bo_ ＠cy @bo@example.org w/@al"),
+            [span("bo", 3, 6), span("cy", 8, 11), span("al", 30, 33)]
+        );
+        assert_eq!(spans("@sam. hi"), [span("sam", 0, 4), span("sam.", 0, 5)]);
+        assert_eq!(spans("@sam.\u{2060} hi"), [span("sam.", 0, 5)]);
+        assert!(mentions("@sam.\u{2060}", "sam.") && !mentions("@sam.\u{2060}", "sam"));
     }
 
     #[test]

@@ -43,7 +43,9 @@ impl WebApp {
             Offer::Own(key) => (String::new(), format!("#key={key}")),
             Offer::Linked(link) => (
                 format!(" {}", link.front.tunnel_origin()),
-                JoinLink { invitation: None, ..link.clone() }.to_string().replace('&', "&amp;"),
+                JoinLink { invitation: None, name: None, ..link.clone() }
+                    .to_string()
+                    .replace('&', "&amp;"),
             ),
         };
         let policy = format!(

@@ -40,7 +40,7 @@ pub enum Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize, Encode, Decode)]
 pub enum Outage {
     /// The shard has no leader that can hear a majority.
-    #[error("a majority of the store's replicas is out of reach")]
+    #[error("too many of the cluster's machines are out of reach")]
     #[n(0)]
     NoMajority,
     /// A node is past its capacity.

@@ -9,7 +9,7 @@ use thiserror::Error;
 
 use crate::{ANY_NODE, AuthorityKey, CLUSTER_FILE_VERSION, ClusterFile, WebAddress};
 
-/// All that a new device needs: `https://APP/#key=KEY&front=URL&invitation=CODE`.
+/// All that a new device needs: `https://APP/#key=KEY&front=URL&name=NAME&invitation=CODE`.
 ///
 /// The terms are in the fragment, which a browser sends to no server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct JoinLink {
     pub key: AuthorityKey,
     /// An invitation to sign up.
     pub invitation: Option<String>,
+    /// The name that the invitation is tied to.
+    pub name: Option<String>,
 }
 
 /// Why a text is not a [`JoinLink`].
@@ -94,10 +96,11 @@ impl FromStr for JoinLink {
         // Messengers add tracking terms to the links that pass through them.
         let app = address(app.split('?').next().unwrap_or_default())?;
         let front = term("front").map_or(Ok(app.clone()), |it| address(&it))?;
+        let name = term("name");
         // The other terms can end a link, and an address bar has escaped whatever came after it.
         let term = |name| term(name).map(|it| cleaned(&it));
         let key = term("key").and_then(|it| it.parse().ok()).ok_or(JoinLinkError::Key)?;
-        Ok(Self { app, front, key, invitation: term("invitation") })
+        Ok(Self { app, front, key, invitation: term("invitation"), name })
     }
 }
 
@@ -108,6 +111,7 @@ impl fmt::Display for JoinLink {
             terms.append_pair("front", &self.front.to_string());
         }
         terms.append_pair("key", &self.key.to_string());
+        terms.extend_pairs(self.name.iter().map(|it| ("name", it)));
         terms.extend_pairs(self.invitation.iter().map(|it| ("invitation", it)));
         write!(f, "{}/#{}", self.app, terms.finish())
     }
@@ -138,6 +142,7 @@ mod tests {
             front: "https://chat.example.org:8443/lp/".parse().unwrap(),
             key: AuthorityKey([4; 65]),
             invitation: Some("lp-1234".into()),
+            name: Some("jr.".into()),
         }
     }
 
@@ -162,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_link_that_ends_in_its_key_is_read_back_from_a_sentence_or_an_address_bar() {
-        let link = JoinLink { invitation: None, ..link("https://app.example.net") };
+        let link = JoinLink { invitation: None, name: None, ..link("https://app.example.net") };
         let text = link.to_string();
         let (head, tail) = text.split_at(text.len() - 20);
         for (gap, end) in [("", "!"), ("", "]?"), ("%20%20", ""), ("", "%3E."), ("", "%E2%80%9D")] {

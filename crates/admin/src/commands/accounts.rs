@@ -160,8 +160,12 @@ impl Command {
                 for issued in operator.invite(*count, name.as_deref(), *expires)? {
                     let (mut row, mut text) = (to_value(&issued)?, issued.invitation.clone());
                     if let Some(link) = link.clone() {
-                        let link =
-                            JoinLink { invitation: Some(issued.invitation), ..link }.to_string();
+                        let link = JoinLink {
+                            invitation: Some(issued.invitation),
+                            name: issued.name,
+                            ..link
+                        }
+                        .to_string();
                         row["link"] = json!(link);
                         if *as_link {
                             text = link;

@@ -14,7 +14,8 @@ impl Operator {
     /// Records where devices find the cluster's fronts and its web app, and writes the fronts' key.
     pub fn set_front(&self, front: WebAddress, app: WebAddress) -> Result<JoinLink> {
         front_key::save(&self.dir, &front_key::load(&self.dir)?)?;
-        let link = JoinLink { app, front, key: self.authority_key()?, invitation: None };
+        let link =
+            JoinLink { app, front, key: self.authority_key()?, invitation: None, name: None };
         files::publish(&self.dir.join(LINK), &format!("{link}\n"))?;
         Ok(link)
     }

@@ -5,9 +5,13 @@ mod waiting;
 
 use std::sync::Arc;
 
-use futures_util::FutureExt;
-use lanternpost_client::{Attachment, ChatCommand, ChatId, Content, Error, Transfers, Upload};
-use lanternpost_platform::Instant;
+use futures_util::{FutureExt, TryStreamExt};
+use lanternpost_client::{
+    Attachment, ChatCommand, ChatId, Content, Error, Location, NewFile, StoredFile, Transfers,
+    Upload, image_type, is_video, remove_location,
+};
+use lanternpost_crypto::Hash;
+use lanternpost_platform::{Instant, unblock};
 
 pub use self::exchange::FileOrder;
 pub(crate) use self::waiting::uploaded;
@@ -60,15 +64,14 @@ impl App {
         self.report_answer(sent, out).await
     }
 
-    /// Sends a message's text and file as this account's own. A file's pieces pass through unopened.
+    /// Sends a message's text and file as this account's own. A file's pieces pass through as
+    /// they are, unless a location has to be taken out.
     pub(crate) async fn forward(
         &self,
         message: MessageRef,
-        to: String,
-        key: Option<String>,
+        send: Send,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let send = Send { chat: to, key, ..Send::default() };
         let (app, chat, at) = match self.find_as_it_stands(&message, out).await? {
             Ok(found) => found,
             Err(why) => {
@@ -87,11 +90,27 @@ impl App {
             return self.report_answer(sending.await?, out).await;
         };
         let (transfers, file) = (self.transfers(), Arc::new(original.file.clone()));
-        let described = (file.key.clone(), file.bytes, file.hashes.clone());
-        let fetch = move |index| transfers.ciphertext(chat, &file, index);
-        let upload = self.transfers().address(&to.chat, described, fetch).await?;
-        let file = (*upload.file).clone();
-        let copy = Attachment { file, caption: text, reply_to: None, ..original };
+        let cleaned = match send.keep_location {
+            true => Ok(None),
+            false => without_location(&transfers, chat, &file).await,
+        };
+        let upload = match cleaned {
+            Ok(Some(cleaned)) => transfers.encrypt(&to.chat, &cleaned).await?,
+            Ok(None) => {
+                let described = (file.key.clone(), file.bytes, file.hashes.clone());
+                let fetch = move |index| transfers.ciphertext(chat, &file, index);
+                self.transfers().address(&to.chat, described, fetch).await?
+            }
+            Err(why @ Error::Invalid(_)) => return Err(why),
+            Err(why) => return report_unplaced(&send, &why, out).await,
+        };
+        // Another program may have made the thumbnail.
+        let mut thumbnail = original.thumbnail.to_vec();
+        if !send.keep_location && remove_location(&mut thumbnail).is_err() {
+            thumbnail.clear();
+        }
+        let (file, thumbnail) = ((*upload.file).clone(), thumbnail.into());
+        let copy = Attachment { file, thumbnail, caption: text, reply_to: None, ..original };
         app.send_upload((send, &to), (&upload, std::future::ready(copy.into())), out).await
     }
 
@@ -146,6 +165,30 @@ impl App {
             message.filter(|it| (it.seq, it.id) == (at.seq, at.id)).ok_or_else(deleted)?;
         Ok(if let Content::File(file) = message.content { Some(*file) } else { None })
     }
+}
+
+/// `None` if the file has no location. Its contents decide that, and not the type that its sender named.
+async fn without_location(
+    transfers: &Transfers,
+    chat: ChatId,
+    file: &Arc<StoredFile>,
+) -> Result<Option<NewFile>, Error> {
+    let mut contents = transfers.piece(chat, file, 0).await?;
+    if image_type(&contents).is_none() && !is_video(&contents) {
+        return Ok(None);
+    }
+    let mut rest = transfers.download(chat, file, 1);
+    while let Some(piece) = rest.try_next().await? {
+        contents.extend(piece);
+    }
+    unblock(move || {
+        let digest = |contents: &[u8]| Hash::of("lanternpost forwarded file", &[contents]);
+        let before = digest(&contents);
+        remove_location(&mut contents)?;
+        let has_changed = digest(&contents) != before;
+        has_changed.then(|| NewFile::new("", contents, Location::Keep)).transpose()
+    })
+    .await
 }
 
 fn deleted() -> Error {

@@ -206,6 +206,11 @@ impl Index {
         !self.is_own(post) && post.text().is_ok_and(|text| mentions(text, &self.own_name))
     }
 
+    /// As [`Self::mentions_me`], whatever an edit or a deletion has done to the message since.
+    pub(crate) fn has_mentioned_me(&self, post: View<'_>) -> bool {
+        post.texts_ever().any(|text| mentions(text, &self.own_name))
+    }
+
     pub(crate) fn profiles(&self) -> &Profiles {
         &self.head.profiles
     }

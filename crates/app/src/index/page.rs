@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatId, Message, MessageId};
+use lanternpost_client::{ChatId, Message, MessageId, mentions_in};
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
@@ -186,6 +186,15 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Its first text and that of its latest edit, even if it has been deleted.
+    pub(crate) fn texts_ever(self) -> impl Iterator<Item = &'a String> {
+        let first = match &self.post.said {
+            Said::Text { text, .. } | Said::File { text, .. } => Some(text),
+            Said::Share | Said::Unreadable => None,
+        };
+        first.into_iter().chain(self.own_mark(MarkKind::Edit).map(|it| &it.value))
+    }
+
     fn file(self) -> Option<&'a ShownFile> {
         match &self.post.said {
             Said::File { file, .. } if self.text().is_ok() => Some(file),
@@ -250,6 +259,7 @@ impl<'a> View<'a> {
             at_ms: self.post.at_ms,
             edited: text.is_ok() && self.own_mark(MarkKind::Edit).is_some(),
             mentions_me: false,
+            mentions: text.map(mentions_in).unwrap_or_default(),
             reply_to: reply_to.map(Quote::from),
             reactions: reactions.collect(),
             position: None,

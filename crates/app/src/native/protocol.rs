@@ -147,6 +147,7 @@ impl Repeat {
             | Chat::SendNew { .. }
             | Chat::SendAgain { .. }
             | Chat::SendKeyAgain { .. }
+            | Chat::CreateGroupOnce { .. }
             | Chat::AddToGroup { .. }
             | Chat::RemoveFromGroup { .. }
             | Chat::AppointAdmins { .. }

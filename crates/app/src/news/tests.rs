@@ -38,6 +38,8 @@ impl Account {
             wait_ms: None,
             non_voters: Vec::new(),
             must_connect: Vec::new(),
+            removed_signers: Vec::new(),
+            barred_signers: Vec::new(),
         };
         match command {
             Ask::Notices => self.page_before(self.changes.len()),

@@ -288,7 +288,7 @@ fn describe_waiting(
             all.push(info);
         }
     }
-    all.iter_mut().for_each(|info| pending::note_non_voters(info, pending, journal));
+    all.iter_mut().for_each(|info| pending::note_standings(info, pending, journal));
     then(env, all)
 }
 

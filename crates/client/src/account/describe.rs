@@ -64,6 +64,8 @@ pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Opti
         wait_ms: None,
         non_voters: Vec::new(),
         must_connect: Vec::new(),
+        removed_signers: Vec::new(),
+        barred_signers: Vec::new(),
     })
 }
 

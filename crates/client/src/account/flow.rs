@@ -205,7 +205,7 @@ impl Env<'_> {
             Denial::Removed => Error::Removed { by: self.own.removed_by(self.cx) },
             Denial::Barred => self.cx.shut_out().unwrap_or_else(|| Error::refused(denial)),
             Denial::NoSuchOffer => {
-                Error::NotFound(format!("{denial}; check it, or run link again"))
+                Error::NotFound(format!("{denial}; check it, or link the new device again"))
             }
             _ => Error::refused(denial),
         }

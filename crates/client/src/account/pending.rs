@@ -55,13 +55,22 @@ pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInf
             bars,
             wait_ms,
             non_voters: Vec::new(),
+            removed_signers: Vec::new(),
+            barred_signers: Vec::new(),
         }
     };
     removals.chunk_by(|a, b| state(a) == state(b)).map(describe).collect()
 }
 
-/// Names the members whose signatures the cluster would not count for `info`.
-pub(super) fn note_non_voters(info: &mut ProposalInfo, pending: &Pending, journal: &Journal) {
+/// Names the signers of `info` that are shut out, and the members whose signatures would not count for it.
+pub(super) fn note_standings(info: &mut ProposalInfo, pending: &Pending, journal: &Journal) {
+    for &signer in &info.signed_by {
+        if journal.is_out(signer) {
+            info.removed_signers.push(signer);
+        } else if pending.removals.iter().any(|it| it.device == signer && it.is_barred) {
+            info.barred_signers.push(signer);
+        }
+    }
     let takes_voters = match info.change {
         ChangeInfo::Remove(_) => !pending.voters.is_empty(),
         _ => pending.grants_wait_ms.is_some(),

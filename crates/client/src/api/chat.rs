@@ -208,6 +208,12 @@ pub enum ChatCommand {
     },
     /// As `ReadOwnChat` with `anew`, for any conversation.
     ReadChat(ChatId),
+    /// As `CreateGroup`, but safe to repeat: one account makes one group with a `nonce`, which is random.
+    CreateGroupOnce {
+        title: String,
+        people: Vec<Person>,
+        nonce: [u8; 16],
+    },
 }
 
 /// The answer to a [`ChatCommand`].
@@ -312,7 +318,7 @@ pub enum ChatEvent {
         /// How it ended.
         status: SendStatus,
     },
-    /// A conversation appeared, its members changed, or one of its messages moved to another `seq`.
+    /// A conversation appeared, its members changed or a name of theirs came, or one of its messages moved to another `seq`.
     Changed(ChatId),
     /// What a conversation holds back has changed. While it holds anything, the device is not current.
     Held {

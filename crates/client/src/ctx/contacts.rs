@@ -11,7 +11,7 @@ use super::{Tag, backoff_ms};
 use crate::contacts::{Known, Lookup, canonical_name};
 use crate::signal::Signal;
 use crate::storage::{Key, Table};
-use crate::{Ctx, Error, JournalPool, Lost};
+use crate::{ChatEvent, Ctx, Error, Event, JournalPool, Lost};
 
 /// Fetches that bring nothing slow the next one only while they follow each other this closely.
 const STREAK_GAP_MS: u64 = 1_000;
@@ -153,6 +153,9 @@ impl Ctx {
             self.pin(account);
         }
         if grew {
+            for chat in self.contacts.unnamed_in.remove(&account).unwrap_or_default() {
+                self.emit(Event::Chat(ChatEvent::Changed(chat)));
+            }
             self.rest(account, true);
         }
         Taken { grew, whole }

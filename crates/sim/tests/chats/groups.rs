@@ -446,3 +446,26 @@ fn a_leaving_can_be_repeated_after_a_kill_at_any_moment() {
         world.chat(bob, leave());
     }
 }
+
+#[test]
+fn a_creation_that_is_repeated_under_its_nonce_makes_one_group_however_far_the_first_got() {
+    for crash_ms in (0..120).step_by(4).chain([1_000]) {
+        let (mut world, [ada, bob]) = people(7);
+        let people = vec![Person::Name("bob".into())];
+        let create = ChatCommand::CreateGroupOnce { title: "club".into(), people, nonce: [7; 16] };
+        world.start(ada, Command::Chat(create.clone()));
+        world.run_for(crash_ms);
+        world.crash(ada);
+        world.restart(ada);
+        let ChatReply::Chat(chat) = world.chat(ada, create) else { panic!("no group") };
+        world.say(ada, &chat.to_string(), "hello");
+        for who in [ada, bob] {
+            world.sync(who);
+            let ChatReply::Chats(all) = world.chat(who, ChatCommand::List) else {
+                panic!("no list")
+            };
+            let groups = all.iter().filter(|it| it.group).map(|it| (it.chat, &*it.title));
+            assert_eq!(Vec::from_iter(groups), [(chat, "club")], "after {crash_ms} ms");
+        }
+    }
+}

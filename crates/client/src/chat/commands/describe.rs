@@ -33,6 +33,9 @@ pub fn info(
         admin,
     };
     let members: Vec<_> = members.list.into_iter().map(named).collect();
+    for member in members.iter().filter(|it| it.name.is_empty()) {
+        cx.contacts.unnamed_in.entry(member.account).or_default().insert(chat);
+    }
 
     let title = match members.iter().find(|member| member.account != me).or(members.first()) {
         Some(other) if !group => format!("@{}", other.name),

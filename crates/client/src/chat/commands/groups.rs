@@ -20,7 +20,12 @@ impl Names<'_> {
     pub fn wish(&mut self, cx: &mut Ctx, command: &ChatCommand) -> Result<(Target, Wish), Halt> {
         let me = cx.me().account;
         let target = match command {
-            ChatCommand::CreateGroup { title, people } => return self.new_group(cx, title, people),
+            ChatCommand::CreateGroup { title, people } => {
+                return self.new_group(cx, title, people, None);
+            }
+            ChatCommand::CreateGroupOnce { title, people, nonce } => {
+                return self.new_group(cx, title, people, Some(*nonce));
+            }
             ChatCommand::LeaveGroup(chat) => self.group(cx, chat, Intent::Leave)?,
             _ => {
                 self.group(cx, super::chat_of(command).expect("it names a group"), Intent::Write)?
@@ -55,6 +60,7 @@ impl Names<'_> {
         cx: &mut Ctx,
         title: &str,
         people: &[Person],
+        nonce: Option<[u8; 16]>,
     ) -> Result<(Target, Wish), Halt> {
         let (title, creator) = (new_title(cx, title)?, cx.me().account);
         let mut others = self.accounts(cx, people)?;
@@ -62,7 +68,7 @@ impl Names<'_> {
         if others.len() >= MAX_GROUP_ACCOUNTS {
             return Err(Error::refused(Denial::GroupFull).into());
         }
-        let nonce = cx.rng.random();
+        let nonce = nonce.unwrap_or_else(|| cx.rng.random());
         let target = Target { chat: ChatId::group(&creator, &nonce), peer: None };
         Ok((target, Wish::Create { nonce, title, others }))
     }

@@ -107,9 +107,9 @@ pub fn title_of(command: &ChatCommand) -> Option<&str> {
 /// The title that a command gives to a group.
 fn given_title(command: &ChatCommand) -> Option<ChatRef> {
     match command {
-        ChatCommand::CreateGroup { title, .. } | ChatCommand::RenameGroup { title, .. } => {
-            Some(ChatRef::Title(title.trim().into()))
-        }
+        ChatCommand::CreateGroup { title, .. }
+        | ChatCommand::CreateGroupOnce { title, .. }
+        | ChatCommand::RenameGroup { title, .. } => Some(ChatRef::Title(title.trim().into())),
         _ => None,
     }
 }

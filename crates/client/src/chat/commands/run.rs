@@ -105,6 +105,7 @@ impl Runner<'_> {
                 ChatReply::Chat(target.chat)
             }
             ChatCommand::CreateGroup { .. }
+            | ChatCommand::CreateGroupOnce { .. }
             | ChatCommand::AddToGroup { .. }
             | ChatCommand::RemoveFromGroup { .. }
             | ChatCommand::LeaveGroup(_)
@@ -334,9 +335,9 @@ impl Runner<'_> {
     ) -> Result<ChatReply, Halt> {
         let known = self.names.scheduler.get(&cx.db, target.chat);
         let taken_up = match &open.command {
-            ChatCommand::CreateGroup { title, .. } | ChatCommand::RenameGroup { title, .. } => {
-                Some(title)
-            }
+            ChatCommand::CreateGroup { title, .. }
+            | ChatCommand::CreateGroupOnce { title, .. }
+            | ChatCommand::RenameGroup { title, .. } => Some(title),
             _ => known.members.roster.title.as_ref().filter(|_| {
                 !known.log.answered
                     && known.outbox.is_none()

@@ -85,6 +85,10 @@ impl Sender<'_> {
         if self.members.is_behind() || self.holds.contains(Waiter::Roster(self.chat)) {
             return Err(Stop::Wait);
         }
+        // An earlier try with this nonce has made it.
+        if self.members.store_state(&cx.db).is_some() {
+            return Err(Stop::Needless);
+        }
         let (mut state, root) = (State::default(), Fact::create(cx.me().account, nonce));
         state.push(&root).map_err(Denial::from)?;
         Ok((state, Some(root)))
