@@ -159,18 +159,21 @@ export async function exchange(what, given = new Blob()) {
   } catch (problem) {
     // A request does not say that it failed because the user's file could not be read.
     await given.slice(0, 1).arrayBuffer();
-    throw new Failed(/** @type {Error} */ (problem).message.replace(RELOCATING, ""));
+    throw new Failed(usable(/** @type {Error} */ (problem).message));
   }
 }
 
 const RELOCATING = /\. [^.]*`device use-cluster`.*/;
 
+/** An option or a command in brackets, which says how to do something on the command line. */
+const HOW_TO = / \((--[a-z-]+|`[^`]*`)\)/g;
+
 /**
- * A browser has no command line, and finds its cluster by its app, so it is not told how to do that.
- * @param {string} error
+ * The device's words, without those for the command line. A browser finds its cluster by its app.
+ * @param {string} words
  */
-function usable(error) {
-  return inBrowser ? error.replace(RELOCATING, "") : error;
+export function usable(words) {
+  return (inBrowser ? words.replace(RELOCATING, "") : words).replace(HOW_TO, "");
 }
 
 /**
@@ -240,7 +243,7 @@ export const NOT_CONFIRMED = "Not confirmed yet. It may still arrive.";
 
 /** @param {Partial<import("./types").Sent>} line */
 function checkSaved({ status, reason }) {
-  if (status === "refused") throw new Failed(reason);
+  if (status === "refused") throw new Failed(usable(reason ?? ""));
   if (status === "unconfirmed") throw new Error(reason ?? NOT_CONFIRMED);
 }
 

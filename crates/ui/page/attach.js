@@ -1,7 +1,7 @@
 // Sending a file: by button, paste, drop, camera or microphone.
 
 import { all, exchange, Failed } from "./api.js";
-import { button, dialog, field, fill, form, h, input, notice } from "./dom.js";
+import { button, describe, dialog, field, fill, form, h, input, notice, toast } from "./dom.js";
 import { fileLabel, size, withSource } from "./file.js";
 import { canWriteIn } from "./model.js";
 import {
@@ -15,6 +15,10 @@ import { thumbnailOf } from "./thumbnail.js";
 import { isTouch } from "./touch.js";
 import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
 
+export const KEEP_LOCATION = "Tell them where it was taken";
+/** Anything shorter is a slip of the finger. */
+const SHORTEST_NOTE_MS = 300;
+
 /**
  * A file that the user has chosen. Only this tab has it until `handOver` has ended.
  * @param {File} file
@@ -23,12 +27,16 @@ import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
 function choice(file, closed) {
   const [id, { name, size: bytes }] = [newId(), file];
   const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Encrypted" });
-  const node = h("div", "file chosen", fileLabel({ name, bytes }), bar);
+  const keeps = h("input", { type: "checkbox" });
+  const location = h("label", { className: "location", hidden: true }, keeps, KEEP_LOCATION);
+  const problem = h("p", { className: "problem", role: "alert" });
+  const props = { className: "file chosen", role: "group", ariaLabel: name };
+  const node = h("div", props, fileLabel({ name, bytes }), location, problem, bar);
   const look = async () => {
     const { image, video } = await identify(file);
     const small = image || file.type.startsWith("video/") ? await thumbnailOf(file) : undefined;
     if (small) node.prepend(withSource(h("img", { alt: "" }), [small.jpeg], "image/jpeg"));
-    node.classList.toggle("placed", image !== null || video);
+    location.hidden = image === null && !video;
     return { image, video, small };
   };
   const looked = look().catch(() => undefined);
@@ -36,8 +44,8 @@ function choice(file, closed) {
     node.prepend(withSource(h("audio", { controls: true }), [file], file.type));
   }
 
-  /** @param {boolean} keepsLocation */
-  const keep = async (keepsLocation) => {
+  const keep = async () => {
+    const keepsLocation = keeps.checked;
     const { image, video, small } = (await looked) ?? (await look());
     /** @type {Blob} */
     let sent = file;
@@ -51,28 +59,38 @@ function choice(file, closed) {
   /** @type {unknown} Once its message may be queued, its pieces must not change. */
   let kept;
   const forget = () => exchange({ forget: { id } }).catch(console.warn);
-  /** @type {(message: object, keepsLocation: boolean) => Promise<void>} */
-  const queue = async (message, keepsLocation) => {
-    bar.hidden = false;
-    kept ??= await keep(keepsLocation).catch((error) => forget().then(() => Promise.reject(error)));
+  /** @param {object} message */
+  const queue = async (message) => {
+    kept ??= await keep().catch((error) => forget().then(() => Promise.reject(error)));
+    keeps.disabled = true;
     closed.throwIfAborted();
     await all({ queue: { ...message, id, file: kept } });
-    node.remove();
   };
   let handing = Promise.resolve();
-  /** @type {typeof queue} */
-  const handOver = (...terms) => {
-    handing = queue(...terms);
-    return handing;
+  /** @type {(message: object) => Promise<boolean>} Says whether the device has it. */
+  const handOver = async (message) => {
+    fill(problem);
+    bar.hidden = false;
+    handing = queue(message);
+    try {
+      await handing;
+      node.remove();
+      return true;
+    } catch (error) {
+      bar.hidden = true;
+      if (!closed.aborted) fill(problem, h("bdi", "", name), ` was not sent. ${describe(error)}`);
+      return false;
+    }
   };
   // The lock tells a browser's device that the pieces are not abandoned.
   const ended = new Promise((end) => closed.addEventListener("abort", end));
   navigator.locks.request(`file ${id}`, () => ended.then(() => handing).catch(forget));
-  return { node, handOver };
+  return { name, node, handOver };
 }
 
 /**
- * Asks before it sends. Each file is a message, and the first has the caption.
+ * Asks before it sends. Each file is a message, and the first to go has the caption. One that fails
+ * holds up no other.
  * @param {string} chat
  * @param {File[]} files
  * @param {() => void} onSend
@@ -83,40 +101,43 @@ function offer(chat, files, onSend) {
   }
   const open = new AbortController();
   const fitting = files.filter((it) => it.size <= MAX_FILE_BYTES);
-  const left = fitting.map((file) => choice(file, open.signal));
+  let left = fitting.map((file) => choice(file, open.signal));
   if (left.length === 0) return;
   const caption = input({ required: false, autofocus: !isTouch(), dir: "auto" });
-  const keeps = h("input", { type: "checkbox" });
   const stay = (/** @type {Event} */ event) => event.preventDefault();
   const sendAll = async () => {
     if (new Blob([caption.value]).size > MAX_CAPTION_BYTES) {
       throw new Failed(`The caption is over ${size(MAX_CAPTION_BYTES)}. Send it by itself.`);
     }
     addEventListener("beforeunload", stay);
-    for (; left[0]; left.shift()) {
+    for (const it of left) {
       const reply_to = drafts.get(chat)?.reply_to;
-      await left[0].handOver({ chat, text: caption.value, reply_to }, keeps.checked);
+      if (open.signal.aborted) break;
+      if (!(await it.handOver({ chat, text: caption.value, reply_to }))) continue;
+      left = left.filter((other) => other !== it);
       caption.value = "";
       const draft = drafts.get(chat);
       if (draft && reply_to) keepDraft(chat, { ...draft, reply_to: null });
       loadUnsent().then(onSend, () => {});
     }
   };
-  const stopped = (/** @type {unknown} */ problem) => {
-    if (problem !== open.signal.reason) throw problem;
-    const names = fitting.slice(-left.length).map((it) => it.name);
-    notice("Not sent: ", h("bdi", "", names.join(", ")));
+  /** @type {Promise<unknown> | undefined} The latest try. */
+  let sending;
+  const nameTheRest = () => {
+    if (left.length > 0) notice("Not sent: ", h("bdi", "", left.map((it) => it.name).join(", ")));
   };
   const node = dialog(left.length === 1 ? "Send a file" : `Send ${left.length} files`, (close) => {
-    const send = () =>
-      sendAll()
-        .then(close, stopped)
-        .finally(() => removeEventListener("beforeunload", stay));
-    const location = h("label", "location", keeps, "Tell them where it was taken");
-    const nodes = left.map((it) => it.node);
-    return [form("Send", send, ...nodes, field("Caption", caption), location)];
+    const send = async () => {
+      sending = sendAll().finally(() => removeEventListener("beforeunload", stay));
+      await sending;
+      if (left.length === 0) close();
+    };
+    return [form("Send", send, ...left.map((it) => it.node), field("Caption", caption))];
   });
-  node.addEventListener("close", () => open.abort());
+  node.addEventListener("close", () => {
+    open.abort();
+    sending?.then(nameTheRest, nameTheRest);
+  });
 }
 
 /** @param {(files: File[]) => void} onDone */
@@ -139,13 +160,23 @@ async function record(onDone) {
   node.addEventListener("close", () => {
     for (const track of stream.getTracks()) track.stop();
   });
-  // It also stops if the microphone is taken away. Only closing the dialog discards what was said.
+  // It also stops if the microphone is taken away.
   recorder.onstop = () => {
-    if (!node.open) return;
+    const isClosed = !node.open;
     node.close();
+    if (performance.now() - began < SHORTEST_NOTE_MS || new Blob(parts).size === 0) {
+      return isClosed || toast("Nothing was recorded.");
+    }
     const type = parts[0]?.type.split(";")[0] || "audio/webm";
     const ending = type.replace("audio/", "").replace("mp4", "m4a");
-    onDone([new File(parts, `voice-note.${ending}`, { type })]);
+    const keep = () => {
+      offered?.remove();
+      onDone([new File(parts, `voice-note.${ending}`, { type })]);
+    };
+    const offered = isClosed
+      ? notice("Your voice note was not sent. ", button("Get it back", keep))
+      : undefined;
+    return isClosed || keep();
   };
   recorder.start(1000);
 }

@@ -6,7 +6,7 @@ import { composer } from "./composer.js";
 import { personDetails } from "./details.js";
 import { avatar, button, coalesce, fill, h } from "./dom.js";
 import { changeGroup, groupDetails } from "./group.js";
-import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
+import { canWriteIn, chatNamed, isShutOut, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
 import { called, face, profileOf } from "./profiles.js";
 import { activity } from "./receipts.js";
@@ -50,6 +50,7 @@ function requestBar({ chat, title, group }) {
  */
 function noticeOf(name) {
   const chat = chatNamed(name);
+  if (isShutOut()) return [];
   if (model.blocked.includes(name)) {
     const unblock = button("Unblock", () => one({ unblock: { name } }), "primary");
     return [h("span", "", `You have blocked ${name}. What they write is hidden.`), unblock];
@@ -63,24 +64,30 @@ function noticeOf(name) {
 }
 
 /**
- * Returns what to call with the newest message that the user has seen. The last one is marked
- * even if the user has left the chat by then.
+ * Returns what to call with the messages that the user has seen. The device decides what that marks.
+ * The last ones are reported even if the user has left the chat by then.
  * @param {string} chat
  */
 function readMarker(chat) {
-  let [seen, marked] = [0, 0];
+  /** @type {Map<number, number>} The end of each run that is yet to be reported, by its start. */
+  const runs = new Map();
+  let told = { from: 0, seq: 0 };
   const mark = coalesce(async () => {
-    const seq = seen;
-    // A message that was held back can turn up below the last mark.
-    const isMarked = seq <= marked && seq < (chatNamed(chat)?.first_unread ?? Infinity);
-    if (isMarked || model.me.removed) return;
-    await all({ seen: { chat, seq } });
-    marked = seq;
+    if (runs.size === 0 || isShutOut()) return;
+    for (const [from, seq] of [...runs]) {
+      await all({ seen: { chat, from: from || undefined, seq } });
+      told = { from, seq };
+      if (runs.get(from) === seq) runs.delete(from);
+    }
     await loadChats();
     await new Promise((resolve) => setTimeout(resolve, READ_EVERY_MS));
   });
-  return (/** @type {number} */ seq) => {
-    seen = Math.max(seen, seq);
+  return (/** @type {typeof told} */ { from, seq }) => {
+    // A message that was held back can turn up among those that were reported.
+    const unread = chatNamed(chat)?.first_unread ?? Infinity;
+    if (told.from <= from && seq <= told.seq && (unread < from || seq < unread)) return;
+    for (const [start, end] of runs) if (from < start && end <= seq) runs.delete(start);
+    runs.set(from, Math.max(seq, runs.get(from) ?? 0));
     mark();
   };
 }
@@ -105,10 +112,10 @@ export function chatPane(name, seq) {
   const moved = () => {
     latest.hidden = timeline.atEnd;
     others.draw();
-    const seq = node.isConnected && !document.hidden && timeline.newestInSight;
+    const seen = node.isConnected && timeline.seen();
     const firstUnread = chatNamed(name)?.first_unread;
     const hasNews = timeline.atEnd && timeline.messages.at(-1)?.from !== model.me.name;
-    if (seq && (hasNews || (firstUnread && firstUnread <= seq))) markRead(seq);
+    if (seen && (hasNews || (firstUnread && firstUnread <= seen.seq))) markRead(seen);
   };
   /** @type {Timeline} */
   const timeline = new Timeline(
@@ -132,6 +139,7 @@ export function chatPane(name, seq) {
       chat?.request,
       chat?.archived,
       canWriteIn(name),
+      isShutOut(),
     ]);
     if (state === drawn) return;
     drawn = state;
@@ -171,10 +179,6 @@ export function chatPane(name, seq) {
       event.key === "ArrowUp" && !event.altKey && event.target === write.box && !write.box.value;
     if (up) /** @type {HTMLElement | null} */ (timeline.list.lastElementChild)?.focus();
   };
-  document.onvisibilitychange = () => {
-    moved();
-    others.refresh();
-  };
   latest.hidden = true;
   drawHeading();
   if (seq === undefined) timeline.open();
@@ -185,6 +189,10 @@ export function chatPane(name, seq) {
     // A keyboard that came up by itself would cover what there is to read.
     focus: () => (isTouch() ? heading : write.box).focus(),
     refreshSignals: others.refresh,
+    uncovered() {
+      moved();
+      others.refresh();
+    },
     async refresh(changed) {
       if (changed !== "unsent") others.refresh();
       drawHeading();

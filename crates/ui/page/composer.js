@@ -77,10 +77,7 @@ export function composer(name, onSend, shown) {
   const cancel = () => (draft().edit ? replaceEdit({ edit: null }) : change({ reply_to: null }));
 
   /** Whether the box holds the only copy of an edit. */
-  const hasTypedEdit = () => {
-    const { edit } = draft();
-    return edit !== null && edit[1] !== shown(edit[0].id)?.text;
-  };
+  const hasTypedEdit = () => draft().edit !== null && draft().is_edit_typed === true;
   /** @param {Partial<Draft>} changes */
   const replaceEdit = (changes) => {
     if (!hasTypedEdit()) return change(changes);
@@ -100,13 +97,18 @@ export function composer(name, onSend, shown) {
     if (hasTypedEdit()) throw new Failed("First send or cancel the edit that is in the box.");
     const { text, reply_to, edit } = item;
     return takeBack(item, () =>
-      change(edit ? { edit: [edit, text] } : { ...withText(draft(), text), reply_to, edit }),
+      change(
+        edit
+          ? { edit: [edit, text], is_edit_typed: text !== shown(edit.id)?.text }
+          : { ...withText(draft(), text), reply_to, edit },
+      ),
     );
   };
 
   box.oninput = () => {
     const { edit } = draft();
-    change(edit ? { edit: [edit[0], box.value] } : { text: box.value });
+    const is_edit_typed = edit !== null && box.value !== shown(edit[0].id)?.text;
+    change(edit ? { edit: [edit[0], box.value], is_edit_typed } : { text: box.value });
   };
   box.onkeydown = (event) => {
     if (event.isComposing) return;
@@ -141,6 +143,6 @@ export function composer(name, onSend, shown) {
     reply: (/** @type {Message} */ message) =>
       replaceEdit({ reply_to: quoteOf(message), edit: null }),
     edit: (/** @type {Message} */ message) =>
-      replaceEdit({ edit: [quoteOf(message), message.text ?? ""] }),
+      replaceEdit({ edit: [quoteOf(message), message.text ?? ""], is_edit_typed: false }),
   };
 }

@@ -1,6 +1,6 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { all, hasFailed, inBrowser, listProposals, one } from "./api.js";
+import { all, hasFailed, inBrowser, listProposals, one, usable } from "./api.js";
 import {
   ask,
   button,
@@ -8,6 +8,7 @@ import {
   copyButton,
   describe,
   dialog,
+  failureNotices,
   field,
   fill,
   folded,
@@ -26,16 +27,21 @@ import { previewsButton, wakeupsState } from "./notify.js";
 import { page, section } from "./people.js";
 import { qrCode, scanButton } from "./scan.js";
 import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
+import { withReserve } from "./storage.js";
 import { dayAndTime } from "./time.js";
 
 /** @typedef {import("./types").Device} Device */
 /** @typedef {import("./types").Change} Change */
+/** @typedef {import("./types").Proposal} Proposal */
 /**
  * What the user last asked for here, and how it stands.
  * @typedef {object} Action
  * @property {string} what
- * @property {Device} [removes]
- * @property {Change["status"] | "asked" | "failed"} status
+ * @property {string[]} removes
+ * @property {string} [proposal] What it waits as.
+ * @property {() => Promise<Change>} [repeat] Set if its answer was lost.
+ * @property {Error} [error] What was said of it then.
+ * @property {Change["status"] | "asked" | "failed" | "unconfirmed"} status
  * @property {boolean} [isRemoval]
  */
 
@@ -54,11 +60,28 @@ const UNDONE = "Not confirmed. The device is still in the account. Remove it aga
 const OTHER_REMOVAL = "A removal is stored, and is still on its way to every conversation.";
 const ANSWERED = "This device's vote is in. Open Devices on your others, and sign there too.";
 
+const FROM_OUTSIDE =
+  "No device in good standing asks for this. If a thief has that one, do not sign.";
+const COMPARE =
+  "The new device will read all your history. Sign only if it is your own, and shows this check code:";
 const SETTLED = "This no longer waits. If it was made, it is under “Latest changes”.";
 
 /** @type {Action | undefined} It outlasts the pane, since its answer may come after the user has left. */
 let latest;
 const progress = h("p", { className: "progress", role: "status" });
+/** @type {Map<string, HTMLElement>} The notice of each device whose settings are yet to be undone. */
+const reminders = new Map();
+/** @type {Map<HTMLDialogElement, string[]>} The dialogs that ask about removals, with their devices. */
+const questions = new Map();
+
+/**
+ * @param {string[]} devices
+ * @param {HTMLDialogElement} question
+ */
+function closeWhenOut(devices, question) {
+  if (devices.length > 0) questions.set(question, devices);
+  question.addEventListener("close", () => questions.delete(question));
+}
 
 /**
  * @param {Action} action
@@ -77,6 +100,19 @@ function report(action, status, words) {
 function reportAnswer(action, { status = "done", backed_up }) {
   const words = status === "confirmed" && !action.isRemoval ? PROGRESS.done : PROGRESS[status];
   report(action, status, words + (backed_up === false ? NOT_BACKED_UP : ""));
+}
+
+/**
+ * Asks the device how a removal has ended. A status does not say whether the backup has it.
+ * @param {Action} action
+ * @param {boolean} areOut
+ */
+async function conclude(action, areOut) {
+  if (!areOut) return report(action, "failed", UNDONE);
+  // Repeating it also undoes the settings, if that was asked for.
+  reportAnswer(action, await (action.repeat?.() ?? one({ device: "confirm" })));
+  if (action.error) failureNotices.get(action.error)?.remove();
+  if (action.status === "confirmed") for (const id of action.removes) reminders.get(id)?.remove();
 }
 
 /**
@@ -107,7 +143,7 @@ function showLink() {
 export function devicesPane() {
   const [list, proposals, log] = [h("ul", "list"), h("ul", "list"), h("ul", "list log")];
   const withShares = button("Use my shares", () =>
-    useShares(async (command) => void (await change("Remove all other devices", command))),
+    useShares(async (command) => void (await change("Remove all other devices", () => command))),
   );
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
   const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
@@ -126,28 +162,34 @@ export function devicesPane() {
 
   /**
    * @param {string} what
-   * @param {unknown} command
-   * @param {Device} [removes]
+   * @param {() => unknown} command It is asked for again if a removal has to be finished.
+   * @param {string[]} [removes]
    */
-  const change = async (what, command, removes) => {
+  const change = async (what, command, removes = []) => {
     const isAnswer = model.me.removed;
+    const run = async () => {
+      /** @type {string[]} */
+      const said = [];
+      const answer = /** @type {Change} */ (await withReserve(() => one(command(), said)));
+      // The page has words of its own for a removal that is unfinished.
+      const isOver = answer.status !== "pending" && answer.status !== "removing";
+      if (removes.length > 0 && isOver) for (const warning of said) notice(warning);
+      return answer;
+    };
     /** @type {Action} */
     const action = { what, removes, isRemoval: /^(Sign “)?remove/i.test(what), status: "asked" };
     latest = action;
     report(action, "asked", PROGRESS.asked);
     try {
-      /** @type {string[]} */
-      const said = [];
-      const answer = /** @type {Change} */ (await one(command, said));
-      // The page has words of its own for a removal that is unfinished.
-      const isOver = answer.status !== "pending" && answer.status !== "removing";
-      if (removes && isOver) for (const warning of said) notice(warning);
+      const answer = await run();
+      action.proposal = answer.proposal;
       if (isAnswer) report(action, "done", ANSWERED);
       else reportAnswer(action, answer);
       return answer.status;
     } catch (error) {
-      const fate = hasFailed(error) ? "Failed" : "Not confirmed";
-      report(action, "failed", `${fate}. ${describe(error)}`);
+      Object.assign(action, { repeat: run, error });
+      if (hasFailed(error)) report(action, "failed", `Failed. ${describe(error)}`);
+      else report(action, "unconfirmed", `Not confirmed. ${describe(error)}`);
       throw error;
     } finally {
       refresh();
@@ -161,23 +203,25 @@ export function devicesPane() {
    */
   const removeAndUndo = async (it, hours) => {
     const [label, askedAt] = [called(it.device), Date.now()];
-    const remind = () => {
-      if (!hours) return;
-      const again = () => {
-        node.remove();
-        return removeAndUndo(it, hours + Math.round((Date.now() - askedAt) / 3_600_000));
-      };
-      const words = `The settings that ${label} made are not undone yet. Once it is removed, press this: `;
-      const node = notice(words, button("Undo its settings", again));
+    const since = () => hours && hours + Math.round((Date.now() - askedAt) / 3_600_000);
+    const remind = (/** @type {import("./dom.js").Child[]} */ ...words) => {
+      reminders.get(it.device)?.remove();
+      reminders.set(it.device, notice(...words));
     };
-    const command = { device: { remove: { devices: [it.device], undo_hours: hours } } };
-    const status = await change(`Remove ${label}`, command, it).catch((error) => {
-      remind();
+    const command = () => ({ device: { remove: { devices: [it.device], undo_hours: since() } } });
+    const status = await change(`Remove ${label}`, command, [it.device]).catch((error) => {
+      const words = `The settings that ${label} made are not undone yet. Once it is removed, press this: `;
+      if (hours)
+        remind(
+          words,
+          button("Undo its settings", () => removeAndUndo(it, since())),
+        );
       throw error;
     });
-    if (hours && (status === "pending" || status === "removing")) {
-      notice(`This device will undo the settings that ${label} made, once it is removed.`);
-    }
+    if (!hours) return;
+    if (status === "pending" || status === "removing") {
+      remind(`This device will undo the settings that ${label} made, once it is removed.`);
+    } else reminders.get(it.device)?.remove();
   };
 
   /** @param {Device} it */
@@ -193,7 +237,7 @@ export function devicesPane() {
     const approved = preview?.approved.map((it) => it.label).join(", ");
     const hours = input({ type: "number", min: "1", max: "100000", required: false });
     const undoes = "Its mutes, blocks and other settings of that time are undone.";
-    ask(
+    const question = ask(
       `Remove ${label}?`,
       "Remove",
       () => removeAndUndo(it, hours.valueAsNumber || undefined),
@@ -208,6 +252,7 @@ export function devicesPane() {
       !preview && h("p", "", "Afterwards, check that you know all your devices."),
       !!approved && h("p", "", "Check that you know the devices that it approved: ", approved),
     );
+    closeWhenOut([device], question);
   };
 
   /** @param {Device} device */
@@ -241,21 +286,59 @@ export function devicesPane() {
     );
   };
 
-  /** @param {import("./types").Proposal} it */
-  const proposalNode = ({ proposal: id, change: what, signed_by, advice }) => {
-    const by = h("small", "", `signed by ${signed_by.map(called).join(" and ")}`);
-    const help = h("small", "", advice.replace(/ \(`.*?`\)/, ""));
-    const act = () => change(`Sign “${inWords(what)}”`, { proposal: { sign: { id } } });
-    const sign = button("Sign", act, "primary");
-    const text = h("span", "grow lines", h("bdi", "", inWords(what)), by, help);
-    const decline = button(
-      "Decline",
-      () => change(`Decline “${inWords(what)}”`, { proposal: { decline: { id } } }),
-      "quiet",
+  /** @param {Proposal} it */
+  const signers = ({ signed_by, removed_signers, barred_signers }) => {
+    const standing = (/** @type {string} */ id) =>
+      removed_signers?.includes(id)
+        ? " (removed)"
+        : barred_signers?.includes(id)
+          ? " (barred)"
+          : "";
+    return `signed by ${signed_by.map((id) => called(id) + standing(id)).join(" and ")}`;
+  };
+
+  /** @param {Proposal} it */
+  const sign = (it) => {
+    const { proposal: id, removes = [], check_code, from_outside } = it;
+    const words = inWords(it.change);
+    const act = () => change(`Sign “${words}”`, () => ({ proposal: { sign: { id } } }), removes);
+    const question = ask(
+      `Sign “${words}”?`,
+      "Sign",
+      act,
+      h("p", "", `It is ${signers(it)}.`),
+      from_outside && h("p", "danger", FROM_OUTSIDE),
+      removes.length > 0 && h("p", "", "A removal can't be taken back."),
+      check_code && h("p", "", COMPARE),
+      check_code && h("code", "secret", check_code),
+    );
+    closeWhenOut(removes, question);
+  };
+
+  /** @param {Proposal} it */
+  const proposalNode = (it) => {
+    const { proposal: id, signed_by, removes, from_outside } = it;
+    const words = inWords(it.change);
+    const by = h("small", from_outside ? "danger" : "", signers(it));
+    const text = h(
+      "span",
+      "grow lines",
+      h("bdi", "", words),
+      by,
+      h("small", "", usable(it.advice)),
     );
     // Signing is how a device agrees to go, which is not what one that is barred came here for.
-    if (model.me.barred_by && what.includes(model.me.device)) return h("li", "", text);
-    return h("li", "", text, decline, !signed_by.includes(model.me.device) && sign);
+    if (model.me.barred_by && removes?.includes(model.me.device)) return h("li", "", text);
+    const verb = from_outside && !it.barred ? "Dismiss" : "Decline";
+    const drop = () => change(`${verb} “${words}”`, () => ({ proposal: { decline: { id } } }));
+    const signing = button("Sign", () => sign(it), from_outside ? "quiet danger" : "primary");
+    return h(
+      "li",
+      "",
+      text,
+      button(verb, drop, "quiet"),
+      !signed_by.includes(model.me.device) && signing,
+    );
   };
 
   /** @param {import("./types").Notice} notice */
@@ -296,7 +379,7 @@ export function devicesPane() {
     // A place has come free, so a refusal for want of one no longer holds.
     if (devices.length < list.children.length) {
       approval.querySelector(".problem")?.replaceChildren();
-      if (latest?.what === ADD && latest.status === "failed") fill(progress);
+      if (latest?.what === ADD && ["failed", "unconfirmed"].includes(latest.status)) fill(progress);
     }
     reconcile(
       list,
@@ -314,20 +397,22 @@ export function devicesPane() {
 
   const refresh = coalesce(async () => {
     // Only what is read after an action's answer says anything about that action.
-    const awaited = latest?.status === "removing" ? latest : undefined;
+    const [action, status] = [latest, latest?.status];
     const me = await loadStatus();
     previews.draw();
     const devices = await drawDevices();
+    const isOut = (/** @type {string} */ id) => devices.every((it) => it.device !== id);
+    for (const [question, removes] of questions) {
+      if (removes.every(isOut) && !question.querySelector("[aria-busy]")) question.close();
+    }
+    const areOut = action !== undefined && action.removes.length > 0 && action.removes.every(isOut);
+    const isOpen = status === "pending" || status === "unconfirmed";
+    const awaited = status === "removing" || (isOpen && areOut) ? action : undefined;
     fill(unfinished, me.removing && !me.removed && latest?.status !== "removing" && OTHER_REMOVAL);
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
     if (me.removed) return awaited && report(awaited, "done", OUT);
     const isUnfinished = me.removing || (awaited && !me.account_current);
-    if (awaited && !isUnfinished) {
-      const isUndone = devices.some((it) => it.device === awaited.removes?.device);
-      if (isUndone) report(awaited, "failed", UNDONE);
-      // A status does not say whether the backup has it.
-      else reportAnswer(awaited, await one({ device: "confirm" }));
-    }
+    if (awaited && !isUnfinished) await conclude(awaited, awaited.removes.every(isOut));
     if (isUnfinished || awaited?.status === "removing") {
       clearTimeout(recheck);
       recheck = window.setTimeout(() => node.isConnected && refresh(), RECHECK_MS);
@@ -340,13 +425,17 @@ export function devicesPane() {
   const refreshProposals = coalesce(async () => {
     if (!node.isConnected || model.me.removed) return;
     if (!model.me.account_current && !model.me.barred_by) return;
-    const pending = latest?.status === "pending" && latest;
+    const pending = latest?.status === "pending" ? latest : undefined;
     /** @type {import("./types").Proposal[]} */
     const waiting = await listProposals();
     const named = waiting.map((it) => ({ ...it, words: inWords(it.change) }));
     reconcile(proposals, named, proposalNode);
     toSign.hidden = waiting.length === 0;
-    if (toSign.hidden && pending) report(pending, "done", SETTLED);
+    const isLeft = (/** @type {Proposal} */ it) =>
+      pending &&
+      (it.proposal === pending.proposal || it.removes?.some((id) => pending.removes.includes(id)));
+    if (pending?.status !== "pending" || waiting.some(isLeft)) return;
+    report(pending, pending.removes.length > 0 ? "unconfirmed" : "done", SETTLED);
   });
 
   const redraw = coalesce(async () => void (await drawDevices()));
@@ -356,10 +445,11 @@ export function devicesPane() {
   });
 
   const approve = async () => {
-    await change(ADD, { device: { approve: { code: [code.value] } } });
+    await change(ADD, () => ({ device: { approve: { code: [code.value] } } }));
     code.value = "";
   };
-  const rotate = () => change("Rotate the keys", "rotate").then(() => progress.scrollIntoView());
+  const rotate = () =>
+    change("Rotate the keys", () => "rotate").then(() => progress.scrollIntoView());
   const atRest = model.me.encrypted
     ? "This device's keys and history are encrypted on its disk."
     : `This device's files are not encrypted. To fix that, stop Lanternpost and run: ${model.about.protect}`;

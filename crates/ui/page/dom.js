@@ -1,6 +1,7 @@
 // Building blocks. Text only ever enters the page as text nodes.
 
 import { DiskFailed, hasFailed, NoAnswer } from "./api.js";
+import { noteStorage } from "./storage.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
@@ -104,7 +105,8 @@ export function coalesce(work) {
  * @param {() => unknown} again
  */
 export function readAgain(problem, again) {
-  if (!(problem instanceof NoAnswer)) toast(problem);
+  if (problem instanceof DiskFailed) noteStorage(describe(problem));
+  else if (!(problem instanceof NoAnswer)) toast(problem);
   const mayPass = problem instanceof NoAnswer || problem instanceof DiskFailed;
   return mayPass ? window.setTimeout(again, READ_AGAIN_MS) : 0;
 }
@@ -133,7 +135,12 @@ const toasts = globalThis.document?.getElementById("toasts");
 /** A dialog covers everything outside it, and lets nothing there be pressed or announced. */
 function raiseToasts() {
   const top = [...document.querySelectorAll("dialog[open]")].at(-1) ?? document.body;
-  if (toasts && toasts.parentNode !== top) top.append(toasts);
+  if (toasts && toasts.parentNode !== top) top.prepend(toasts);
+}
+
+/** Whether the user can't see the pane, because the tab is hidden or a dialog is open. */
+export function isCovered() {
+  return document.hidden || document.querySelector("dialog[open]") !== null;
 }
 
 /** @param {HTMLElement} node */
@@ -175,8 +182,13 @@ export function notice(...words) {
  */
 function tellOfFailure(action, problem) {
   const fate = hasFailed(problem) ? "failed" : "was not confirmed";
-  return notice(h("bdi", "", `“${action}”`), ` ${fate}. ${describe(problem)}`);
+  const node = notice(h("bdi", "", `“${action}”`), ` ${fate}. ${describe(problem)}`);
+  if (problem instanceof Error) failureNotices.set(problem, node);
+  return node;
 }
+
+/** @type {WeakMap<Error, HTMLElement>} So that one can be taken back when the action turns out to be done. */
+export const failureNotices = new WeakMap();
 
 /**
  * @param {string} label
@@ -284,7 +296,10 @@ export function dialog(title, content) {
   document.body.append(node);
   node.showModal();
   raiseToasts();
-  node.addEventListener("close", raiseToasts);
+  node.addEventListener("close", () => {
+    raiseToasts();
+    document.dispatchEvent(new Event("dialogclose"));
+  });
   return node;
 }
 
@@ -327,11 +342,12 @@ export function shortcut({ key, code }) {
 }
 
 /**
- * Text as a search compares it.
+ * Text as a search compares it, without its case and its accents.
  * @param {string} text
  */
 export function folded(text) {
-  return text.normalize("NFKC").toLowerCase().toUpperCase().replaceAll("I\u0307", "I");
+  const bare = text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "");
+  return bare.normalize("NFC").toLowerCase().toUpperCase();
 }
 
 /**

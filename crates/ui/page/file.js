@@ -23,6 +23,16 @@ const views = new Map();
 const addresses = new FinalizationRegistry(URL.revokeObjectURL);
 addEventListener("hashchange", () => views.clear());
 
+/** @param {Event} event */
+function pauseOthers({ target }) {
+  for (const player of document.querySelectorAll("audio, video")) {
+    // A camera's picture makes no sound.
+    if (player !== target && player instanceof HTMLMediaElement && !player.srcObject)
+      player.pause();
+  }
+}
+addEventListener("play", pauseOthers, { capture: true });
+
 /**
  * @template {HTMLImageElement | HTMLMediaElement} T
  * @param {T} node
@@ -67,7 +77,11 @@ function draw(file, readPiece, onShow) {
     await new Promise((onload, fail) =>
       Object.assign(image, { onload, onerror: () => fail(new Failed(unfit)) }),
     );
-    const viewer = dialog(name, () => [image, button("Save", save)]);
+    const enlarge = button("Enlarge", () => {
+      fill(enlarge, image.classList.toggle("enlarged") ? "Fit" : "Enlarge");
+    });
+    image.onclick = () => enlarge.click();
+    const viewer = dialog(name, () => [image, h("div", "row", button("Save", save), enlarge)]);
     viewer.className = "viewer";
     onShow?.(viewer);
   };

@@ -1,8 +1,9 @@
 // Sending a copy of a message to another chat.
 
 import { all, hasFailed, NOT_CONFIRMED, one, save } from "./api.js";
+import { KEEP_LOCATION } from "./attach.js";
 import { ask, field, folded, h, toast } from "./dom.js";
-import { canWriteIn, closeWith, model, nameOf } from "./model.js";
+import { canWriteIn, chatNamed, closeWith, model, nameOf } from "./model.js";
 
 /** @typedef {import("./types").Chat} Chat */
 
@@ -28,6 +29,12 @@ export function forward(message) {
     const hasNamesake = titles.indexOf(folded(it.title)) !== titles.lastIndexOf(folded(it.title));
     return h("option", { value: nameOf(it) }, labelOf(it, hasNamesake));
   });
+  const unwritten = model.contacts.filter((name) => !chatNamed(name));
+  options.push(...unwritten.map((value) => h("option", { value }, value)));
+  const keeps = h("input", { type: "checkbox" });
+  const location = h("label", "location", keeps, KEEP_LOCATION);
+  // Its sender's word for its type only decides what is offered. The device goes by its contents.
+  location.hidden = !/^(image|video)\//.test(message.file?.type ?? "");
   const to = h(
     "select",
     { required: true },
@@ -35,12 +42,17 @@ export function forward(message) {
     ...options,
   );
   const send = async () => {
-    const what = { message: { chat: message.chat, id: message.id }, to: to.value };
+    const what = {
+      message: { chat: message.chat, id: message.id },
+      to: to.value,
+      keep_location: keeps.checked,
+    };
     const [copy, fresh] = [JSON.stringify([what, message.text]), crypto.randomUUID()];
     const { key } = await one({ forward_key: { copy, key: fresh } });
     const forget = () => all({ forward_key: { copy } }).catch(console.warn);
     await save({ forward: { ...what, key } }).catch(async (error) => {
       if (key === fresh && hasFailed(error)) {
+        location.hidden = !message.file;
         await forget();
         throw error;
       }
@@ -49,5 +61,5 @@ export function forward(message) {
     await forget();
     toast("Forwarded.");
   };
-  closeWith(message, ask("Forward this message", "Forward", send, field("To", to)));
+  closeWith(message, ask("Forward this message", "Forward", send, field("To", to), location));
 }

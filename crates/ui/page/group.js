@@ -16,7 +16,7 @@ import {
   reconcile,
   toast,
 } from "./dom.js";
-import { chatNamed, model, modelEvents, names } from "./model.js";
+import { chatNamed, isShutOut, model, modelEvents, names } from "./model.js";
 import { called, profileOf } from "./profiles.js";
 
 /** More would make the dialog slow to draw. The search finds the rest. */
@@ -60,6 +60,7 @@ function appoint(chat, name) {
 
 /** @param {{chat: string, name: string, admin: boolean, mayChange: boolean, displayName: string}} member */
 function memberNode({ chat, name, admin, mayChange, displayName }) {
+  if (!name) return h("li", "muted", "Someone whose name has not come yet");
   const [other, them] = [name !== model.me.name, { chat, people: [name] }];
   const keeps = "They keep what they have, and get nothing new.";
   const remove = confirmed(`Remove @${name}?`, "Remove", keeps, { remove: them });
@@ -84,7 +85,8 @@ export function groupDetails(group) {
   const now = () => chatNamed(chat) ?? group;
   const rename = () => {
     const name = input({ value: now().title });
-    const act = () => changeGroup({ rename: { chat, name: name.value } });
+    const act = async () =>
+      name.value.trim() === now().title || changeGroup({ rename: { chat, name: name.value } });
     ask("Rename the group", "Rename", act, field("Group name", name));
   };
   const kept = "You keep its history. Only an admin can add you again.";
@@ -128,7 +130,7 @@ export function groupDetails(group) {
 
   const draw = () => {
     const { title, members, left } = now();
-    leaving.hidden = left || model.me.removed;
+    leaving.hidden = left || isShutOut();
     const mayChange =
       !leaving.hidden && members.some((it) => it.admin && it.name === model.me.name);
     renaming.hidden = adding.hidden = !mayChange;

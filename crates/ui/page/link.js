@@ -54,7 +54,7 @@ export function checkAllowed(link) {
  * @param {string} link
  */
 export function keepLink(link) {
-  if (inBrowser) localStorage.setItem(LINK, link.replace(/&invitation=[^&]*/, ""));
+  if (inBrowser) localStorage.setItem(LINK, link.replace(/&(invitation|name)=[^&]*/g, ""));
 }
 
 /**

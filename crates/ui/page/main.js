@@ -11,12 +11,22 @@ import { drawHeld } from "./held.js";
 import { askToPersist } from "./install.js";
 import { takeLink } from "./link.js";
 import { eraseButton, unlock } from "./lock.js";
-import { linkTo, loadChats, loadStatus, loneRemover, model, modelEvents, nameAt } from "./model.js";
+import {
+  isShutOut,
+  linkTo,
+  loadChats,
+  loadStatus,
+  loneRemover,
+  model,
+  modelEvents,
+  nameAt,
+} from "./model.js";
 import { notify, renewWakeups } from "./notify.js";
 import { keepOffline, undoHardReload } from "./offline.js";
 import { peoplePane } from "./people.js";
-import { showNewShares, unconfirmedShares } from "./shares.js";
+import { closeStaleShares, showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
+import { keepReserve, noteStorage, storage, storageEvents } from "./storage.js";
 import { onNewDayOrZone } from "./time.js";
 import { makeRoomForKeyboard, noteArrival } from "./touch.js";
 import { loadUnsent, quotesMessages, unsentEvents } from "./unsent.js";
@@ -26,6 +36,9 @@ import { card, firstShares, welcome } from "./welcome.js";
 /** @typedef {import("./types").Pulse & {event: "changed"}} Changed */
 
 const OFFLINE_AFTER_MS = 2000;
+const CLOSED =
+  "The cluster’s operator has closed this account. You can still read and export your chats.";
+const FREE_SPACE = "Nothing is lost, but nothing new comes or goes until you free some space.";
 
 /** @returns {Pane} */
 function emptyPane() {
@@ -72,6 +85,8 @@ async function shell(root) {
     else if (kind === "devices") pane = devicesPane();
     else pane = kind === "people" ? peoplePane() : emptyPane();
     noteArrival(kind === "");
+    // A reload is to show the chat as it is by then, and not a message that was once searched for.
+    if (seq) history.replaceState(history.state, "", `#/chat/${id}`);
     root.dataset.pane = kind;
     fill(main, pane.node);
     side.draw();
@@ -90,6 +105,9 @@ async function shell(root) {
   unsentEvents.addEventListener("dropped", (event) =>
     tellOfDroppedEdit(/** @type {CustomEvent} */ (event).detail),
   );
+  for (const event of ["visibilitychange", "dialogclose"]) {
+    document.addEventListener(event, () => pane.uncovered?.());
+  }
   modelEvents.addEventListener("chats", side.draw);
   onNewDayOrZone(() => refreshChats());
   route();
@@ -99,7 +117,7 @@ async function shell(root) {
   let obstacle = "";
   let removers = "";
   const drawBanner = () => {
-    root.classList.toggle("removed", model.me.removed);
+    root.classList.toggle("removed", isShutOut());
     const removed = `This device was removed by ${removers}. To return, ${inBrowser ? "erase it under Devices, and link or recover" : "link or recover in a new home folder"}.`;
     const barred = `${removers} has asked to remove this device, which can't read or send until that is settled.`;
     const answer = [
@@ -109,9 +127,16 @@ async function shell(root) {
     const waiting = offline && `Not up to date. ${obstacle || "Connecting and catching up…"}`;
     const { removed: out, barred_by } = model.me;
     const unknown = ". This device is not told how that ends.";
-    if (out) fill(banner, removed, ...(loneRemover() ? [...answer, unknown] : []));
-    else fill(banner, ...(barred_by ? [barred, ...answer] : [waiting]));
+    if (model.me.closed) fill(banner, CLOSED);
+    else if (out) fill(banner, removed, ...(loneRemover() ? [...answer, unknown] : []));
+    else if (barred_by) fill(banner, barred, ...answer);
+    else fill(banner, storage.failure ? `${storage.failure}. ${FREE_SPACE}` : waiting);
   };
+  storageEvents.addEventListener("change", () => {
+    drawBanner();
+    pane.refresh("unsent");
+  });
+  drawBanner();
   let notified = model.chats;
   let isCurrent = false;
   const refreshChats = coalesce(async () => {
@@ -140,6 +165,7 @@ async function shell(root) {
 
   const refreshVault = coalesce(async () => {
     const [made] = await Promise.all([unconfirmedShares(), loadUnsent()]);
+    closeStaleShares(made);
     const show = made && button("Show them", () => showNewShares(made), "quiet");
     fill(sharesBanner, made && "You have new recovery shares to save.", show);
   });
@@ -148,6 +174,7 @@ async function shell(root) {
   let seen;
   let timer = 0;
   return (/** @type {import("./types").Pulse} */ now) => {
+    if (now.event === "storage_failed") return;
     if (now.event === "warning") {
       if (!seen?.caught_up) obstacle = describe(now.message);
       return offline && drawBanner();
@@ -206,11 +233,14 @@ async function start(root) {
     if (member) followFront().catch(console.warn);
     else await welcome(root, joined);
     askToPersist();
+    keepReserve().catch(console.warn);
     await firstShares(root);
     return shell(root);
   };
   await follow((pulse) => {
     if (pulse.event === "warning") warn(pulse.message).catch(console.warn);
+    else if (pulse.event === "storage_failed")
+      noteStorage(`This device's storage failed: ${pulse.cause}`);
     else {
       app ??= open(pulse.member);
       if (pulse.member) join();

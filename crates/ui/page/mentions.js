@@ -3,25 +3,37 @@
 import { fill, folded, h } from "./dom.js";
 import { chatNamed, model } from "./model.js";
 import { called, profileOf } from "./profiles.js";
+import { linked } from "./text.js";
 
 const MOST_OFFERED = 6;
-const MENTION =
-  /(?<![\w=@\u00c0-\u02ff]|(?<![@＠][\w.-]+)\/)([@＠](?:\.?-*\w)+(?![\w\u00c0-\u02ff]))/;
 const BEGUN = /(?<![\w/=@\u00c0-\u02ff])[@＠]([\p{L}\p{M}\p{N}_.-]*)$/u;
 
+/** Tells the device that the marks at the end of a name are part of it, as in `@sam.` beside `@sam`. */
+const END_OF_NAME = "\u2060";
+
 /**
- * Marks the names of a group's members. Whether a message mentions the user is for the device to say.
- * @param {Node | string} part
- * @param {string} chat
- * @returns {(Node | string)[]}
+ * A message's text, with its links, and with a mark wherever the device says that it mentions a member.
+ * @param {import("./types").Message} message
  */
-export function withMentions(part, chat) {
-  if (typeof part !== "string") return [part];
-  return part.split(MENTION).map((text, at) => {
-    const name = text.slice(1).toLowerCase();
-    const isMember = at % 2 === 1 && chatNamed(chat)?.members.some((it) => it.name === name);
-    return isMember ? h("bdi", "mention", text) : text;
-  });
+export function withMentions({ chat, text = "", mentions = [] }) {
+  if (mentions.length === 0) return linked(text);
+  const members = new Set(chatNamed(chat)?.members.map((it) => it.name));
+  // Of those that start alike, the longest comes last.
+  const ends = new Map(
+    mentions.filter((it) => members.has(it.name)).map((it) => [it.start, it.end]),
+  );
+  const letters = [...text];
+  let at = 0;
+  const upTo = (/** @type {number} */ end) => {
+    const part = letters.slice(at, end).join("");
+    at = end;
+    return part;
+  };
+  const parts = [...ends].flatMap(([start, end]) => [
+    ...linked(upTo(start)),
+    h("bdi", "mention", upTo(end)),
+  ]);
+  return [...parts, ...linked(upTo(letters.length))];
 }
 
 /**
@@ -37,8 +49,9 @@ export function nameOffers(chat, box) {
 
   /** @param {string} name */
   const take = (name) => {
-    const rest = /^[\w]* ?/.exec(box.value.slice(box.selectionEnd))?.[0] ?? "";
-    box.setRangeText(`@${name} `, start, box.selectionEnd + rest.length, "end");
+    const rest = /^([.-]*\w)* ?/.exec(box.value.slice(box.selectionEnd))?.[0] ?? "";
+    const end = /[.-]$|\.{3}/.test(name) ? END_OF_NAME : "";
+    box.setRangeText(`@${name}${end} `, start, box.selectionEnd + rest.length, "end");
     box.dispatchEvent(new Event("input"));
   };
   /** @param {string[]} offered */

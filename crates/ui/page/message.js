@@ -7,7 +7,7 @@ import { forward } from "./forward.js";
 import { withMentions } from "./mentions.js";
 import { closeWith, model } from "./model.js";
 import { called } from "./profiles.js";
-import { isSameEmoji, linked } from "./text.js";
+import { isSameEmoji } from "./text.js";
 import { clock, day } from "./time.js";
 import { isTouch, onLongPress } from "./touch.js";
 
@@ -18,6 +18,7 @@ import { isTouch, onLongPress } from "./touch.js";
 /** @typedef {[label: string, key: string, act: () => void]} Tool */
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
+const MOST_CHANGES = 10;
 const RUN_MS = 5 * 60_000;
 const PLACEHOLDERS = {
   deleted: "This message was deleted.",
@@ -34,8 +35,20 @@ export function place(message) {
 }
 
 /** @param {GroupChange} change */
-export function changeNode({ change, remedy }) {
+function changeNode({ change, remedy }) {
   return h("div", "change", change, remedy && h("b", "danger", ` (${remedy})`));
+}
+
+/**
+ * The changes between two messages. Many are folded away, but for those that call for an answer.
+ * @param {GroupChange[]} changes
+ */
+export function changesNode(changes) {
+  const plain = changes.filter((it) => !it.remedy);
+  if (plain.length <= MOST_CHANGES) return h("div", "changes", ...changes.map(changeNode));
+  const summary = h("summary", "change", `${plain.length} changes to the group`);
+  const urgent = changes.filter((it) => it.remedy).map(changeNode);
+  return h("div", "changes", h("details", "", summary, ...plain.map(changeNode)), ...urgent);
 }
 
 /**
@@ -101,7 +114,8 @@ function showSheet(message, offered) {
   const { from, text = "" } = message;
   const copy = () => navigator.clipboard.writeText(text).then(() => toast("Copied."));
   /** @type {Tool[]} */
-  const tools = [["Copy", "", copy], ...offered.filter(([label]) => label !== "React")];
+  const tools = offered.filter(([label]) => label !== "React");
+  if (text) tools.unshift(["Copy", "", copy]);
   const sheet = dialog("Message", (close) => {
     const entry = (/** @type {Tool} */ [label, , act]) => {
       const choose = () => {
@@ -114,7 +128,7 @@ function showSheet(message, offered) {
       "blockquote",
       { tabIndex: -1 },
       h("b", "", from),
-      h("bdi", "preview", text.slice(0, 200)),
+      h("bdi", "preview", text.slice(0, 200) || message.file?.name),
     );
     return [quote, offered.length > 0 && emojiRow(message, close), ...tools.map(entry)];
   });
@@ -126,15 +140,16 @@ function showSheet(message, offered) {
 }
 
 /** @param {Message} message */
-function remove({ chat, id }) {
+function remove({ chat, seq, id }) {
   const what = `It is hidden for everyone in this chat. The encrypted original stays in the cluster and \
 on their devices, and anyone may already have read or copied it.`;
-  ask(
+  const question = ask(
     "Delete this message?",
     "Delete",
     () => save({ delete: { to: { chat, id } } }),
     h("p", "", what),
   );
+  closeWith({ chat, seq, id }, question, () => !question.querySelector("[aria-busy]"));
 }
 
 /** @param {import("./types").Quote} quote */
@@ -169,7 +184,7 @@ function reactionsNode(message, canWrite) {
  */
 export function messageNode(row, actions) {
   const { message, time, newDay, opens, firstNew, canWrite, changes } = row;
-  const { from, text, event, reply_to: quote } = message;
+  const { from, event, reply_to: quote } = message;
   const mine = from === model.me.name;
   /** @type {Tool[]} */
   const tools = [
@@ -183,7 +198,7 @@ export function messageNode(row, actions) {
   const quoted = quote && quoteNode(quote);
   if (quoted && quote.from) quoted.onclick = () => actions.jump(quote.seq);
   const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
-  const words = linked(text ?? "").flatMap((part) => withMentions(part, message.chat));
+  const words = withMentions(message);
   const bubble = h(
     "div",
     message.mentions_me ? "bubble mentions-me" : "bubble",
@@ -218,7 +233,7 @@ export function messageNode(row, actions) {
   const node = h(
     "article",
     { className, tabIndex: -1 },
-    ...changes.map(changeNode),
+    changes.length > 0 && changesNode(changes),
     dayNode,
     firstNew && h("div", "new", "New messages"),
     bubble,

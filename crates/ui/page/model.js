@@ -10,6 +10,8 @@ export const model = {
   chats: [],
   /** @type {string[]} As `@name`. */
   blocked: [],
+  /** @type {string[]} As `@name`. */
+  contacts: [],
   /** @type {Map<string, import("./types").Profile>} By name. */
   profiles: new Map(),
   /** The name of the chat that is open, or an empty one. */
@@ -37,6 +39,7 @@ export async function loadChats() {
   model.profiles = new Map(profiles.map((it) => [it.name, it]));
   model.chats = chats;
   model.blocked = people.filter((it) => it.standing === "blocked").map((it) => `@${it.name}`);
+  model.contacts = people.filter((it) => it.standing !== "blocked").map((it) => `@${it.name}`);
   modelEvents.dispatchEvent(new Event("chats"));
 }
 
@@ -44,9 +47,11 @@ export async function loadChats() {
  * Closes a dialog about a message once that is deleted, edited or hidden.
  * @param {Pick<import("./types").Message, "chat" | "seq" | "id" | "text">} message With no text, an edit changes nothing.
  * @param {HTMLDialogElement} dialog
+ * @param {() => boolean} [mayClose]
  */
-export function closeWith({ chat, seq, id, text }, dialog) {
+export function closeWith({ chat, seq, id, text }, dialog, mayClose = () => true) {
   const check = (/** @type {import("./types").Message[]} */ [now]) => {
+    if (!mayClose()) return;
     if (now?.id !== id || now.event || (text !== undefined && now.text !== text)) dialog.close();
   };
   const read = () => all({ history: { chat, after: seq - 1, first: 1 } }).then(check, console.warn);
@@ -68,9 +73,14 @@ export function chatNamed(name) {
   return model.chats.find((chat) => nameOf(chat) === name);
 }
 
+/** Whether this device can change nothing any more, because it is removed or its account is closed. */
+export function isShutOut() {
+  return model.me.removed || model.me.closed === true;
+}
+
 /** @param {string} name */
 export function canWriteIn(name) {
-  return !(model.me.removed || chatNamed(name)?.left || model.blocked.includes(name));
+  return !(isShutOut() || chatNamed(name)?.left || model.blocked.includes(name));
 }
 
 /** The device that has removed this one by itself. This one has three days to answer it. */

@@ -12,6 +12,10 @@ const MUTED = "muted";
 /** Names the device whose user has chosen previews, so that the choice is erased with it. */
 const PREVIEWS = "previews";
 const OFF = "They are off. Press Notify me, above your chats.";
+const UNTOLD = "They are on. Whether they come while the app is closed is not known yet.";
+const TURN_ON = "Notify me";
+/** Holds what came of telling the cluster last. */
+const REACH = "notifications' reach";
 const PREVIEW_KEYS_EVERY_MS = 1500;
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
@@ -25,7 +29,15 @@ let hasTold = false;
 let toldEndpoint;
 
 /** Says what came of that. */
-export const wakeupsState = h("p", "muted", OFF);
+export const wakeupsState = h("p", "muted");
+const switchButton = button("", () => turn(switchButton.textContent === TURN_ON), "quiet");
+
+/** All tabs draw what the browser keeps, so they agree, also before the cluster has been reached. */
+function drawSwitch() {
+  switchButton.textContent = isOn() ? "Mute" : TURN_ON;
+  switchButton.hidden = !permission();
+  wakeupsState.textContent = isOn() ? localStorage.getItem(REACH) || UNTOLD : OFF;
+}
 
 /** @param {boolean} isPressed */
 async function tellOfSwitch(isPressed) {
@@ -41,7 +53,8 @@ async function tellOfSwitch(isPressed) {
       state = `You are notified only while the app is open. ${describe(error)}`;
       if (isPressed && isOn()) toast(state);
     });
-  wakeupsState.textContent = isOn() ? state : OFF;
+  localStorage.setItem(REACH, isOn() ? state : "");
+  drawSwitch();
 }
 
 /** To be called whenever a browser's device has caught up. Its subscription may have changed since the last visit. */
@@ -51,22 +64,23 @@ export async function renewWakeups() {
   if (!hasTold || (await pushEndpoint().catch(() => null)) !== toldEndpoint) tellOfSwitch(false);
 }
 
-/** The switch. A browser asks for permission only after a click. */
+/**
+ * A press does what its button said, whatever another tab has done since. A browser asks for
+ * permission only after a click.
+ * @param {boolean} isWanted
+ */
+async function turn(isWanted) {
+  localStorage.setItem(MUTED, isWanted ? "" : "yes");
+  if (permission() === "default") await Notification.requestPermission();
+  if (permission() === "denied") toast("The browser blocks notifications from this page.");
+  drawSwitch();
+  if (inBrowser) await tellOfSwitch(true);
+}
+
 export function notificationsButton() {
-  const draw = () => {
-    node.textContent = isOn() ? "Mute" : "Notify me";
-  };
-  const toggle = async () => {
-    localStorage.setItem(MUTED, isOn() ? "yes" : "");
-    if (permission() === "default") await Notification.requestPermission();
-    if (permission() === "denied") toast("The browser blocks notifications from this page.");
-    draw();
-    if (inBrowser) await tellOfSwitch(true);
-  };
-  const node = button("", toggle, "quiet");
-  node.hidden = !permission();
-  draw();
-  return node;
+  for (const event of ["storage", "focus"]) addEventListener(event, drawSwitch);
+  drawSwitch();
+  return switchButton;
 }
 
 const wantsPreviews = () => localStorage.getItem(PREVIEWS) === model.me.device;
@@ -176,7 +190,9 @@ export function notify(before) {
     close();
     shown.delete(chat);
   }
-  for (const chat of isOn() ? unread : []) {
+  // What came while the app was closed has been told by wake-ups, and the user is now looking at the list.
+  const isOpening = model.isCatchingUp && document.hasFocus();
+  for (const chat of isOn() && !isOpening ? unread : []) {
     const { last, title, group } = chat;
     const link = linkTo(chat.chat);
     const looking = document.hasFocus() && model.open === nameOf(chat);

@@ -4,6 +4,7 @@ import { ask, button, h, reconcile } from "./dom.js";
 import { waitingFileNode } from "./file.js";
 import { quoteNode } from "./message.js";
 import { canWriteIn } from "./model.js";
+import { storage } from "./storage.js";
 import { discard, loadUnsent, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Unsent} Unsent */
@@ -17,6 +18,8 @@ const LABELS = {
   unkept: "Not sent yet, and only in this tab, which keeps trying.",
 };
 
+const LACKS_ROOM = "Waiting: not saved yet. It goes as soon as this device can store it.";
+
 /** @param {Unsent} item */
 function stopTrying(item) {
   const what =
@@ -25,7 +28,7 @@ function stopTrying(item) {
 }
 
 /**
- * @param {Unsent & {canWrite: boolean}} item
+ * @param {Unsent & {canWrite: boolean, lacksRoom: boolean}} item
  * @param {(item: Unsent) => Promise<void>} rewrite
  */
 function itemNode(item, rewrite) {
@@ -47,7 +50,12 @@ function itemNode(item, rewrite) {
     item.file &&
       status !== "refused" &&
       h("progress", { id: `upload-${item.id}`, max: item.file.bytes || 1, ariaLabel: "Uploaded" }),
-    h("small", { className: "state", title: reason ?? "" }, LABELS[status], why),
+    h(
+      "small",
+      { className: "state", title: reason ?? "" },
+      status === "waiting" && item.lacksRoom ? LACKS_ROOM : LABELS[status],
+      why,
+    ),
     (status !== "sending" || item.file) && h("div", "row", ...choices),
   );
 }
@@ -65,7 +73,8 @@ export function outbox(chat, rewrite) {
     const items = unsent().filter(
       (it) => it.chat === chat && !shown.some(({ id }) => id === it.id),
     );
-    const rows = items.map((it) => ({ ...it, uploaded: 0, canWrite: canWriteIn(chat) }));
+    const lacksRoom = storage.failure !== "";
+    const rows = items.map((it) => ({ ...it, uploaded: 0, canWrite: canWriteIn(chat), lacksRoom }));
     reconcile(node, rows, (item) => itemNode(item, rewrite));
     // Progress redraws no row, or its buttons could not be pressed.
     for (const { id, uploaded = 0 } of items) {

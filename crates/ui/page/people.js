@@ -3,7 +3,7 @@
 import { all, one } from "./api.js";
 import { backLink } from "./chat.js";
 import { exportButtons, personDetails } from "./details.js";
-import { button, coalesce, field, form, h, input, reconcile } from "./dom.js";
+import { ask, button, coalesce, field, form, h, input, reconcile } from "./dom.js";
 import { linkTo } from "./model.js";
 import { called, editProfile, face, profileOf } from "./profiles.js";
 import { privacySwitches } from "./receipts.js";
@@ -70,8 +70,15 @@ export function peoplePane() {
     reconcile(held, await all({ shares: "held" }), heldNode);
   });
   const add = async () => {
-    await one({ contact: { add: { name: name.value } } });
-    name.value = "";
+    /** @type {import("./types").Person} */
+    const person = await one({ safety: { name: name.value } });
+    const save = async () => {
+      await one({ contact: { add: { name: person.name } } });
+      name.value = "";
+    };
+    if (person.standing !== "blocked") return save();
+    const what = h("p", "", "You have blocked them. Adding them as a contact ends the block.");
+    ask(`Unblock @${person.name}?`, "Unblock and add", save, what);
   };
   const node = page(
     "People",

@@ -32,6 +32,9 @@ const FATES = {
   unknown: "They may already have taken the old ones' place. Keep both sets, and confirm again.",
 };
 
+const NEVER_SEND =
+  "Never send them to anyone who asks, not even a help desk. Whoever has them can take your account.";
+
 /** The shares in force, from when they are typed until their successors are. It is never stored. */
 let current = "";
 
@@ -110,6 +113,7 @@ Keep each in its own place. `;
     "div",
     "stack",
     fate,
+    h("p", "danger", NEVER_SEND),
     h("ol", "shares", ...shares.map(shareNode)),
     isTouch() && h("p", "muted", "A copy that is only on this device is lost with it."),
     h(
@@ -131,10 +135,24 @@ Keep each in its own place. `;
 export async function showNewShares(made) {
   let close = () => {};
   const view = await sharesView(made, () => close());
-  dialog("Your new shares", (closeDialog) => {
+  const node = dialog("Your new shares", (closeDialog) => {
     close = closeDialog;
     return [view];
   });
+  shownNew = { node, first: made.shares[0] };
+}
+
+/** @type {{node: HTMLDialogElement, first: string | undefined} | undefined} */
+let shownNew;
+
+/**
+ * Closes the dialog of new shares if the device no longer offers those.
+ * @param {Shares | undefined} offered
+ */
+export function closeStaleShares(offered) {
+  if (!shownNew?.node.open || shownNew.first === offered?.shares[0]) return;
+  if (shownNew.node.querySelector("[aria-busy], .problem:not(:empty)")) return;
+  shownNew.node.close();
 }
 
 export function replaceShares() {

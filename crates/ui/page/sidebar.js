@@ -76,9 +76,6 @@ function entryNode({
     h("span", "lines", top, bottom),
   );
   node.dataset.key = href;
-  // A link to the present address changes nothing, but a found message should be shown again.
-  node.onclick = () =>
-    void (!open && location.hash === href && dispatchEvent(new Event("hashchange")));
   return node;
 }
 
@@ -191,8 +188,10 @@ function newChat() {
 
 function newGroup() {
   const [name, people] = [input({ spellcheck: true }), input({ placeholder: "bob, carol" })];
+  const key = crypto.randomUUID();
   const act = async () => {
-    const chat = await changeGroup({ create: { name: name.value, people: names(people.value) } });
+    const create = { name: name.value, people: names(people.value), key };
+    const chat = await changeGroup({ create });
     await loadChats();
     location.hash = linkTo(chat);
   };

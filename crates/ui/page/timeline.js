@@ -1,8 +1,8 @@
 // A window on a conversation. However long that is, only a few hundred messages are in the page.
 
 import { all } from "./api.js";
-import { h, readAgain, reconcile } from "./dom.js";
-import { changeNode, messageNode, place, rows } from "./message.js";
+import { h, isCovered, readAgain, reconcile } from "./dom.js";
+import { changesNode, messageNode, place, rows } from "./message.js";
 import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 
 /** @typedef {import("./types").Message} Message */
@@ -31,6 +31,8 @@ export class Timeline {
   /** Whether the window was at its end when it last moved, and so should stay there. */
   #follows = true;
   #top = 0;
+  /** Zero once the user has chosen to skip to the end. */
+  #seenFrom = Infinity;
   /** @type {number | null} The message that the line for new ones is drawn above. */
   #firstNew;
 
@@ -75,17 +77,19 @@ export class Timeline {
     return !this.#opening && !this.#hasNewer && this.#follows;
   }
 
-  /** The `seq` of the last message that has come wholly into sight. */
-  get newestInSight() {
-    if (this.#opening) return undefined;
-    if (this.atEnd) return this.messages.at(-1)?.seq;
-    const { bottom } = this.node.getBoundingClientRect();
-    const nodes = [...this.list.children];
-    const seq =
-      this.messages[nodes.findLastIndex((it) => it.getBoundingClientRect().bottom <= bottom)]?.seq;
-    // A jump to a found message passes over the unread ones before it.
-    const firstUnread = chatNamed(this.chat)?.first_unread ?? 0;
-    return (this.messages[0]?.seq ?? 0) <= firstUnread ? seq : undefined;
+  /**
+   * The messages that have passed through the window since it last jumped, up to the last one whose
+   * end is in sight.
+   * @returns {{from: number, seq: number} | undefined}
+   */
+  seen() {
+    if (this.#opening || isCovered()) return undefined;
+    const { top, bottom } = this.node.getBoundingClientRect();
+    const ends = [...this.list.children].map((it) => it.getBoundingClientRect().bottom);
+    const first = this.messages[ends.findIndex((end) => end > top)];
+    const last = this.messages[ends.findLastIndex((end) => this.atEnd || end <= bottom)];
+    this.#seenFrom = Math.min(this.#seenFrom, first?.seq ?? Infinity);
+    return last && this.#seenFrom <= last.seq ? { from: this.#seenFrom, seq: last.seq } : undefined;
   }
 
   get #below() {
@@ -121,7 +125,10 @@ export class Timeline {
   }
 
   toEnd() {
-    return this.#inTurn(() => this.#showEnd(true));
+    return this.#inTurn(async () => {
+      await this.#showEnd(true);
+      this.#seenFrom = 0;
+    });
   }
 
   /** @param {number} seq */
@@ -136,6 +143,7 @@ export class Timeline {
       this.#read({ after: seq - 1, first: STEP }),
     ]);
     [this.#hasOlder, this.#hasNewer] = [older.length === STEP, newer.length === STEP];
+    this.#seenFrom = Infinity;
     this.#draw([...older, ...newer]);
     const target = /** @type {HTMLElement | undefined} */ (this.list.children[older.length]);
     target?.scrollIntoView({
@@ -149,9 +157,9 @@ export class Timeline {
   refresh() {
     return this.#inTurn(async () => {
       const first = this.messages[0];
-      if (document.hidden) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
+      if (isCovered()) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
       // No one is reading along, so the window must not move past what is unread.
-      if ((document.hidden || model.isCatchingUp) && this.atEnd) return this.#showNew(true);
+      if ((isCovered() || model.isCatchingUp) && this.atEnd) return this.#showNew(true);
       if (this.atEnd || !first) return this.#showEnd(false);
       const most = Math.min(MOST, this.messages.length + STEP);
       const messages = await this.#read({ after: first.seq - 1, first: most });
@@ -232,7 +240,7 @@ export class Timeline {
     const from = this.#hasOlder ? place(messages[0]) : 0;
     const changes = this.#changes.filter((change) => change.seq > from);
     const last = changes.filter((change) => !this.#hasNewer && change.seq > place(newest));
-    reconcile(this.#lastChanges, last, changeNode);
+    reconcile(this.#lastChanges, [last], changesNode);
     const drawn = rows(messages, changes, this.#firstNew, canWriteIn(this.chat));
     reconcile(this.list, drawn, (row) => messageNode(row, this.actions));
     this.drawTail();

@@ -12,6 +12,7 @@ export interface Status {
   removed_by: string[];
   barred_by: string | null;
   removing: boolean;
+  closed?: boolean;
   encrypted: boolean;
   protection: string;
 }
@@ -48,6 +49,8 @@ export interface Message {
   file?: ShownFile;
   edited?: boolean;
   mentions_me?: boolean;
+  /** In order. Their places count characters, and not UTF-16 units. */
+  mentions?: { name: string; start: number; end: number }[];
   display_name?: string;
   excerpt?: string;
   reply_to?: Quote;
@@ -107,10 +110,13 @@ export interface Draft {
   text: string;
   reply_to: Quote | null;
   edit: [Quote, string] | null;
+  /** Otherwise the edit's text is only its message's own. */
+  is_edit_typed?: boolean;
 }
 
 export interface Change {
   status: "done" | "confirmed" | "removing" | "pending";
+  proposal?: string;
   backed_up?: false;
 }
 
@@ -126,6 +132,13 @@ export interface Proposal {
   proposal: string;
   change: string;
   signed_by: string[];
+  removes?: string[];
+  check_code?: string;
+  removed_signers?: string[];
+  barred_signers?: string[];
+  /** Whether only removed or barred devices have signed it. */
+  from_outside?: boolean;
+  barred: boolean;
   advice: string;
 }
 
@@ -194,12 +207,15 @@ export type Pulse =
       held: Held[];
       member: boolean;
     }
-  | { event: "warning"; message: string };
+  | { event: "warning"; message: string }
+  | { event: "storage_failed"; cause: string };
 
 /** What fills the main pane. */
 export interface Pane {
   node: HTMLElement;
   refresh(changed: "chats" | "account" | "unsent"): Promise<void>;
   refreshSignals?(): void;
+  /** The tab may have come into sight, or a dialog has closed. */
+  uncovered?(): void;
   focus(): void;
 }

@@ -81,7 +81,8 @@ export function loadUnsent() {
       // The device's draft is older if this tab has changed or sent it since.
       const isSent = handing.some((item) => item.chat === chat);
       if (isSent || changed.has(chat)) continue;
-      const [draft, text] = [stored.get(chat), drafts.get(chat)?.edit?.[1]];
+      const [draft, held] = [stored.get(chat), drafts.get(chat)];
+      const text = held?.is_edit_typed && held.edit?.[1];
       if (text && deleted.has(chat)) {
         unsentEvents.dispatchEvent(new CustomEvent("dropped", { detail: { chat, text } }));
       }
@@ -94,7 +95,10 @@ export function loadUnsent() {
 
 /** @param {string} chat */
 function keepCommand(chat) {
-  return { keep_draft: { chat, draft: drafts.get(chat) ?? NO_DRAFT } };
+  const { edit, is_edit_typed, ...rest } = drafts.get(chat) ?? NO_DRAFT;
+  // A copy of the message's own text would outlast its deletion.
+  const draft = { ...rest, edit: edit && [edit[0], is_edit_typed ? edit[1] : null] };
+  return { keep_draft: { chat, draft } };
 }
 
 function storeDrafts() {

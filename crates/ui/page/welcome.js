@@ -23,6 +23,7 @@ import {
   invites,
   joinBy,
   offeredLink,
+  termsOf,
 } from "./link.js";
 import { model } from "./model.js";
 import { qrCode, scanButton } from "./scan.js";
@@ -39,7 +40,7 @@ const UNANSWERED =
 const EVICTED =
   "Was your account here before? Then the browser has erased its data. Link or recover, and your history comes back.";
 const BAD_INVITATION =
-  "This invitation is mistyped, or is for another cluster. Check it, or ask for a new one.";
+  "This invitation is mistyped, or is for another name or cluster. Check those, or ask for a new one.";
 
 /**
  * @param {string} title
@@ -80,7 +81,7 @@ export async function welcome(root, joined) {
   const file = input({ type: "file", accept: ".json,application/json", required: false });
   const typed = input({ required: inBrowser });
   const label = input({ value: model.about.label, pattern: ".*\\S.*" });
-  const name = input();
+  const name = input({ value: termsOf(offered ?? "").get("name") ?? "" });
   /** @param {(terms: object) => Promise<unknown>} act */
   const joining = async (act) => {
     const cluster = offered || (await file.files?.[0]?.text()) || typed.value.trim();
@@ -163,8 +164,8 @@ export async function welcome(root, joined) {
     const cancel = new AbortController();
     linking = cancel;
     const problem = h("p", { className: "problem", role: "alert" });
-    /** @param {{code?: string, message?: string}} line */
-    const onLine = ({ code, message }) => {
+    /** @param {{code?: string, check_code?: string, message?: string}} line */
+    const onLine = ({ code, check_code, message }) => {
       if (message !== undefined) fill(problem, describe(message));
       if (code === undefined) return;
       sessionStorage.setItem(LINKING, JSON.stringify(link));
@@ -176,6 +177,12 @@ export async function welcome(root, joined) {
         copyButton(code),
         h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
         problem,
+        h(
+          "p",
+          "",
+          "If a second device must sign, it shows this check code: ",
+          h("b", "check-code", check_code),
+        ),
         h("small", "", "An account holds twelve devices. If yours is full, remove one first."),
         button("Back", back, "quiet"),
       );

@@ -58,6 +58,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "shares.js",
     "sidebar.js",
     "spool.js",
+    "storage.js",
     "sw.js",
     "tabs.js",
     "text.js",

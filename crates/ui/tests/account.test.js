@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { fillDialog, firstRun, press, Stage, shot, until } from "./harness.js";
+import { fillDialog, firstRun, press, Stage, shot, sign, until } from "./harness.js";
 
 const stage = new Stage();
 before(() => stage.start());
@@ -100,7 +100,7 @@ test("a link outlasts a reload, and a decline reaches every page", async () => {
   await ask();
   await fresh.reload();
   await fresh.getByText("Waiting for approval").waitFor();
-  await press(phone, "Sign");
+  await sign(phone);
   await fresh.getByText("No chats yet.").waitFor();
 
   await fillDialog(phone, "Rename", { "Its name": "old phone" });

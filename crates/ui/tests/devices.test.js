@@ -11,6 +11,7 @@ import {
   Stage,
   say,
   shot,
+  sign,
   until,
 } from "./harness.js";
 
@@ -78,7 +79,7 @@ test("a removed device and a barred one outvote the thief", async () => {
   const answer = proposal(barred, "remove stolen");
   await answer.getByText("No device is barred yet").waitFor();
   await shot(barred, "barred");
-  await press(answer, "Sign");
+  await sign(barred, answer);
   await barred.getByText("Removal confirmed").waitFor();
   await barred
     .locator(".banner")

@@ -328,6 +328,38 @@ export async function until(test) {
   }
 }
 
+/**
+ * Waits until something can be read: it is on the screen, and nothing lies over it. Playwright counts
+ * what is covered as visible.
+ * @param {import("playwright-core").Locator} locator
+ */
+export async function readable(locator) {
+  await locator.waitFor();
+  const isClear = (/** @type {Element} */ node) => {
+    // What lets the pointer through still covers.
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync("* { pointer-events: auto !important }");
+    document.adoptedStyleSheets = [sheet];
+    const { left, top, width, height } = node.getClientRects()[0] ?? new DOMRect();
+    const at = (/** @type {number} */ part) =>
+      node.contains(document.elementFromPoint(left + width * part, top + height * part));
+    const isOnTop = [0.2, 0.5, 0.8].every(at);
+    document.adoptedStyleSheets = [];
+    return isOnTop;
+  };
+  await until(() => locator.evaluate(isClear));
+}
+
+/**
+ * Signs a change, and confirms that.
+ * @param {Page} page
+ * @param {Page | import("playwright-core").Locator} [within]
+ */
+export async function sign(page, within = page) {
+  await press(within, "Sign");
+  await press(page.getByRole("dialog"), "Sign");
+}
+
 /** @param {Page} page */
 export function box(page) {
   return page.getByRole("textbox", { name: "Message" });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { entry, fillDialog, firstRun, message, press, say, until } from "./harness.js";
+import { entry, fillDialog, firstRun, message, press, say, sign, until } from "./harness.js";
 import { Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -72,7 +72,7 @@ test("sign up, link, chat through faults, be woken, remove a stolen phone, and r
   // From now on, a new device needs two signatures.
   const laptop = await link(ada, "laptop");
   await openDevices(phone);
-  await press(phone, "Sign");
+  await sign(phone);
   await entry(laptop, "@bob").waitFor();
   await subscribed(laptop);
   await laptop.close();

@@ -1,0 +1,50 @@
+// What the page does while the device can't store anything: one banner, and room for a removal.
+
+import { DiskFailed, inBrowser } from "./api.js";
+
+/** The device tries again sooner than this, so a failure that is not repeated by then has ended. */
+const QUIET_MS = 10_000;
+const RESERVE = "reserve";
+const RESERVE_BYTES = 4 << 20;
+
+/** Fires `change` when the storage has begun or ceased to fail. */
+export const storageEvents = new EventTarget();
+
+/** Why the storage fails, if it does. */
+export const storage = { failure: "" };
+let timer = 0;
+
+/** @param {string} failure Empty once it has ended. */
+export function noteStorage(failure) {
+  clearTimeout(timer);
+  if (failure) timer = window.setTimeout(noteStorage, QUIET_MS, "");
+  const hasChanged = !failure !== !storage.failure;
+  if (!hasChanged) return;
+  storage.failure = failure;
+  storageEvents.dispatchEvent(new Event("change"));
+}
+
+/** Sets room aside in a browser, if there is any to spare. */
+export async function keepReserve() {
+  if (!inBrowser) return;
+  const root = await navigator.storage.getDirectory();
+  const file = await root.getFileHandle(RESERVE, { create: true });
+  if ((await file.getFile()).size > 0) return;
+  const writer = await file.createWritable();
+  await writer.write(new Uint8Array(RESERVE_BYTES));
+  await writer.close();
+}
+
+/**
+ * Runs a change that must not wait for free space, such as the removal of a stolen device.
+ * @template T
+ * @param {() => Promise<T>} change It is safe to repeat.
+ */
+export function withReserve(change) {
+  return change().catch(async (error) => {
+    if (!inBrowser || !(error instanceof DiskFailed)) throw error;
+    const root = await navigator.storage.getDirectory();
+    await root.removeEntry(RESERVE).catch(() => Promise.reject(error));
+    return change();
+  });
+}
