@@ -1,5 +1,6 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
+import { tellOfActs } from "./acts.js";
 import { all, hasFailed, inBrowser, listProposals, one, usable } from "./api.js";
 import {
   ask,
@@ -170,7 +171,11 @@ export function devicesPane() {
     const run = async () => {
       /** @type {string[]} */
       const said = [];
-      const answer = /** @type {Change} */ (await withReserve(() => one(command(), said)));
+      /** @type {(Change | import("./types").Acts)[]} */
+      const lines = await withReserve(() => all(command(), said));
+      for (const line of lines) if ("acts" in line) tellOfActs(line);
+      const answer = /** @type {Change | undefined} */ (lines.find((it) => !("acts" in it)));
+      if (!answer) throw new Error("The device gave no answer.");
       // The page has words of its own for a removal that is unfinished.
       const isOver = answer.status !== "pending" && answer.status !== "removing";
       if (removes.length > 0 && isOver) for (const warning of said) notice(warning);
@@ -236,7 +241,7 @@ export function devicesPane() {
     const preview = await Promise.race([previewing.catch(() => undefined), patience]);
     const approved = preview?.approved.map((it) => it.label).join(", ");
     const hours = input({ type: "number", min: "1", max: "100000", required: false });
-    const undoes = "Its mutes, blocks and other settings of that time are undone.";
+    const undoes = "Its blocks, other settings and changes to groups of that time are undone.";
     const question = ask(
       `Remove ${label}?`,
       "Remove",

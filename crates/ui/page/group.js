@@ -1,6 +1,6 @@
 // About one group: its members and admins, and the changes that the user may make to them.
 
-import { NOT_BACKED_UP, one } from "./api.js";
+import { NOT_BACKED_UP, one, usable } from "./api.js";
 import { exportButtons, flagButtons, personDetails } from "./details.js";
 import {
   ask,
@@ -27,7 +27,8 @@ const SUCCESSION =
 /** @param {unknown} group */
 export async function changeGroup(group) {
   /** @type {{chat: string} & Partial<import("./types").Change>} */
-  const { chat, status, backed_up } = await one({ group });
+  const { chat, status, backed_up, advice } = await one({ group });
+  if (status === "pending" && advice) notice(usable(advice));
   if (backed_up === false) notice(NOT_BACKED_UP);
   if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
   return chat;

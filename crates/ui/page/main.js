@@ -1,5 +1,6 @@
 // Starts the page, follows the device, and shows the pane that the address names.
 
+import { tellOfActs } from "./acts.js";
 import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
@@ -174,7 +175,7 @@ async function shell(root) {
   let seen;
   let timer = 0;
   return (/** @type {import("./types").Pulse} */ now) => {
-    if (now.event === "storage_failed") return;
+    if (now.event === "storage_failed" || now.event === "acts") return;
     if (now.event === "warning") {
       if (!seen?.caught_up) obstacle = describe(now.message);
       return offline && drawBanner();
@@ -239,6 +240,7 @@ async function start(root) {
   };
   await follow((pulse) => {
     if (pulse.event === "warning") warn(pulse.message).catch(console.warn);
+    else if (pulse.event === "acts") tellOfActs(pulse);
     else if (pulse.event === "storage_failed")
       noteStorage(`This device's storage failed: ${pulse.cause}`);
     else {

@@ -117,7 +117,16 @@ export interface Draft {
 export interface Change {
   status: "done" | "confirmed" | "removing" | "pending";
   proposal?: string;
+  advice?: string;
   backed_up?: false;
+}
+
+/** What a removed device did lately. */
+export interface Acts {
+  event: "acts";
+  acts: { at_ms: number; text: string; undone: boolean; obstacle: string | null }[];
+  more?: number;
+  complete: boolean;
 }
 
 export interface Device {
@@ -207,6 +216,7 @@ export type Pulse =
       held: Held[];
       member: boolean;
     }
+  | Acts
   | { event: "warning"; message: string }
   | { event: "storage_failed"; cause: string };
 

@@ -10,6 +10,7 @@ macro_rules! files {
 }
 
 pub(crate) const FILES: &[(&str, &[u8])] = files![
+    "acts.js",
     "api.js",
     "attach.js",
     "base.css",

@@ -21,6 +21,8 @@ export const CHROMIUM =
   process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 30_000);
 
+export const PHONE = { viewport: { width: 390, height: 760 }, hasTouch: true, isMobile: true };
+
 export class Stage {
   folder = mkdtempSync(join(tmpdir(), "lanternpost-browser-"));
   clusterFile = join(this.folder, "dev", "cluster.json");
@@ -125,6 +127,17 @@ export class Stage {
   run(home, args, input = "") {
     const options = { env: this.#env, input, maxBuffer: 1 << 30 };
     return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+  }
+
+  /**
+   * The lines of a command that must succeed, without its events.
+   * @param {string} home
+   * @param {string[]} args
+   * @returns {any[]}
+   */
+  lines(home, args) {
+    const lines = this.run(home, args).split("\n").filter(Boolean);
+    return lines.map((line) => JSON.parse(line)).filter((it) => it.id || !it.event);
   }
 
   /**

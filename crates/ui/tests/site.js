@@ -64,6 +64,8 @@ export class Site extends Stage {
   delayMs = 0;
   /** @type {"" | "answers" | "all"} What the line loses in silence, until it is next cut or mended. */
   swallows = "";
+  /** The line begins to lose answers once a device sends this much at once, as it does for a key. */
+  swallowsAfterBytes = Infinity;
   /** Whether the app is exported with the cluster's link. */
   namesCluster = true;
   push = new PushService();
@@ -156,7 +158,10 @@ export class Site extends Stage {
       const late = (act) => (this.delayMs ? setTimeout(act, this.delayMs) : act());
       const isLost = () =>
         this.swallows === "all" || (this.swallows === "answers" && from === front);
-      from.on("data", (bytes) => isLost() || late(() => to.write(bytes)));
+      from.on("data", (bytes) => {
+        if (from === caller && bytes.length >= this.swallowsAfterBytes) this.swallows = "answers";
+        if (!isLost()) late(() => to.write(bytes));
+      });
       from.on("close", () => late(() => to.destroy())).on("error", () => {});
     };
     carry(caller, front);
@@ -174,6 +179,7 @@ export class Site extends Stage {
   cutOff(isCut) {
     this.#isCut = isCut;
     this.swallows = "";
+    this.swallowsAfterBytes = Infinity;
     for (const caller of this.#callers) caller.destroy();
     this.#callers.clear();
   }
