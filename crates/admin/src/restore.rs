@@ -43,7 +43,7 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
             unreadable += pieces.copy_to(shard, &folder).map_err(failed)?;
             unreadable += lost.iter().filter(|name| name.shard == shard).count();
         }
-        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
+        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era), None)
     });
     if let Err(error) = backup.check_file_lists() {
         eprintln!("Files may have been left out, because {error:#}.");

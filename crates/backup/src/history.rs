@@ -74,7 +74,7 @@ impl History {
     }
 
     /// Whether it has all that was applied under the claim of `next`.
-    pub(crate) fn reaches(&self, next: Place) -> bool {
+    pub fn reaches(&self, next: Place) -> bool {
         next.number == 0 || self.0.iter().any(|end| end.claim == next.claim && *end >= next)
     }
 

@@ -8,6 +8,8 @@ use crate::{Chain, Claim, Halt, Op, Place, Reply, names};
 pub struct Writing {
     chain: Chain,
     claim: Claim,
+    /// The number of a record that the ledger must first show.
+    last: Option<u64>,
     put: Option<Op>,
 }
 
@@ -20,22 +22,36 @@ impl Writing {
 
     /// Makes any other PUT.
     pub fn of(chain: Chain, claim: Claim, put: Op) -> Self {
-        Self { chain, claim, put: Some(put) }
+        Self { chain, claim, last: None, put: Some(put) }
     }
 
     /// Writes nothing, for a shard that is idle.
     pub fn poll(chain: Chain, claim: Claim) -> Self {
-        Self { chain, claim, put: None }
+        Self { chain, claim, last: None, put: None }
+    }
+
+    /// Has it first make sure of the record before `next`, since a ledger that has gone back must not
+    /// be filled again: it has forgotten claims too.
+    pub fn after(self, next: Place) -> Self {
+        Self { last: next.number.checked_sub(1), ..self }
     }
 
     /// What it waits for.
     pub fn op(&self) -> Op {
+        if let Some(last) = self.last {
+            return self.chain.list_records(self.claim, last);
+        }
         self.put.clone().unwrap_or_else(|| self.chain.list_claims(Some(self.claim)))
     }
 
     /// Takes the answer to that, and says whether the write has ended, and counts.
     pub fn handle(&mut self, reply: &Reply) -> Result<bool, Halt> {
-        if self.put.is_some() {
+        if let Some(last) = self.last {
+            let Some(mut names) = reply.names() else { return Ok(false) };
+            self.last = None;
+            let is_there = names.any(|it| names::parse_number(it) == Some(last));
+            return is_there.then_some(false).ok_or(Halt::Damaged);
+        } else if self.put.is_some() {
             self.put.take_if(|_| *reply == Reply::Stored);
             return Ok(false);
         }

@@ -33,6 +33,8 @@ pub enum Rule {
     D10,
     /// A gateway that changes its source takes the summary as whole, whatever it has missed.
     D11,
+    /// A shard applies a change before its ledger has it.
+    L1,
 }
 
 #[cfg(feature = "sabotage")]

@@ -60,8 +60,10 @@ pub enum LedgerStage {
     Without,
     /// It is claiming the ledger, or applying what that has.
     Opening,
-    /// Its changes wait for the ledger, which lacks some earlier ones, or it is in quarantine.
+    /// Its changes wait for the ledger, which lacks some earlier ones.
     Copying,
+    /// The ledger has all that it has, but it is in quarantine, and so may itself lack changes.
+    InQuarantine,
     /// The ledger has all its changes.
     Whole,
     /// It can't go on with the ledger.

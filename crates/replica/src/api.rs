@@ -44,6 +44,11 @@ pub trait Machine: Sized {
     /// memory, as one has [missed a read](Kv::has_missed) or was a dry run. The host does so for the `Kv`.
     fn undo(&mut self) {}
 
+    /// Whether it is to serve no one for now. Its leader then confirms nothing by [`Terms`](crate::Terms).
+    fn is_closed(&self) -> bool {
+        false
+    }
+
     /// Says how many machines the node now has, for them to share its memory.
     fn share(&mut self, _config: &Self::Config, _replicas: usize) {}
 

@@ -258,6 +258,11 @@ impl<M: Machine> Restore<M> {
         self.apply(shard, &M::stamp(command, self.active_version))
     }
 
+    /// The shard as it stands, if this founder is to hold it.
+    pub fn machine(&self, shard: ShardId) -> Option<&M> {
+        self.replicas.get(&shard).map(|replica| &replica.machine)
+    }
+
     /// The version that was active in the backup.
     pub fn active_version(&self) -> Version {
         self.active_version

@@ -5,13 +5,14 @@ mod aftermath;
 mod agreement;
 mod audit;
 mod burglar;
+mod disasters;
 mod faults;
 mod files;
 mod follows;
 mod groups;
-mod ledger;
 mod liar;
 mod people;
+mod record;
 mod restores;
 mod returns;
 mod rollbacks;
@@ -30,9 +31,9 @@ use std::rc::Rc;
 
 use lanternpost_identity::{DeviceId, EpochId};
 use lanternpost_wire::ChatId;
-use ledger::{Actor, Intent, Person, Send, Wire};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use record::{Actor, Intent, Person, Send, Wire};
 
 use crate::{Setup, Ticket, Who, World};
 
@@ -66,6 +67,9 @@ pub enum Mode {
     Upgrades,
     /// The same as `cluster`, while files are sent and their pieces are damaged. It ends in a restore.
     Files,
+    /// Accounts and groups change while the ledger is unreliable. Then all nodes are destroyed or put
+    /// back, and the cluster recovers while every honest device is off.
+    Disasters,
 }
 
 impl Mode {
@@ -99,6 +103,7 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
         Mode::Rollbacks => rollbacks::play(seed),
         Mode::Thieves => thieves::play(seed),
         Mode::Returns => returns::play(seed),
+        Mode::Disasters => disasters::play(seed),
         Mode::Follows => follows::play(seed),
         _ => Run::new(mode, seed).play(),
     };

@@ -11,6 +11,7 @@ mod currency;
 mod devices;
 mod drag;
 mod files;
+mod ledger;
 mod nodes;
 mod peers;
 mod push;
@@ -30,6 +31,7 @@ pub use devices::{Ticket, Who};
 pub use drag::Drag;
 use lanternpost_replica::Tuning;
 use lanternpost_wire::{ChatId, NodeId};
+pub use ledger::{BUCKET, LedgerWeather};
 pub use peers::Straggler;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -118,6 +120,8 @@ pub struct Weather {
 pub struct World {
     /// How the network and disks behave from now on.
     pub weather: Weather,
+    /// The same for the way to a ledger.
+    pub ledger_weather: LedgerWeather,
     /// The time limit of each command.
     pub timeout_ms: u64,
     /// The version of the program that new nodes and backups are started with.
@@ -149,6 +153,7 @@ pub struct World {
     tears: tears::Tears,
     currency: currency::Currency,
     backups: backup::Backups,
+    ledgers: ledger::Ledgers,
     /// The first group that a script made under each title.
     titles: BTreeMap<String, ChatId>,
 }
@@ -168,6 +173,7 @@ impl World {
     pub fn founded_by(version: lanternpost_wire::Version, seed: u64, setup: Setup) -> Self {
         let mut world = Self {
             weather: Weather::default(),
+            ledger_weather: LedgerWeather::default(),
             timeout_ms: 10_000,
             version,
             trace: std::env::var_os("SIM_TRACE").is_some(),
@@ -190,6 +196,7 @@ impl World {
             tears: tears::Tears::default(),
             currency: currency::Currency::default(),
             backups: backup::Backups::default(),
+            ledgers: ledger::Ledgers::default(),
             titles: BTreeMap::new(),
         };
         (0..world.setup.nodes).for_each(|_| _ = world.add_node());

@@ -504,6 +504,14 @@ pub enum Command {
         #[n(1)]
         step: LedgerStep,
     },
+    /// A step that the leader of `shard` takes in opening it. Safe to repeat.
+    #[n(220)]
+    Gate {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        step: crate::ledger::GateStep,
+    },
 }
 
 impl Command {
@@ -533,7 +541,7 @@ impl Command {
         match self {
             Self::Echo { .. } => next::VERSION,
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
-            Self::Ledger { .. } => LEDGER_VERSION,
+            Self::Ledger { .. } | Self::Gate { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
             _ => 4,
         }
@@ -569,6 +577,7 @@ impl Placed for Command {
             | Self::BeginRollCall { shard, .. }
             | Self::CheckIn { shard, .. }
             | Self::Ledger { shard, .. }
+            | Self::Gate { shard, .. }
             | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }

@@ -190,6 +190,8 @@ spaces! {
     EarlyBars = 205, No;
     /// Account: how it stood before a replay, until that has ended.
     Replayed = 206, No;
+    /// Nothing: which ledger the shard follows, and whether it serves.
+    Gate = 220, No;
 }
 
 /// A key, or a prefix of keys.

@@ -91,6 +91,7 @@ impl Mend {
             | Command::Consent { .. }
             | Command::File(_)
             | Command::Ledger { .. }
+            | Command::Gate { .. }
             | Command::ReserveOffer { .. } => Self::default(),
         }
     }

@@ -2,9 +2,12 @@
 
 mod applying;
 mod copying;
+mod gate;
 mod preparing;
 mod queue;
 mod replaying;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId, FullFact};
@@ -15,7 +18,7 @@ use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
-use crate::ledger::LedgerState;
+use crate::ledger::{Gate, LedgerState};
 use crate::log_hash::Trail;
 use crate::roll_call::{self, Loss, RollCall};
 use crate::rules::Rules;
@@ -55,6 +58,8 @@ pub struct Shard {
     kept: (u64, LogHash, IndexJump, Watch, Files, Option<RollCall>),
     queue: queue::Queue,
     kept_queue: queue::Queue,
+    gate: Arc<Gate>,
+    kept_gate: Arc<Gate>,
     flushed_hash: LogHash,
     trail: Trail,
     has_subscribers: bool,
@@ -70,6 +75,7 @@ impl Machine for Shard {
         let format = Space::Format.key().get(kv).unwrap_or(FORMAT);
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
+        let gate = gate::load(kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
         let (index_jump, files, queue) =
             (IndexJump::load(kv), Files::load(kv), queue::Queue::load(kv));
@@ -86,6 +92,8 @@ impl Machine for Shard {
             kept: (applied, log_hash, index_jump, watch, files, roll_call),
             queue,
             kept_queue: queue,
+            gate: gate.clone(),
+            kept_gate: gate,
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
@@ -115,6 +123,14 @@ impl Machine for Shard {
                 (change, written) = self.take_step(step, kv);
                 Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), change))
             }
+            Command::Gate { step, .. } => {
+                self.take_gate_step(step, kv);
+                Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), None))
+            }
+            command if self.is_closed() => match command.passes_gate() {
+                true => self.run(version, command, bytes, kv),
+                false => Ok((Work::Ready(Ok(Outcome::Lull)), None)),
+            },
             command if self.queue.is_recording() => self.prepare(version, command, bytes, kv),
             command => self.run(version, command, bytes, kv),
         });
@@ -132,6 +148,7 @@ impl Machine for Shard {
         self.kept =
             (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call);
         self.kept_queue = self.queue;
+        self.kept_gate.clone_from(&self.gate);
         self.accounts.keep();
         self.chats.keep(kv);
     }
@@ -140,9 +157,14 @@ impl Machine for Shard {
         (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call) =
             self.kept;
         self.queue = self.kept_queue;
+        self.gate.clone_from(&self.kept_gate);
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
+    }
+
+    fn is_closed(&self) -> bool {
+        self.gate.closed.is_some()
     }
 
     fn share(&mut self, config: &Config, replicas: usize) {
@@ -523,14 +545,20 @@ impl Shard {
                 (Answer::Done, None)
             }
             Command::Skip { term, at_ms, .. } => {
+                let is_due = chats.must_skip(term, index);
                 chats.skip(term, (index, restores), at_ms, kv);
+                if is_due {
+                    self.close_for_ledger(false, kv);
+                }
                 (Answer::Done, None)
             }
             Command::IndexJump { recovery_id, was_serving, .. } => {
                 let is_new = rules >= Rules::V5 && recovery_id > self.index_jump.recovery_id;
-                if let Some(era) = IndexJump::era_of(recovery_id).filter(|_| is_new) {
-                    // One that has skipped places may have been rolled back unnoticed.
-                    let is_whole = was_serving == Some(true) && !chats.has_skipped(restores);
+                // One that has skipped places may have been rolled back unnoticed.
+                let is_whole = was_serving == Some(true) && !chats.has_skipped(restores);
+                if let Some(era) = IndexJump::era_of(recovery_id).filter(|_| is_new)
+                    && !self.close_for_ledger(true, kv)
+                {
                     self.begin_roll_call(
                         era,
                         if is_whole { Loss::Elsewhere } else { Loss::Here },
@@ -621,7 +649,9 @@ impl Shard {
                 directory::release(&claim, &account, kv);
                 (Answer::Done, None)
             }
-            Command::Ledger { .. } => unreachable!("`apply` takes these steps"),
+            Command::Ledger { .. } | Command::Gate { .. } => {
+                unreachable!("`apply` takes these steps")
+            }
             Command::Confirmed { account, index } => done(account::confirm(&account, index, kv)?),
         };
         Ok((Work::Ready(Ok(Outcome::Answer(answer))), change))

@@ -51,7 +51,12 @@ impl Operator {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
                 let (closures, serving) = (some.into(), serving.into());
-                line.ask(&Order::Brief(lanternpost_node::Briefing { era, closures, serving }))?;
+                line.ask(&Order::Brief(lanternpost_node::Briefing {
+                    era,
+                    closures,
+                    serving,
+                    unfounded: None,
+                }))?;
             }
         }
         Ok(())

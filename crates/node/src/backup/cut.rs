@@ -6,6 +6,8 @@ use lanternpost_store::{Closure, Command, Mend, Moment, Placed, ROLL_CALL_VERSIO
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use super::ledger_replay::{self, LedgerReplay};
+
 /// Part of one shard's log, as a backup keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Stretch {
@@ -61,12 +63,13 @@ impl Point {
 
 impl ConsistentCut {
     /// Applies `log` up to this cut, on top of the copies that `restore` has loaded. It finishes with
-    /// the operator's `closures` and a roll call, in the new `era`.
+    /// the `ledger`, the operator's `closures`, and a roll call unless the ledger is whole, in the new `era`.
     pub fn replay(
         &self,
         log: impl Iterator<Item = Result<Stretch, DiskError>>,
         mut restore: Restore<Shard>,
         (closures, era): (&[Closure], u64),
+        mut ledger: Option<LedgerReplay>,
     ) -> Result<(), DiskError> {
         let shards = self.points.len() as u16;
         let mut causes: Vec<(ShardId, Bytes)> = Vec::new();
@@ -87,11 +90,17 @@ impl ConsistentCut {
             }
             Ok(())
         })?;
+        for shard in 0..shards {
+            ledger_replay::replay(&mut restore, (shard, era), ledger.as_mut())?;
+        }
+        let is_whole = ledger.is_some_and(|it| it.sealed.is_whole);
+        // A whole ledger has every claim, and shards renew their registrations as they open.
+        causes.retain(|_| !is_whole);
         causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;
         let mut closing = Closure::commands(closures, shards, era);
         closing.try_for_each(|it| restore.apply_new(it.shard(shards), it.encode()))?;
         let (may_lack_changes, version) = (!self.is_followed, restore.active_version());
-        for shard in (0..shards).filter(|_| version >= ROLL_CALL_VERSION) {
+        for shard in (0..shards).filter(|_| version >= ROLL_CALL_VERSION && !is_whole) {
             let begin = Command::BeginRollCall { shard, era, may_lack_changes };
             restore.apply_new(shard, begin.encode())?;
         }

@@ -12,6 +12,7 @@ mod catalog;
 mod coverage;
 mod cut;
 mod follower;
+mod ledger_replay;
 
 pub use answering::Answering;
 use bytes::Bytes;
@@ -24,6 +25,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_replica::{BackupFolder, Followers, NodeId, Position, ShardId};
 use lanternpost_store::Moment;
 use lanternpost_wire::{LogHash, Version};
+pub use ledger_replay::LedgerReplay;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 

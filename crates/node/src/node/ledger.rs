@@ -10,7 +10,9 @@ impl Node {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
     /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
     pub fn learn_ledger(&mut self, word: Choice) {
-        self.naming(|it, cx| it.learn(cx, word));
+        if self.naming(|it, cx| it.learn(cx, word.clone())) {
+            self.shards(|set, cx| set.tell_all(cx, move |it, _| it.learn_ledger(word)));
+        }
     }
 
     /// An operator's word that the ledger is to be at `place`. That retires one that is elsewhere.
@@ -51,17 +53,23 @@ impl Node {
 
     /// Takes the result of an [`crate::Output::Ledger`].
     pub fn ledger_done(&mut self, ticket: LedgerTicket, result: LedgerResult) {
-        if ticket.shard.is_none() {
-            self.naming.done(ticket.number, &result);
+        let LedgerTicket { shard, number } = ticket;
+        match shard {
+            Some(shard) => {
+                self.tell_shard(shard, move |it, cx| it.ledger_done(cx, shard, number, result))
+            }
+            None => self.naming.done(number, &result),
         }
     }
 
     /// The ledger, and how the shards that this node leads stand with it.
     pub fn ledger_status(&mut self) -> LedgerStatus {
+        let mut shards = std::collections::BTreeMap::new();
+        self.shards(|set, cx| set.each(cx, |it, cx| shards.extend(it.ledger_status(cx))));
         LedgerStatus {
             choice: self.naming.choice.clone(),
             has_marked_retirement: self.naming.has_marked_retirement(),
-            shards: Default::default(),
+            shards,
         }
     }
 

@@ -39,6 +39,7 @@ use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconcilin
 use crate::{
     Host, Limits, Output,
     errand::{Errand, ErrandId},
+    ledger::{LedgerResult, ShardLedger},
     links::Links,
     message::{Ended, FollowId, KeptReceipt, Work},
     time::RunningTime,
@@ -71,6 +72,7 @@ impl Context<'_> {
 #[derive(Debug, Default)]
 struct Common {
     presence: Presence,
+    lookout: Arc<ledger::Lookout>,
     open_reads: AtomicUsize,
     /// As of each share's last sweep.
     ring_bytes: AtomicUsize,
@@ -86,6 +88,7 @@ pub(crate) struct Shards {
     outbox: Outbox,
     pub wakeups: wakeups::Wakeups,
     reconciling: Reconciling,
+    keepers: ledger::Keepers,
     /// Each gateway's latest ReadIndex batch that waits for this share's part.
     read_index_batches: BTreeMap<NodeId, u64>,
     files: files::FileNews,
@@ -98,6 +101,7 @@ impl Shards {
             share,
             limits,
             server: Server::new(limits.open_reads, share.0, common.clone()),
+            keepers: ledger::Keepers::new(common.lookout.clone()),
             feed: Feed::new(common),
             outbox: Outbox::default(),
             wakeups: Default::default(),
@@ -109,10 +113,13 @@ impl Shards {
     }
 
     fn ask(&mut self, cx: &mut Context, (from, ticket): (NodeId, u64), shard: ShardId, work: Work) {
-        self.reconciling.jump_first(cx, shard);
+        self.reconciling.jump_first(cx, shard, &self.keepers);
         let asker = cx.links.asker(from, ticket, &work);
         if matches!(work, Work::Dated(_, at) if cx.running.has_outlived(at, cx.host.map())) {
             return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
+        }
+        if self.keepers.is_closed(cx, shard) {
+            return cx.links.answer(asker, Ended::Refused(Refusal::NotLeader(None)));
         }
         self.server.ask(asker, shard, work, cx);
     }
@@ -152,10 +159,16 @@ impl Shards {
     pub fn handle(&mut self, cx: &mut Context, event: Event<Applied>) {
         match event {
             Event::Applied { shard, index, output, token } => {
-                self.applied(cx, (shard, index), output, token)
+                self.applied(cx, (shard, index), output, token);
+                if self.keepers.settled(cx, shard, token, true) {
+                    self.tend_ledger(cx, shard, false);
+                }
             }
             Event::Readable { shard, token } => self.server.readable(shard, token, cx),
-            Event::Failed { token, fate, .. } => self.server.failed(token, fate, cx.links),
+            Event::Failed { shard, token, fate } => {
+                self.keepers.settled(cx, shard, Some(token), false);
+                self.server.failed(token, fate, cx.links)
+            }
             Event::Reset { shard } => self.reset(cx, shard),
             Event::Job(job) => cx.outputs.push_back(Output::Job(job)),
             Event::Fatal(error) => cx.outputs.push_back(Output::Fatal(error)),
@@ -182,16 +195,51 @@ impl Shards {
     }
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
+        self.keepers.dismiss(shard);
         self.outbox.may_owe(shard);
         if let Some(peer) = leader.filter(|it| *it != cx.links.me) {
             self.server.signals.hand_to(shard, peer);
         }
         if leader == Some(cx.links.me) {
-            self.reconciling.check_era_of(cx, shard);
+            self.reconciling.check_era_of(cx, shard, &self.keepers);
         }
     }
 
+    /// Old disks may yet commit a record that differs from the one in the ledger, so nothing is written
+    /// until the shard has taken the skip or the jump that closes it.
+    fn tend_ledger(&mut self, cx: &mut Context, shard: ShardId, may_poll: bool) {
+        if cx.leads(shard) && !self.reconciling.is_opening(cx, shard) {
+            self.keepers.tend(cx, shard, self.reconciling.unfounded(), may_poll);
+        }
+    }
+
+    pub fn learn_ledger(&mut self, word: lanternpost_backup::Choice) {
+        self.keepers.choice = Some(word);
+    }
+
+    pub fn ledger_done(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        ticket: u64,
+        result: LedgerResult,
+    ) {
+        self.keepers.done(cx, shard, ticket, result);
+        self.tend_ledger(cx, shard, false);
+    }
+
+    /// How the shards that it leads stand with the ledger.
+    pub fn ledger_status(&self, cx: &mut Context) -> Vec<(ShardId, ShardLedger)> {
+        let own = self.own(cx);
+        let status = |shard| {
+            let is_due = cx.leads(shard).then(|| self.reconciling.is_opening(cx, shard))?;
+            Some((shard, self.keepers.status(cx, shard, is_due)?))
+        };
+        own.filter_map(status).collect()
+    }
+
     fn reset(&mut self, cx: &mut Context, shard: ShardId) {
+        self.keepers.dismiss(shard);
         self.feed.reset(shard, cx.links);
         self.files.review(cx, shard, None);
     }
@@ -261,7 +309,7 @@ impl Shards {
 
     /// Looks at how far one shard has come since its last jump, and says what is due.
     fn review(&mut self, cx: &mut Context, shard: ShardId, date_ms: Option<u64>) -> Vec<Errand> {
-        self.reconciling.jump_first(cx, shard);
+        self.reconciling.jump_first(cx, shard, &self.keepers);
         let state = cx.host.read(shard, |machine, _| (machine.index_jump(), machine.watch()));
         let Some((index_jump, watch)) = state else { return Vec::new() };
         // Reconciling can leave a debt without any change to tell of it.
@@ -273,6 +321,7 @@ impl Shards {
         if !cx.leads(shard) {
             return Vec::new();
         }
+        self.tend_ledger(cx, shard, true);
         if cx.host.read(shard, |machine, _| machine.has_subscribers()) == Some(true) {
             self.wakeups.lead(cx, shard);
         }

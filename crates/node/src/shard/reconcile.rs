@@ -9,7 +9,7 @@ use lanternpost_store::{Closure, Command, IndexJump, Placed};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::Context;
+use super::{Context, ledger::Keepers};
 use crate::errand::{Errand, ErrandId};
 
 /// How long after an attempt at a shard the next may begin.
@@ -29,6 +29,10 @@ pub struct Briefing {
     /// The shards that serve, and so lose nothing by the trust.
     #[n(2)]
     pub serving: Vec<ShardId>,
+    /// The eras of restores whose clusters were never founded, so that the ledger is still this one's.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfounded: Option<Vec<u64>>,
 }
 
 impl Briefing {
@@ -72,18 +76,19 @@ impl Reconciling {
     }
 
     /// This node has just come to lead `shard`.
-    pub fn check_era_of(&mut self, cx: &mut Context, shard: ShardId) {
+    pub fn check_era_of(&mut self, cx: &mut Context, shard: ShardId, keepers: &Keepers) {
         self.to_jump.insert(shard);
-        self.jump_first(cx, shard);
+        self.jump_first(cx, shard, keepers);
     }
 
     /// A shard that this node leads jumps, skips places and closes accounts again, before it takes any other command.
-    pub fn jump_first(&mut self, cx: &mut Context, shard: ShardId) {
+    pub fn jump_first(&mut self, cx: &mut Context, shard: ShardId, keepers: &Keepers) {
         if !self.to_jump.remove(&shard) || !cx.leads(shard) {
             return;
         }
         let (must_jump, shards) = (self.must_jump(cx, shard), cx.shards());
-        let (recovery_id, Briefing { era, closures, serving }) = (self.recovery_id, &self.briefing);
+        let (recovery_id, Briefing { era, closures, serving, .. }) =
+            (self.recovery_id, &self.briefing);
         let was_serving = serving.contains(&shard).then_some(true);
         let jump = must_jump.then_some(Command::IndexJump { shard, recovery_id, was_serving });
         // An earlier leader may have saved the jump alone, and then the shard is still in doubt.
@@ -93,7 +98,8 @@ impl Reconciling {
         let closures = Closure::commands(if must_close { closures } else { &[] }, shards, *era);
         let closures = closures.filter(|it| it.shard(shards) == shard);
         let skip = due_skip(cx, shard).filter(|_| !self.reuses_places);
-        let mut commands = jump.into_iter().chain(skip).chain(closures);
+        let closing = keepers.closing(cx, shard).filter(|_| must_jump || skip.is_some());
+        let mut commands = closing.into_iter().chain(jump).chain(skip).chain(closures);
         // They can be lost only with the leadership, and the next leader looks again.
         if commands.any(|command| cx.host.propose(shard, command.encode()).is_err()) {
             self.to_jump.insert(shard);
@@ -105,6 +111,15 @@ impl Reconciling {
         cx.leads(shard)
             && cx.host.read(shard, |machine, _| machine.index_jump().recovery_id).unwrap_or(0)
                 < self.recovery_id
+    }
+
+    pub fn is_opening(&self, cx: &mut Context, shard: ShardId) -> bool {
+        self.must_jump(cx, shard) || !self.reuses_places && due_skip(cx, shard).is_some()
+    }
+
+    /// See [`Briefing::unfounded`].
+    pub fn unfounded(&self) -> &[u64] {
+        self.briefing.unfounded.as_deref().unwrap_or_default()
     }
 
     /// Whether the errand may begin now. If so, it counts as under way.

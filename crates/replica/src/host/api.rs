@@ -413,6 +413,11 @@ impl<M: Machine> Host<M> {
         self.rafts(|it, cx| it.hear_of_fork(cx, shard, leader, term))
     }
 
+    /// A random number, from this process's seed.
+    pub fn draw(&mut self) -> u64 {
+        rand::RngExt::random(&mut self.shared.rng)
+    }
+
     /// Metrics and health.
     pub fn status(&self) -> Status {
         self.whole(|it| it.status(&self.control, &self.shared))

@@ -55,8 +55,11 @@ impl<M: Machine> RaftHost<M> {
     pub fn terms(&self, control: &NodeControl, shared: &Shared<M>) -> Terms {
         let groups = self.groups.range(..MAP_GROUP).filter(|_| !shared.has_failed());
         let sound = groups.filter(|(_, group)| group.may_answer());
-        let leads =
-            sound.clone().filter(|(_, group)| group.is_serving() && group.has_applied_all());
+        let leads = sound.clone().filter(|(_, group)| {
+            group.is_serving()
+                && group.has_applied_all()
+                && !group.machine.as_ref().is_some_and(M::is_closed)
+        });
         let known = &control.incarnations;
         Terms {
             incarnation: known.own,

@@ -11,8 +11,8 @@ use lanternpost_identity::{DeviceId, Journal};
 use lanternpost_wire::{Answer, Body, Request, Stored};
 
 use super::audit::{Truth, key_record, while_member};
-use super::ledger::{Actor, Hands, Person};
 use super::people::recovery_key;
+use super::record::{Actor, Hands, Person};
 use super::safety::send_number;
 use super::{Checked, Run};
 use crate::Who;
@@ -203,7 +203,7 @@ impl Run {
             Ok(Reply::Status(status)) => status,
             Err(Error::NoAccount) if !id.is_some_and(|id| journal.is_member(id)) => return Ok(()),
             Err(Error::NoAccount) => {
-                self.begin(who, Command::Joined, super::ledger::Intent::Other);
+                self.begin(who, Command::Joined, super::record::Intent::Other);
                 return Err("P4: a device that was approved has not joined".into());
             }
             other => return Err(format!("P4: no status: {other:?}")),

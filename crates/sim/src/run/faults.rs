@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Run;
-use super::ledger::{Hands, Intent};
+use super::record::{Hands, Intent};
 use crate::{Drag, Weather, Who, World};
 
 /// The most by which the weather delays a frame.

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::audit::{Truth, key_record, while_member};
-use super::ledger::{Actor, Hands};
+use super::record::{Actor, Hands};
 use super::{Checked, Run};
 use crate::Who;
 

@@ -7,7 +7,7 @@ use lanternpost_wire::ChatId;
 use rand::RngExt;
 
 use super::Run;
-use super::ledger::{Actor, Hands, Intent, Person, Send};
+use super::record::{Actor, Hands, Intent, Person, Send};
 use crate::Who;
 
 const NAMES: [&str; 3] = ["ada", "bob", "cyd"];

@@ -8,7 +8,7 @@ use lanternpost_store::SavedEntry;
 use lanternpost_wire::{Body, Stored};
 
 use super::audit::{Logs, Truth, key_record};
-use super::ledger::Actor;
+use super::record::Actor;
 use super::{Checked, Run};
 use crate::SendOrder;
 

@@ -9,7 +9,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Call, ChatId, MessageId, Request, Signal};
 
-use super::ledger::{Actor, Hands, Intent};
+use super::record::{Actor, Hands, Intent};
 use super::{Checked, Run};
 use crate::{Frame, Who};
 

@@ -8,7 +8,7 @@ use lanternpost_wire::Request;
 use rand::RngExt;
 
 use super::Run;
-use super::ledger::{Actor, Hands};
+use super::record::{Actor, Hands};
 use crate::Who;
 
 /// What a holder's keys make of some facts.

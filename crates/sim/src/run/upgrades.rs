@@ -4,7 +4,7 @@ use lanternpost_wire::{VERSION, next};
 use rand::RngExt;
 
 use super::Run;
-use super::ledger::Actor;
+use super::record::Actor;
 
 const ACTIVATED: &str = "the next version was activated";
 

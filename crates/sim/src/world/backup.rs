@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Sealed};
 use lanternpost_files::{PieceDisk, PieceName, Task};
 use lanternpost_identity::{AccountId, HolderKeys};
 use lanternpost_node::Node;
-use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Point, Stretch};
+use lanternpost_node::backup::{
+    Action, Ask, Catalog, Follower, Goal, LedgerReplay, LogLimit, Point, Stretch,
+};
 use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
 use lanternpost_store::{FileEvent, Outcome, Query, Reply};
 use lanternpost_wire::{Answer, Attendance, NodeId};
 use rand::RngExt;
 
-use super::World;
 use super::nodes::info;
+use super::{BUCKET, World};
 
 /// How long a follower waits for a frozen node.
 const TIMEOUT_MS: u64 = 5_000;
@@ -47,6 +50,18 @@ impl Backup {
     /// The sum of the shards' positions in its cut, as `cluster verify` gives it.
     pub fn entries(&self) -> u64 {
         self.catalog.cut.iter().flat_map(|cut| &cut.points).map(|point| point.until).sum()
+    }
+
+    /// Where its folder is, as the place of a ledger.
+    pub fn place(&self) -> String {
+        format!("folder {}", self.catalog.folder)
+    }
+
+    /// Takes one shard's part from an `earlier` state of the same folder, so that the cut fits no moment.
+    pub fn cut_shard_as_in(&mut self, shard: ShardId, earlier: &Self) {
+        if let (Some(cut), Some(earlier)) = (&mut self.catalog.cut, &earlier.catalog.cut) {
+            cut.points[usize::from(shard)] = earlier.points[usize::from(shard)];
+        }
     }
 
     /// What it was when a shard was first found to have lost entries.
@@ -152,12 +167,20 @@ impl World {
         assert!(self.backups.following.is_none(), "a backup is following already");
         self.note(format_args!("the follower starts"));
         self.backups.following = Some(self.start_backup(Goal::Follow, folder));
+        self.set_ledger_up(&self.backup_so_far().place(), true);
     }
 
     /// Starts a backup that follows in a new folder, and runs until it is ready.
     pub fn follow(&mut self) {
         self.start_following(None);
         assert!(self.run_until(60_000, |world| world.is_followed()), "the backup is not ready");
+    }
+
+    /// As [`follow`](Self::follow), and runs until the follower's folder holds the cluster's ledger.
+    pub fn follow_with_ledger(&mut self) {
+        self.follow();
+        self.offer_ledger(&self.backup_so_far().place());
+        self.await_whole_ledger();
     }
 
     /// Whether a follower runs, and has said that it is ready.
@@ -179,7 +202,9 @@ impl World {
     pub fn stop_following(&mut self) -> Option<Backup> {
         self.note(format_args!("the follower is killed"));
         let run = self.backups.following.take()?;
-        Some(self.backups.running.remove(&run)?.folder)
+        let folder = self.backups.running.remove(&run)?.folder;
+        self.set_ledger_up(&folder.place(), false);
+        Some(folder)
     }
 
     /// Kills every node, and then the follower, once that has noticed. Returns what it had saved.
@@ -228,6 +253,12 @@ impl World {
 
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
+        let place = self.ledger_choice().map(|it| it.place).filter(|it| it == BUCKET);
+        self.restore_with(backup, place.as_deref());
+    }
+
+    /// The same, with the ledger that is at `place`. Returns whether that was whole.
+    pub fn restore_with(&mut self, backup: &Backup, place: Option<&str>) -> bool {
         let restores = (self.present_era >> lanternpost_wire::ERA_SHIFT) + 1;
         self.era = restores << lanternpost_wire::ERA_SHIFT | (self.unix_ms() / 1000);
         self.present_era = self.era;
@@ -236,19 +267,35 @@ impl World {
         self.stop_following();
         self.node_ids().into_iter().for_each(|id| self.kill_node(id));
         let cut = backup.catalog.cut.as_ref().expect("the backup has a cut");
+        let sealed = place.and_then(|place| self.seal_ledger(place, self.era)?.ok());
+        let (place, mut goes_on) = (place.unwrap_or_default(), None);
+        match &sealed {
+            Some(Sealed { ledger: id, .. }) if place == BUCKET => {
+                goes_on =
+                    Some(Choice { id: *id, is_retired: false, place: place.into(), previous: None })
+            }
+            Some(it) => {
+                let ended = Mark::Ended(self.era).put(it.ledger);
+                self.ledger_store(place).run(&ended);
+            }
+            None => {}
+        }
+        let version = backup.catalog.active_version.max(sealed.as_ref().map(|_| LEDGER_VERSION));
+        let mut objects = self.ledger_store(place).clone();
         for id in self.node_ids() {
-            let disk = MemoryDisk::new();
+            let (disk, get) = (MemoryDisk::new(), &mut |op: &_| Ok(objects.run(op)));
+            let ledger = sealed.as_ref().map(|sealed| LedgerReplay {
+                sealed,
+                goes_on: goes_on.clone(),
+                get,
+            });
+            self.slot(id).ledger_note = goes_on.clone();
             if id <= self.setup.nodes {
                 let copy = |shard: u16| backup.copies[&cut.points[usize::from(shard)].copy].clone();
                 let (config, store) = (self.node_config(id), self.setup.store);
-                Restore::begin(
-                    disk.disk(),
-                    &config,
-                    &store,
-                    self.era,
-                    backup.catalog.active_version,
-                    &mut |shard| Box::new(copy(shard).into_iter().map(Ok)),
-                )
+                Restore::begin(disk.disk(), &config, &store, self.era, version, &mut |shard| {
+                    Box::new(copy(shard).into_iter().map(Ok))
+                })
                 .and_then(|restore| {
                     let is_own =
                         |(name, _): &(&PieceName, _)| restore.shards().any(|it| it == name.shard);
@@ -259,6 +306,7 @@ impl World {
                         backup.log.iter().cloned().map(Ok),
                         restore,
                         (&self.closures, self.era),
+                        ledger,
                     )
                 })
                 .expect("the backup is whole");
@@ -266,6 +314,7 @@ impl World {
             *self.disk(id) = disk;
             self.start_node(id);
         }
+        sealed.is_some_and(|it| it.is_whole)
     }
 
     /// What a shard's leader holds, asked with no session and no time passing.
@@ -287,6 +336,17 @@ impl World {
     pub fn copy_disks(&mut self) -> Vec<MemoryDisk> {
         self.run_for(1_000);
         self.node_ids().into_iter().map(|node| self.disk(node).copy()).collect()
+    }
+
+    /// Reboots every node on one of these disks, and lets no time pass.
+    pub fn boot_on(&mut self, disks: Vec<MemoryDisk>) {
+        self.note(format_args!("every disk is put back"));
+        self.currency.forget_store();
+        self.node_ids().into_iter().for_each(|node| self.reboot(node));
+        for (node, disk) in self.node_ids().into_iter().zip(disks) {
+            *self.disk(node) = disk;
+            self.start_node(node);
+        }
     }
 
     /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the

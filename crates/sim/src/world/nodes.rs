@@ -24,6 +24,8 @@ pub(super) const TWIN: NodeId = 100;
 pub(super) struct Slot {
     disk: MemoryDisk,
     outside: Outside,
+    /// As it is kept beside the settings.
+    pub ledger_note: Option<lanternpost_backup::Choice>,
     /// The version of the program that is installed.
     version: Version,
     /// The era that `outside` is from. A restored cluster has new nodes.
@@ -205,6 +207,7 @@ impl World {
             host,
             self.setup.cores,
         );
+        self.slot(id).ledger_note.iter().for_each(|it| node.learn_ledger(it.clone()));
         let (run, files) = (self.next_number(), self.start_files(id));
         let steady_skew_ms = steady_ms as i64 - self.now_ms as i64;
         self.slot(id).process = Some(Process {
@@ -273,7 +276,12 @@ impl World {
         if lanternpost_node::Briefing::doubts_all(waits, trusted, self.unix_ms()) {
             serving.clear();
         }
-        let briefing = lanternpost_node::Briefing { era, closures: self.closures.clone(), serving };
+        let briefing = lanternpost_node::Briefing {
+            era,
+            closures: self.closures.clone(),
+            serving,
+            unfounded: None,
+        };
         for id in self.node_ids() {
             let briefing = briefing.clone();
             self.operate(id, move |node| node.brief(&briefing));
@@ -299,6 +307,7 @@ impl World {
     pub fn put_machine_back(&mut self, id: NodeId, disk: MemoryDisk) {
         self.kill_node(id);
         (self.slot(id).disk, self.slot(id).outside) = (disk, Outside::default());
+        self.slot(id).ledger_note = None;
         self.start_node(id);
     }
 
@@ -499,9 +508,9 @@ impl World {
                 }),
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
+                Output::Ledger(request) => self.ask_ledger(id, run, *request),
+                Output::NoteLedger(choice) => self.slot(id).ledger_note = Some(choice),
                 Output::AdminDone { .. }
-                | Output::Ledger(_)
-                | Output::NoteLedger(_)
                 | Output::WakeCore(_)
                 | Output::WakeHub
                 | Output::WakeShare(_) => {}

@@ -5,18 +5,17 @@
 //! gathered into one [`Record`] at a time. The leader writes that, and then has it applied with
 //! [`LedgerStep::Written`]. Only a loss of rights acts sooner.
 
+mod gate;
 pub(crate) mod record;
 
 use bytes::Bytes;
 use lanternpost_backup::Claim as LedgerClaim;
 use lanternpost_cbor as cbor;
-use lanternpost_wire::Version;
 use minicbor::{Decode, Encode};
 
+pub use gate::{Closed, Gate, GateStep};
+pub use lanternpost_backup::LEDGER_VERSION;
 pub use record::{BadRecord, replay_steps};
-
-/// From this version on, a shard can record.
-pub const LEDGER_VERSION: Version = 6;
 
 /// When a shard opens. A restore replays before the shard's index is of its era.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
