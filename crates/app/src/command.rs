@@ -272,9 +272,10 @@ pub enum Command {
     /// Lists the drafts.
     #[command(skip)]
     Drafts,
-    /// The user has seen a chat up to this message. It counts at once, and is saved when it can be.
+    /// The user has had a chat's messages in sight, `from` one or else from the first, up to `seq`.
+    /// It counts at once, and is saved when it can be.
     #[command(skip)]
-    Seen { chat: String, seq: u64 },
+    Seen { chat: String, from: Option<u64>, seq: u64 },
     /// Syncs, and shows nothing.
     #[command(skip)]
     CatchUp,

@@ -39,7 +39,6 @@ pub mod fuzzing;
 mod groups;
 mod hazards;
 mod held;
-mod hidden;
 mod home;
 mod index;
 mod labels;
@@ -58,6 +57,7 @@ mod out;
 mod page;
 mod pending;
 mod people;
+mod printed;
 mod profile;
 mod protection;
 mod pulse;
@@ -251,7 +251,9 @@ impl App {
             Command::Chats => self.list_chats(false, out).await,
             Command::Requests => self.list_chats(true, out).await,
             Command::Read { chat, seq } => self.mark_read(&chat, seq, out).await,
-            Command::Seen { chat, seq } => self.mark_seen(&chat, seq).await,
+            Command::Seen { chat, from, seq } => {
+                self.mark_seen(&chat, from.unwrap_or(0)..=seq).await
+            }
             Command::Mute { chat } => self.set_flag(&chat, Flag::Muted, true, out).await,
             Command::Unmute { chat } => self.set_flag(&chat, Flag::Muted, false, out).await,
             Command::Pin { chat } => self.set_flag(&chat, Flag::Pinned, true, out).await,

@@ -12,7 +12,7 @@ use crate::ContactStatus;
 use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
-/// An empty [`Note::Kept`]. Up to 0.4.0, whatever followed it was ignored.
+/// An empty [`Note::Kept`]. Some stored settings follow one.
 const NOTHING: [u8; 2] = [4, 0];
 /// Room for the longest emoji sequences.
 pub(crate) const MAX_EMOJI_BYTES: usize = 64;
@@ -232,12 +232,6 @@ impl Note {
             .filter(|it| matches!(it, Self::Set { .. }))
             .or_else(|| postcard::from_bytes(bytes).ok())
     }
-
-    /// A [`Note::Set`], in a form that a version which does not know it passes over, with no placeholder.
-    pub(crate) fn skippable(&self) -> Content {
-        let bytes = [&NOTHING[..], &lanternpost_wire::to_bytes(self)].concat();
-        Content::App { kind: KIND, bytes }
-    }
 }
 
 /// What a text or a reply says, for a program that reads messages through the client library.
@@ -282,11 +276,10 @@ mod tests {
     }
 
     #[test]
-    fn an_older_version_takes_a_skippable_setting_for_nothing() {
+    fn a_setting_that_is_stored_behind_an_empty_note_counts() {
         let note = Note::Set { replaces: Version(1), setting: Setting::Accept(ChatId([1; 16])) };
-        let content @ Content::App { bytes, .. } = &note.skippable() else { panic!("not a note") };
-        assert!(matches!(postcard::from_bytes(bytes), Ok(Note::Kept(all)) if all.is_empty()));
-        assert!(matches!(Note::parse(content), Some(Note::Set { .. })));
+        let bytes = [&NOTHING[..], &lanternpost_wire::to_bytes(&note)].concat();
+        assert!(matches!(Note::parse(&Content::App { kind: KIND, bytes }), Some(Note::Set { .. })));
     }
 
     #[test]

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
 use crate::flags::is_heeded;
 use crate::held::despite_held;
-use crate::index::{Index, Seen, Walk};
+use crate::index::{Index, Walk};
+use crate::marking::UnsavedMarks;
 use crate::names::{Circle, Welcome};
 use crate::restore::or_warn;
 use crate::unread::{Unread, unread};
@@ -226,7 +227,6 @@ impl App {
             info => info?,
         };
         let chat = info.chat;
-        let received = ask_chat!(self.device, ChatCommand::Received(chat) => Received).await?;
         let mut index = self.index().await?;
         let start = history.after.map_or(0, |after| after.saturating_add(1));
         let mut seqs = start..history.before.unwrap_or(u64::MAX);
@@ -234,10 +234,10 @@ impl App {
             seqs.start = start_of_last(&index, chat, seqs.clone(), count).await?;
         }
         let most = history.first.or(history.last).unwrap_or(usize::MAX);
-        let start = seqs.start;
+        let runs = print(&mut index, chat, seqs, most, out).await?;
         // The page, which does not sync here, says for itself what it has shown.
-        if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs) {
-            self.note_printed((&index, &info), (start, Seen::of(&received, last))).await.ok();
+        if self.syncs && !runs.is_empty() {
+            self.note_listed(&info, runs).await.ok();
         }
         Ok(Outcome::Done)
     }
@@ -281,7 +281,7 @@ impl App {
         only: Option<&str>,
         is_whole: bool,
     ) -> Result<Vec<Chat>, Error> {
-        let (me, unsaved) = (self.me().await?.account, self.unsaved_marks().await?);
+        let (me, unsaved) = (self.me().await?.account, UnsavedMarks::load(&self.device).await?);
         let settings = &*self.settings().await?;
         let infos = self.selected(only).await?;
         let all = if only.is_some() { &self.chat_infos().await? } else { &infos };
@@ -295,10 +295,10 @@ impl App {
             }
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
-            let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
+            let marks = unsaved.added_to(settings.read_marks(&info), info.chat);
             let walk = Walk::newest_first(info.chat).begun(index).await?;
-            let unread = unread(index, walk.clone(), &marks).await?;
             let is_heeded = is_heeded(index, walk.clone()).await?;
+            let unread = unread(index, walk.clone(), marks).await?;
             let mut chat = summarise(index, walk, me, info, unread, request).await?;
             chat.flags = Flags::of(chat.chat, chat.last_at_ms, is_heeded, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
@@ -373,26 +373,28 @@ async fn start_of_last(
     Ok(seqs.start)
 }
 
-/// Returns the `seq` of the last message that it has printed.
+/// Returns the first and last `seq` that it has printed of each device.
 async fn print(
     index: &mut Index,
     chat: ChatId,
     seqs: Range<u64>,
     mut most: usize,
     out: &Out,
-) -> Result<Option<u64>, Error> {
-    let (mut walk, mut last) = (Walk::new(chat, seqs.clone(), false), None);
+) -> Result<BTreeMap<DeviceId, (u64, u64)>, Error> {
+    let (mut walk, mut runs) = (Walk::new(chat, seqs.clone(), false), BTreeMap::new());
     while most > 0
         && let Some(page) = walk.next(index).await?
     {
         for post in page.posts() {
             if most > 0 && seqs.contains(&post.at().seq) && !index.hides(post) {
                 out.emit(index.show(chat, post).await?).await?;
-                (most, last) = (most - 1, Some(post.at().seq));
+                let seq = post.at().seq;
+                runs.entry(post.author().device).or_insert((seq, seq)).1 = seq;
+                most -= 1;
             }
         }
     }
-    Ok(last)
+    Ok(runs)
 }
 
 #[cfg(test)]

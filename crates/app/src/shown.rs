@@ -34,6 +34,23 @@ pub(crate) struct Shown {
     reserved: u64,
 }
 
+/// Positions that the place has passed, and whose messages may not have been printed.
+pub(crate) enum Doubt {
+    /// Its reader died while writing it.
+    Line(u64),
+    /// The computer has restarted since. A block may have hidden some of them.
+    Reserved(RangeInclusive<u64>),
+}
+
+impl Doubt {
+    pub fn positions(&self) -> RangeInclusive<u64> {
+        match self {
+            Self::Line(position) => *position..=*position,
+            Self::Reserved(all) => all.clone(),
+        }
+    }
+}
+
 /// The right to print one message, unless another reader takes it first.
 #[derive(Debug)]
 pub(crate) struct Claim {
@@ -49,7 +66,7 @@ impl Shown {
     pub async fn read<'a>(
         home: &dyn Home,
         device: &Device,
-        tell: impl Fn(RangeInclusive<u64>) -> BoxFuture<'a, Result<(), Error>>,
+        tell: impl Fn(Doubt) -> BoxFuture<'a, Result<(), Error>>,
     ) -> Result<Self, Error> {
         let file = home.cursor()?;
         loop {
@@ -63,12 +80,12 @@ impl Shown {
             for line in unfinished {
                 // Any other was never taken, or is named below.
                 if line.position <= printed.min(position) {
-                    tell(line.position..=line.position).await?;
+                    tell(Doubt::Line(line.position)).await?;
                 }
                 (line.forget)();
             }
             if printed < position {
-                tell(printed + 1..=position).await?;
+                tell(Doubt::Reserved(printed + 1..=position)).await?;
             }
             if noted == Some(position)
                 || file.update(|now| (now == noted).then_some(position))? == noted
@@ -166,8 +183,8 @@ mod tests {
     /// The home's place, and the positions that are named before it is given.
     async fn read(app: &App) -> (Shown, Vec<u64>) {
         let named = Mutex::new(Vec::new());
-        let tell = |doubted| {
-            named.lock().unwrap().extend(doubted);
+        let tell = |doubt: Doubt| {
+            named.lock().unwrap().extend(doubt.positions());
             std::future::ready(Ok(())).boxed()
         };
         let shown = Shown::read(&*app.home, &app.device, tell).await.unwrap();

@@ -5,7 +5,6 @@ mod blocks;
 mod stall;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -19,11 +18,11 @@ use tokio::sync::watch;
 use self::aside::{Aside, List, Passed, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::{ToldHeld, is_quarantine};
-use crate::hidden::Cause;
 use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
-use crate::shown::Shown;
+use crate::printed::Unprinted;
+use crate::shown::{Doubt, Shown};
 use crate::stances::ToldBlocks;
 use crate::turn::Turn;
 use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
@@ -395,22 +394,26 @@ async fn print(
     }
 }
 
-/// Names the messages at these positions, of which no more than a batch can have gone unprinted.
-/// No send then marks them as read, until `history` has printed them.
-async fn tell_missed(app: &App, doubted: RangeInclusive<u64>, out: &Out) -> Result<(), Error> {
+/// Names the messages that are in doubt, of which there can be no more than a batch. A message that
+/// was due is named even if its author has been blocked since.
+async fn tell_missed(app: &App, doubt: Doubt, out: &Out) -> Result<(), Error> {
+    let (doubted, unprinted) = (doubt.positions(), Unprinted(&app.device));
     let after = (doubted.start() - 1).max(doubted.end().saturating_sub(BATCH as u64));
     let read = ChatCommand::Inbox { after, limit: BATCH };
-    let (mut all, index) = (ask_chat!(app.device, read => Messages).await?, app.index().await?);
-    all.retain(|it| doubted.contains(&it.position) && !index.blocks(&it.account));
-    let me = app.me().await?.account;
-    let can_be_unread = |it: &&Message| {
-        it.account != me && matches!(Note::parse(&it.content), None | Some(Note::Reply { .. }))
-    };
-    app.note_unprinted(Cause::Crash, Vec::from_iter(all.iter().filter(can_be_unread))).await?;
-    let messages: Vec<_> =
-        all.into_iter().map(|Message { id, chat, seq, .. }| Missed { id, chat, seq }).collect();
+    let (all, settings) = (ask_chat!(app.device, read => Messages).await?, app.settings().await?);
+    let mut due = Vec::new();
+    for message in all.iter().filter(|it| doubted.contains(&it.position)) {
+        let may_be_hidden =
+            matches!(doubt, Doubt::Reserved(_)) && settings.blocks(&message.account);
+        if !(may_be_hidden && unprinted.contains(message).await?) {
+            due.push(message);
+        }
+    }
+    let messages =
+        Vec::from_iter(due.iter().map(|it| Missed { id: it.id, chat: it.chat, seq: it.seq }));
     let line = (!messages.is_empty()).then(|| (Event::Missed { messages }.into(), None));
-    out.deliver(line.into_iter().collect()).await
+    out.deliver(line.into_iter().collect()).await?;
+    unprinted.add(due).await
 }
 
 impl<'a> Reader<'a> {

@@ -1,6 +1,6 @@
 //! Counting a conversation's unread messages.
 
-use lanternpost_client::Error;
+use lanternpost_client::{ChatId, DeviceId, Error};
 
 use crate::index::{Index, ReadMarks, View, Walk};
 use crate::{Placeholder, Quote};
@@ -21,9 +21,10 @@ pub(crate) struct Unread {
 pub(crate) async fn unread(
     index: &Index,
     mut walk: Walk,
-    marks: &ReadMarks,
+    mut marks: ReadMarks,
 ) -> Result<Unread, Error> {
     let chat = walk.chat;
+    pass_over_blocked(index, chat, &mut marks).await?;
     let answered = index.formerly_answered(chat);
     let is_unread = |post: &View<'_>| {
         let is_read = marks.cover(&post.author().device, (post.at().seq, post.at_ms()));
@@ -45,4 +46,22 @@ pub(crate) async fn unread(
         }
     }
     Ok(unread)
+}
+
+/// A mark stops at a blocked device's first hidden message, however long ago that came. This makes
+/// `marks` cover such devices, so that no walk goes back there, and returns where they had stopped.
+pub(crate) async fn pass_over_blocked(
+    index: &Index,
+    chat: ChatId,
+    marks: &mut ReadMarks,
+) -> Result<Vec<(DeviceId, u64)>, Error> {
+    let mut passed = Vec::new();
+    for (device, end) in marks.stops() {
+        let page = Walk::new(chat, end + 1..end + 1, false).next(index).await?.unwrap_or_default();
+        if page.posts().any(|post| post.author().device == device && index.hides(post)) {
+            marks.pass_over(&device);
+            passed.push((device, end));
+        }
+    }
+    Ok(passed)
 }

@@ -28,10 +28,10 @@ use self::own_chat::OwnChat;
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
 pub(crate) use self::profiles::{Profiles, Written};
-pub(crate) use self::seen::is_former_mark;
+use self::seen::is_former_mark;
 pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
-pub(crate) use self::table::{Row, encode};
+pub(crate) use self::table::{Row, encode, scan};
 pub(crate) use self::version::settings_in;
 use crate::device::{Device, ask_chat};
 pub(crate) use crate::note::HeldShare;
@@ -41,8 +41,8 @@ use crate::note::{Kept, MarkKind, Note, Origin, Target, place};
 use crate::{App, Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index6";
-const FORMER_PREFIXES: [&[u8]; 3] = [b"index1", b"index4", b"index5"];
+const PREFIX: &[u8] = b"index7";
+const FORMER_PREFIXES: [&[u8]; 4] = [b"index1", b"index4", b"index5", b"index6"];
 pub(crate) const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
 const UNSAVED_AT_REST: usize = 256;

@@ -39,6 +39,7 @@ struct Post {
     at: Target,
     author: usize,
     at_ms: u64,
+    position: u64,
     said: Said,
 }
 
@@ -82,7 +83,7 @@ impl Page {
             self.authors.len() - 1
         });
         let at = Target { seq: message.seq, id: message.id };
-        let post = Post { at, author, at_ms: message.at_ms, said };
+        let post = Post { at, author, at_ms: message.at_ms, position: message.position, said };
         match self.posts.binary_search_by_key(&at, |post| post.at) {
             Ok(_) if matches!(post.said, Said::Unreadable) => {}
             Ok(place) => self.posts[place] = post,
@@ -168,6 +169,11 @@ impl<'a> View<'a> {
 
     pub(crate) fn at_ms(self) -> u64 {
         self.post.at_ms
+    }
+
+    /// Its position in the inbox, or zero.
+    pub(crate) fn position(self) -> u64 {
+        self.post.position
     }
 
     pub(crate) fn author(self) -> &'a Author {

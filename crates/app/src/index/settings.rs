@@ -53,10 +53,11 @@ struct Read {
 }
 
 /// What has been read of one conversation: marks, each with the date of the last message that it can cover.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ReadMarks(Vec<(Seen, u64)>, Vec<(Stretch, u64)>);
 
 /// What has been read of one device's messages, beyond some that have not.
+#[derive(Clone)]
 struct Stretch {
     device: DeviceId,
     places: RangeInclusive<u64>,
@@ -293,6 +294,21 @@ impl ReadMarks {
     pub(crate) fn and(mut self, unsaved: Option<&Seen>) -> Self {
         self.0.extend(unsaved.map(|seen| (seen.clone(), u64::MAX)));
         self
+    }
+
+    pub(crate) fn and_stretch(mut self, device: DeviceId, places: RangeInclusive<u64>) -> Self {
+        self.1.push((Stretch { device, places }, u64::MAX));
+        self
+    }
+
+    /// The devices for which a mark stops early, each with the place.
+    pub(crate) fn stops(&self) -> BTreeSet<(DeviceId, u64)> {
+        self.0.iter().flat_map(|(seen, _)| seen.behind.clone()).collect()
+    }
+
+    /// Makes every mark reach as far for `device` as for the rest.
+    pub(crate) fn pass_over(&mut self, device: &DeviceId) {
+        self.0.iter_mut().for_each(|(seen, _)| _ = seen.behind.remove(device));
     }
 
     /// Whether the message of `device` with this place and date is read.

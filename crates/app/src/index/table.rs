@@ -77,7 +77,7 @@ pub(super) async fn get(device: &Device, key: &[u8]) -> Result<Option<Bytes>, Er
     Ok(rows.into_iter().next().map(|(_, value)| value))
 }
 
-pub(super) fn scan(
+pub(crate) fn scan(
     device: &Device,
     from: Bytes,
     to: Bytes,

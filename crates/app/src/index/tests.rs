@@ -221,7 +221,7 @@ async fn a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_st
         index.fold(text).await.unwrap();
     }
     let count = async |seen| {
-        crate::unread::unread(&index, Walk::newest_first(chat), &ReadMarks::default().and(seen))
+        crate::unread::unread(&index, Walk::newest_first(chat), ReadMarks::default().and(seen))
             .await
     };
     let seen = Seen::of(&Received { up_to: u64::MAX, held: vec![(held, 6)] }, 9);

@@ -18,6 +18,7 @@ use super::{BATCH, Reader};
 use crate::cursor::Edition;
 use crate::index::{Index, Row, Walk, encode};
 use crate::note::{MarkKind, Note};
+use crate::printed::Unprinted;
 use crate::shown::Shown;
 
 /// It has each account's `next`, and the whole list is written with it, under [`WHOLE`].
@@ -192,18 +193,16 @@ impl Reader<'_> {
             while !out.is_stopped() {
                 let (before, next) = (all.clone(), left.next());
                 all.remove(&account);
-                all.extend(left.peek().map(|&(next, _)| (account, Passed { next, ..from })));
+                all.extend(left.peek().map(|&next| (account, Passed { next, ..from })));
                 let (mut line, mut revealed) = (None, None);
-                if let Some(((position, since), last)) = next.zip(last.as_ref()) {
+                if let Some((position, last)) = next.zip(last.as_ref()) {
                     for message in self.inbox(position - 1, 1).await? {
                         line = self.line(&mut index, &message, (last, &all)).await?;
-                        revealed = shown.is_some().then_some((message, since));
+                        revealed = shown.is_some().then_some(message);
                     }
                 }
                 // As with the home's place, a line is taken before it is printed.
-                shown
-                    .iter()
-                    .try_for_each(|it| it.set_printing(line.as_ref().and(next).map(|it| it.0)))?;
+                shown.iter().try_for_each(|it| it.set_printing(line.as_ref().and(next)))?;
                 let is_taken = self.go_by(&all, &mut list, shown.as_mut()).await?;
                 let line = line.filter(|_| is_taken).map(|it| (it, None));
                 let printed = out.deliver(Vec::from_iter(line)).await;
@@ -212,8 +211,8 @@ impl Reader<'_> {
                 }
                 shown.iter().try_for_each(|it| it.set_printing(None))?;
                 printed?;
-                if let Some((message, since)) = revealed.filter(|_| is_taken) {
-                    self.app.note_revealed(&message, since).await?;
+                if let Some(message) = revealed.filter(|_| is_taken) {
+                    Unprinted(&self.app.device).remove(&message).await?;
                 }
                 if !is_taken || left.peek().is_none() {
                     break;
@@ -237,14 +236,13 @@ impl Reader<'_> {
 
     /// The positions of the account's messages that are still to be printed, up to `place`.
     /// Each is judged by how things stood when it was saved, so that no later answer hides it.
-    /// It comes with the `seq` from which none of its device's messages in that chat stays hidden.
     async fn passed_over(
         &self,
         index: &Index,
         account: AccountId,
         Passed { first: mut from, next }: Passed,
         place: u64,
-    ) -> Result<Vec<(u64, u64)>, Error> {
+    ) -> Result<Vec<u64>, Error> {
         let (settings, direct) =
             (index.settings(), ChatId::direct(&self.app.me().await?.account, &account));
         let ended_ms = match settings.people.get(&account).filter(|_| !settings.blocks(&account)) {
@@ -261,7 +259,6 @@ impl Reader<'_> {
         let (mut muted, mut found, mut hidden) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
         let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
-        let mut runs = BTreeMap::new();
         while from <= place {
             let page = self.inbox(from - 1, BATCH).await?;
             let Some(last) = page.last() else { break };
@@ -278,17 +275,13 @@ impl Reader<'_> {
                     || message.at_ms >= ended_ms
                     || message.seq < muted_to && !was_accepted(message)
                 {
-                    let since = runs.entry((message.chat, message.device)).or_insert(message.seq);
-                    found.push((message.position, *since));
-                    continue;
-                }
-                runs.remove(&(message.chat, message.device));
-                if !message.is_repair && message.former_seqs.is_empty() {
+                    found.push(message.position);
+                } else if !message.is_repair && message.former_seqs.is_empty() {
                     hidden.insert((message.chat, message.id));
                 }
             }
         }
-        found.retain(|(position, _)| *position >= next);
+        found.retain(|position| *position >= next);
         Ok(found)
     }
 }

@@ -10,8 +10,8 @@ use lanternpost_platform::Instant;
 
 use super::Reader;
 use crate::Event;
-use crate::hidden::Cause;
 use crate::index::Index;
+use crate::printed::Unprinted;
 
 /// How long settings that were out of reach a moment ago get to answer.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
@@ -25,7 +25,7 @@ impl Reader<'_> {
     /// Notes the messages that blocks hide, before the home's place moves past them.
     pub(super) async fn note_hidden(&self, index: &Index, batch: &[Message]) -> Result<(), Error> {
         let hidden = batch.iter().filter(|it| self.own.is_none() && index.blocks(&it.account));
-        self.app.note_unprinted(Cause::Block, Vec::from_iter(hidden)).await
+        Unprinted(&self.app.device).add(Vec::from_iter(hidden)).await
     }
 
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that

@@ -4,8 +4,11 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use lanternpost_client::{
-    ChatCommand, ChatInfo, ChatRef, ChatReply, Command, Content, MessageId, OwnChatRead, Reply,
+    ChatCommand, ChatInfo, ChatRef, ChatReply, Command, Content, MessageId, OwnChatRead, Received,
+    Reply,
 };
+
+mod unseen;
 
 use super::*;
 use crate::note::{Note, Setting};
@@ -33,7 +36,7 @@ fn group(chat: ChatId, founder: AccountId) -> ChatReply {
         members: Vec::new(),
         left: false,
         answered: false,
-        last_seq: 0,
+        last_seq: 99,
         last_at_ms: 0,
     })
 }
@@ -75,7 +78,12 @@ fn app_with(home: &Path, held: Arc<Mutex<Vec<Message>>>) -> App {
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
             }
-            ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
+            ChatCommand::History { chat, after, .. } => {
+                ChatReply::Messages(since(after).filter(|it| chat == it.chat.into()).collect())
+            }
+            ChatCommand::Received(_) => {
+                ChatReply::Received(Received { up_to: u64::MAX, held: Vec::new() })
+            }
             ChatCommand::ReadOwnChat { .. } => {
                 let (early, inbox) = (Vec::new(), all.len() as u64);
                 let is_held = all.last().is_some_and(|it| it.content.text() == Some(GAP));
@@ -342,8 +350,8 @@ async fn an_edit_that_an_unblock_prints_leaves_earlier_messages_hidden() {
     read_at_most(&app, None, usize::MAX).await;
     all.lock().unwrap().push(setting(6, ContactStatus::Stranger));
     read_at_most(&app, None, usize::MAX).await;
-    for (chat, expected) in [(CYDS_GROUP, vec![(2, 2)]), (ChatId::direct(&ME, &BOB), vec![])] {
-        let spans = app.hidden(chat).await.unwrap().0.into_values();
-        assert_eq!(Vec::from_iter(spans.map(|it| (it.first, it.last.0))), expected);
+    for (chat, expected) in [(CYDS_GROUP, vec![2]), (ChatId::direct(&ME, &BOB), vec![])] {
+        let unprinted = Unprinted(&app.device).between(chat, 0, 9).await.unwrap();
+        assert_eq!(Vec::from_iter(unprinted), expected);
     }
 }
