@@ -260,7 +260,11 @@ mod tests {
                 _ => return Err(Error::Unreachable),
             };
             Ok(Reply::Chat(match command {
-                ChatCommand::SendNew { id, content, .. } => {
+                ChatCommand::Submit(lanternpost_client::Outgoing {
+                    id: lanternpost_client::SendId::Fresh(id),
+                    content,
+                    ..
+                }) => {
                     let seq = log.len() as u64 + 1;
                     log.push(Message {
                         id,
@@ -277,7 +281,13 @@ mod tests {
                         is_repair: false,
                         trail: Default::default(),
                     });
-                    ChatReply::Sent(Sent { id, chat, status: SendStatus::Saved, cause: None })
+                    ChatReply::Sent(Sent {
+                        id,
+                        chat,
+                        status: SendStatus::Saved,
+                        cause: None,
+                        key: None,
+                    })
                 }
                 ChatCommand::History { after, .. } => {
                     ChatReply::Messages(log[after as usize..].iter().take(1).cloned().collect())

@@ -307,6 +307,7 @@ impl From<&Error> for Outcome {
             | Error::Barred { .. }
             | Error::AccountLost(_)
             | Error::Refused(_)
+            | Error::KeyUsed { .. }
             | Error::Restricted(_)
             | Error::Quarantined
             | Error::Unavailable(_) => Self::Refused,

@@ -363,6 +363,9 @@ pub struct Sent {
     pub code: Option<Refusal>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// What a refusal says of the send's key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<lanternpost_client::KeyStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -618,7 +621,7 @@ impl From<lanternpost_client::Sent> for Sent {
         let cause = sent.cause.as_ref().map_or(Refusal::Unavailable, Refusal::from);
         let code = reason.is_some().then_some(cause);
         let chat = Some(sent.chat).filter(|chat| *chat != ChatId::default());
-        Self { id: sent.id, chat, status, code, reason }
+        Self { id: sent.id, chat, status, code, reason, key: sent.key }
     }
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesOrdered};
 use lanternpost_client::{
-    AccountId, ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply,
-    SendKeys, Upload,
+    AccountId, ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId,
+    Outgoing, Reply, SendId, SendKeys, Setback, Upload,
 };
 use lanternpost_platform::{Instant, sleep};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
@@ -133,17 +133,7 @@ impl App {
             Ok(ready) => ready,
             Err(why) => return report_unplaced(&send, &why, out).await,
         };
-        let submit = |text: &str| {
-            app.submit_message(&to, (text.into(), None), send.key.clone(), send.keep_trying)
-        };
-        let mut sent = submit(&text).await?;
-        // Version 0.4.0 may have saved this input, with bare line feeds.
-        if send.stdin
-            && text.contains("\r\n")
-            && sent.reason == Some(Error::other_text().to_string())
-        {
-            sent = submit(&text.replace("\r\n", "\n")).await?;
-        }
+        let sent = app.submit_message(&to, (text.into(), None), send.key, send.keep_trying).await?;
         self.report_answer(sent, out).await
     }
 
@@ -255,22 +245,7 @@ impl App {
         content: Content,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
         let id = next_id();
-        self.start(id, ChatCommand::SendNew { chat, id, content })
-    }
-
-    /// Of all sends under one id, at most one is saved.
-    pub(crate) async fn submit_with_id(
-        &self,
-        chat: ChatRef,
-        id: MessageId,
-        content: Content,
-        is_new: bool,
-    ) -> Result<Sent, Error> {
-        let command = match is_new {
-            true => ChatCommand::SendNew { chat, id, content },
-            false => ChatCommand::SendKept { chat, id, content },
-        };
-        self.start(id, command).await
+        self.start(id, Outgoing::new(chat, SendId::Fresh(id), content))
     }
 
     /// As [`App::submit`]. With `keep_trying`, it ends only once the message is saved or can't be.
@@ -282,27 +257,18 @@ impl App {
         key: Option<String>,
         keep_trying: bool,
     ) -> impl Future<Output = Result<Sent, Error>> {
-        // Without a key, an id is used again only while it is in doubt, so that a refusal stands.
-        let keyed_id = to.keys.as_ref().zip(key.as_ref()).map(|(keys, key)| keys.id(key));
-        let trying = keyed_id.filter(|_| keep_trying).map(|id| self.home.mark_trying(id));
-        let start = move |in_doubt: Option<MessageId>, may_be_lost: bool| {
-            let (chat, content) = (to.chat.clone(), content.clone());
-            let (id, command) = match (keyed_id, in_doubt) {
-                (Some(id), _) => (id, ChatCommand::Send { chat, content, key: key.clone() }),
-                (None, Some(id)) if may_be_lost => {
-                    (id, ChatCommand::SendKept { chat, id, content })
-                }
-                (None, Some(id)) => (id, ChatCommand::SendAgain { chat, id, content }),
-                (None, None) => {
-                    let id = next_id();
-                    (id, ChatCommand::SendNew { chat, id, content })
-                }
-            };
-            (id, self.start(id, command))
+        let (mut id, kind) = match to.keys.as_ref().zip(key) {
+            Some((keys, key)) => (keys.id(&key), SendId::Key(key)),
+            None => {
+                let id = next_id();
+                (id, SendId::Fresh(id))
+            }
         };
-        let begun = trying.transpose().map(|trying| (trying, start(None, false)));
+        let mut send = Outgoing::new(to.chat.clone(), kind, content);
+        let trying = (keep_trying && !send.is_first()).then(|| self.home.mark_trying(id));
+        let begun = trying.transpose().map(|trying| (trying, self.start(id, send.clone())));
         async move {
-            let (_trying, (mut id, mut sending)) = begun?;
+            let (_trying, mut sending) = begun?;
             loop {
                 let sent = sending.await;
                 let may_pass = sent.as_ref().map_or_else(Error::may_end, Sent::is_worth_repeating);
@@ -310,27 +276,28 @@ impl App {
                     return sent;
                 }
                 sleep(RETRY_PAUSE).await;
-                let is_refused = sent.as_ref().is_ok_and(|sent| sent.status == SendStatus::Refused);
+                let setback = sent.as_ref().map_or(Setback::Unconfirmed, Sent::setback);
                 if let Some(upload) = upload
                     && let Err(why) = self.transfers().upload(upload, &|_| {}).await
-                    && is_refused
+                    && setback == Setback::Refused
                     && !why.may_end()
                 {
                     return Ok(Sent::refused(id, &why));
                 }
-                // An unconfirmed send has a code only if the cluster may have lost it.
-                let may_be_lost = sent.is_ok_and(|sent| sent.code.is_some());
-                (id, sending) = start((!is_refused).then_some(id), may_be_lost);
+                send = send.after(setback, next_id);
+                id = send.id.known().unwrap_or(id);
+                sending = self.start(id, send.clone());
             }
         }
     }
 
-    fn start(
+    /// Starts one try of the message `id` at once.
+    pub(crate) fn start(
         &self,
         id: MessageId,
-        command: ChatCommand,
+        send: Outgoing,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
-        let sending = self.device.send(id, Command::Chat(command));
+        let sending = self.device.send(id, Command::Chat(send.into()));
         async move {
             match sending.await {
                 Ok(Reply::Chat(ChatReply::Sent(sent))) => Ok(sent.into()),
@@ -475,13 +442,22 @@ pub(crate) fn next_id() -> MessageId {
 }
 
 fn unconfirmed(id: MessageId) -> Sent {
-    Sent { id, chat: None, status: SendStatus::Unconfirmed, code: None, reason: None }
+    Sent { id, chat: None, status: SendStatus::Unconfirmed, code: None, reason: None, key: None }
 }
 
 impl Sent {
     pub(crate) fn refused(id: MessageId, error: &Error) -> Self {
         let (code, reason) = (Some(error.into()), Some(error.to_string()));
-        Self { id, chat: None, status: SendStatus::Refused, code, reason }
+        Self { id, chat: None, status: SendStatus::Refused, code, reason, key: None }
+    }
+
+    fn setback(&self) -> Setback {
+        match (self.status, self.code) {
+            (SendStatus::Refused, _) => Setback::Refused,
+            // An unconfirmed send has a code only if the cluster may have lost it.
+            (_, Some(_)) => Setback::MaybeLost,
+            (_, None) => Setback::Unconfirmed,
+        }
     }
 
     fn saved_in(&self) -> Option<ChatId> {
@@ -499,7 +475,9 @@ impl From<&Error> for Refusal {
         match error {
             _ if error.may_end() => Self::Unavailable,
             Error::Removed { .. } => Self::Removed,
-            Error::Refused(_) | Error::AccountLost(_) | Error::Upgrade => Self::Denied,
+            Error::Refused(_) | Error::KeyUsed { .. } | Error::AccountLost(_) | Error::Upgrade => {
+                Self::Denied
+            }
             _ => Self::Invalid,
         }
     }
@@ -533,14 +511,17 @@ mod tests {
         let first = std::sync::OnceLock::new();
         let app = crate::model::app(std::path::Path::new("unused"), move |command| {
             let lost = Some(Error::Unavailable("lost".into()));
-            let (id, status, cause) = match command {
-                Command::Chat(ChatCommand::SendNew { id, .. }) => (id, Ended::Unconfirmed, lost),
-                Command::Chat(ChatCommand::SendKept { id, .. }) => (id, Ended::Saved, None),
-                Command::LocalStatus => return Err(Error::Closed),
+            let Command::Chat(ChatCommand::Submit(send)) = command else {
+                return Err(Error::Closed);
+            };
+            let (id, status, cause) = match (send.id, send.resumes) {
+                (SendId::Fresh(id), false) => (id, Ended::Unconfirmed, lost),
+                (SendId::InHome(id), _) => (id, Ended::Saved, None),
                 _ => return Err(Error::Invalid("this would never save it".into())),
             };
             assert_eq!(id, *first.get_or_init(|| id));
-            let sent = lanternpost_client::Sent { id, chat: ChatId([1; 16]), status, cause };
+            let sent =
+                lanternpost_client::Sent { id, chat: ChatId([1; 16]), status, cause, key: None };
             Ok(Reply::Chat(ChatReply::Sent(sent)))
         });
         let to = Destination { chat: ChatRef::Id(ChatId([1; 16])), keys: None };

@@ -146,9 +146,18 @@ fn with_team(command: Ask) -> Result<Reply, Error> {
             let early = Vec::new();
             ChatReply::OwnChat(OwnChatRead { is_current: true, is_held: false, early, inbox: 0 })
         }
-        ChatCommand::SendNew { id, .. } => {
+        ChatCommand::Submit(lanternpost_client::Outgoing {
+            id: lanternpost_client::SendId::Fresh(id),
+            ..
+        }) => {
             let status = lanternpost_client::SendStatus::Saved;
-            ChatReply::Sent(lanternpost_client::Sent { id, chat: TEAM, status, cause: None })
+            ChatReply::Sent(lanternpost_client::Sent {
+                id,
+                chat: TEAM,
+                status,
+                cause: None,
+                key: None,
+            })
         }
         _ => return Err(Error::Closed),
     }))
@@ -186,7 +195,7 @@ async fn a_setting_whose_sync_fails_goes_only_by_a_title_that_its_groups_shard_c
         let (is_saved, began) = (Arc::new(AtomicBool::new(false)), Instant::now());
         let saves = is_saved.clone();
         let (outcome, _) = run(command, move |command| {
-            saves.fetch_or(matches!(command, Ask::Chat(ChatCommand::SendNew { .. })), Relaxed);
+            saves.fetch_or(matches!(command, Ask::Chat(ChatCommand::Submit(_))), Relaxed);
             match command {
                 Ask::Sync => Err(Error::Unreachable),
                 Ask::Chat(ChatCommand::ReadChat(_)) if !is_in_reach => Err(Error::Unreachable),
@@ -245,7 +254,7 @@ async fn a_forward_counts_the_lost_time_of_its_sync() {
     );
     let (outcome, _) = run(forward, move |command| match command {
         Ask::Sync => Err(Error::NotCurrent),
-        Ask::Chat(ChatCommand::SendNew { .. }) => Err(Error::Unreachable),
+        Ask::Chat(ChatCommand::Submit(_)) => Err(Error::Unreachable),
         Ask::Chat(ChatCommand::Recorded { after: 0, .. }) => {
             Ok(Reply::Chat(ChatReply::Recorded(vec![(1, hello.clone())])))
         }
@@ -274,7 +283,7 @@ async fn a_keyed_file_counts_the_lost_time_of_its_upload() {
                     sleep(Duration::from_millis(patience_ms)).await;
                     Err(Error::Unavailable("down".into()))
                 }
-                Ask::Chat(ChatCommand::SendNew { .. }) => Err(Error::Unreachable),
+                Ask::Chat(ChatCommand::Submit(_)) => Err(Error::Unreachable),
                 command => sound.call(command).await,
             }
         }
@@ -296,7 +305,7 @@ async fn a_keyed_file_counts_the_lost_time_of_its_upload() {
 async fn known_issue_a_setting_outlasts_its_timeout_if_only_a_later_step_lacks_its_shard() {
     let began = Instant::now();
     let (outcome, _) = run(Command::Mute { chat: TEAM.to_string() }, |command| match command {
-        Ask::Sync | Ask::Chat(ChatCommand::SendNew { .. }) => Err(Error::Unreachable),
+        Ask::Sync | Ask::Chat(ChatCommand::Submit(_)) => Err(Error::Unreachable),
         command => with_team(command),
     })
     .await;

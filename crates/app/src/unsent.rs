@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{Attachment, ChatCommand, ChatRef, Content, Error, MessageId};
+use lanternpost_client::{
+    Attachment, ChatCommand, ChatRef, Content, Error, MessageId, Outgoing, SendId,
+};
 use lanternpost_platform::{sleep, timeout};
 
 use crate::device::ask_chat;
@@ -222,6 +224,7 @@ impl App {
         let item = self.change_item(id, |tries| tries.flying = !tries.stopped).await?;
         let Some(item) = item.filter(|item| item.tries.flying) else { return Ok(()) };
         let is_new = !is_inherited && !item.tries.in_doubt && item.tries.reason.is_none();
+        let kind = if is_new { SendId::Fresh(id) } else { SendId::InHome(id) };
         let sending = async {
             if let Some(why) = unwanted.filter(|why| item.tries.in_doubt && !why.may_end()) {
                 return self.end_of_tries(&item.message, why).await;
@@ -231,7 +234,7 @@ impl App {
             if !is_inherited && !item.tries.in_doubt {
                 uploaded.clone()?;
             }
-            let sent = self.submit_with_id(chat, id, content, is_new).await?;
+            let sent = self.start(id, Outgoing::new(chat, kind, content)).await?;
             Ok(match uploaded.err().filter(|_| sent.status == SendStatus::Refused) {
                 Some(why) => Sent { chat: sent.chat, ..Sent::refused(id, &why) },
                 None => sent,
@@ -369,7 +372,7 @@ mod tests {
         let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
         let (app, (out, _lines)) = (with_a_retry(home.path(), id).await, Out::channel());
         let (status, chat, code, reason) = (SendStatus::Unconfirmed, None, None, None);
-        let sent = Sent { id, chat, status, code, reason };
+        let sent = Sent { id, chat, status, code, reason, key: None };
         app.change_item(id, |item| item.note(&sent)).await.unwrap();
         assert!(app.discard(id, true, &out).await.is_err());
         assert_eq!(app.unsent_ids().await, Ok(vec![id]));

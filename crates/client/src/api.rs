@@ -5,6 +5,7 @@ pub(crate) mod attachment;
 pub(crate) mod chat;
 pub(crate) mod content;
 pub(crate) mod group_event;
+mod outgoing;
 pub(crate) mod state;
 
 use std::collections::BTreeMap;

@@ -113,6 +113,15 @@ pub enum Error {
     /// The account gets no new messages until its quarantine has ended. Nothing was changed.
     #[error("{}", Outage::AccountInQuarantine)]
     Quarantined,
+    /// The send's key belongs to a message with other content. Nothing was changed.
+    #[error(
+        "this key has been used for another text in this conversation{}; give each text its own key",
+        if *is_saved { ", which is saved under this id" } else { "" }
+    )]
+    KeyUsed {
+        /// Whether that message is known to be saved.
+        is_saved: bool,
+    },
 }
 
 impl Error {
@@ -135,13 +144,6 @@ impl Error {
     /// device that declines this one's removal.
     pub fn may_end(&self) -> bool {
         self.is_passing() || matches!(self, Self::Restricted(_) | Self::Barred { .. })
-    }
-
-    /// Why a send is refused whose key is taken.
-    pub fn other_text() -> Self {
-        Self::refused(
-            "this key has been used for another text in this conversation; give each text its own key",
-        )
     }
 
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {

@@ -49,6 +49,24 @@ fn the_vault_outlives_the_cache() {
 }
 
 #[test]
+fn a_deleted_cache_that_comes_back_is_used_only_if_no_other_has_taken_its_place() {
+    for has_successor in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let [cache, deleted] = ["cache", "deleted"].map(|name| dir.path().join(name));
+        drop(filled(dir.path()));
+        fs::rename(&cache, &deleted).unwrap();
+        if has_successor {
+            drop(open(dir.path(), 1).unwrap());
+            fs::remove_dir_all(&cache).unwrap();
+        }
+        fs::rename(&deleted, &cache).unwrap();
+        let home = open(dir.path(), 1).unwrap();
+        assert_eq!(home.get(Space::Vault, KEY), Ok(Some(TEXT.to_vec())));
+        assert_eq!(home.get(Space::Cache, KEY).unwrap().is_none(), has_successor);
+    }
+}
+
+#[test]
 fn one_process_at_a_time_has_a_home() {
     let dir = tempfile::tempdir().unwrap();
     let home = filled(dir.path());

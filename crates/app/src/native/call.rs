@@ -56,12 +56,7 @@ impl Call {
     /// The call to submit in place of this one, which an owner may have begun and has not answered.
     pub(super) fn resumed(mut self) -> Self {
         self.command = match self.command {
-            Command::Chat(ChatCommand::SendNew { chat, id, content }) => {
-                Command::Chat(ChatCommand::SendAgain { chat, id, content })
-            }
-            Command::Chat(ChatCommand::Send { chat, content, key: Some(key) }) => {
-                Command::Chat(ChatCommand::SendKeyAgain { chat, content, key })
-            }
+            Command::Chat(ChatCommand::Submit(send)) => Command::Chat(send.resumed().into()),
             command => command,
         };
         // The device itself knows which sends are in doubt.
@@ -72,18 +67,8 @@ impl Call {
 
     /// `None` unless it is a send that may be saved.
     fn abandoned(&self) -> Option<Abandoned> {
-        let Command::Chat(command) = self.command.clone() else { return None };
-        let (chat, content, key) = match command {
-            ChatCommand::SendNew { .. } if !self.has_left => return None,
-            ChatCommand::Send { chat, content, key } => (chat, content, key),
-            ChatCommand::SendKeyAgain { chat, content, key } => (chat, content, Some(key)),
-            ChatCommand::SendNew { chat, content, .. }
-            | ChatCommand::SendAgain { chat, content, .. }
-            | ChatCommand::SendKept { chat, content, .. }
-            | ChatCommand::SendWithId { chat, content, .. } => (chat, content, None),
-            _ => return None,
-        };
-        Some(Abandoned { chat, id: self.send?, keyed: key.map(|key| (key, content)) })
+        let Command::Chat(ChatCommand::Submit(send)) = &self.command else { return None };
+        self.send.filter(|_| self.has_left || !send.is_first()).map(|id| send.abandoned(id))
     }
 }
 
@@ -119,7 +104,7 @@ pub(super) fn give_up(calls: Vec<Call>, why: &Error, overdue: &Overdue) {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::{ChatId, ChatRef, Person};
+    use lanternpost_client::{ChatId, ChatRef, Outgoing, Person, SendId};
     use lanternpost_crypto::Secret;
 
     use super::*;
@@ -169,7 +154,7 @@ mod tests {
         let key = Secret::from_bytes([1; 32]);
         let [(left, mut doubtful), (stayed, mut refused)] = [1, 2].map(|byte| {
             let (chat, id) = (ChatRef::Name("bob".into()), MessageId([byte; 16]));
-            let send = ChatCommand::SendNew { chat, id, content: "hi".into() };
+            let send = ChatCommand::Submit(Outgoing::new(chat, SendId::Fresh(id), "hi".into()));
             Call::new(Command::Chat(send), Some(id), Instant::now())
         });
         give_up(vec![left.left(), stayed], &busy, &Overdue::new(home.path(), &key));

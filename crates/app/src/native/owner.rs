@@ -297,8 +297,8 @@ fn answer(
         (_, Repeat::Never) => (exit.leaving, true),
         _ => (exit.handing_on, false),
     };
-    let new_send = match request.command {
-        Command::Chat(ChatCommand::SendNew { id, .. }) => Some(id),
+    let new_send = match &request.command {
+        Command::Chat(ChatCommand::Submit(send)) if send.is_first() => send.id.known(),
         _ => None,
     };
     let reply = submit(client, request.command, request.deadline.into());

@@ -142,12 +142,8 @@ impl Repeat {
             | Chat::TakeSettled
             | Chat::Unread { take: true, .. } => Self::Never,
             Chat::Send { .. }
-            | Chat::SendWithId { .. }
-            | Chat::SendKept { .. }
-            | Chat::SendNew { .. }
-            | Chat::SendAgain { .. }
-            | Chat::SendKeyAgain { .. }
             | Chat::CreateGroupOnce { .. }
+            | Chat::Submit(_)
             | Chat::AddToGroup { .. }
             | Chat::RemoveFromGroup { .. }
             | Chat::AppointAdmins { .. }

@@ -159,14 +159,18 @@ impl Model {
                 early: self.early.clone(),
                 inbox: self.inbox.len() as u64,
             }),
-            ChatCommand::SendNew { id, content, .. } => {
+            ChatCommand::Submit(lanternpost_client::Outgoing {
+                id: lanternpost_client::SendId::Fresh(id),
+                content,
+                ..
+            }) => {
                 match self.crossing.take() {
                     Some((0, standing)) => self.save(of_bob(standing)),
                     later => self.crossing = later.map(|(sends, it)| (sends - 1, it)),
                 }
                 self.save(content);
                 let (chat, status) = (ChatId::direct(&ME, &ME), SendStatus::Saved);
-                ChatReply::Sent(Sent { id, chat, status, cause: None })
+                ChatReply::Sent(Sent { id, chat, status, cause: None, key: None })
             }
             _ => panic!("the model lacks a command"),
         }

@@ -283,9 +283,10 @@ async fn an_upload_resumes_outlasts_its_node_and_is_never_claimed_before_it_is_w
 
 /// The first send stands for version 0.4.0, which left the place in some files.
 #[test]
-#[should_panic(expected = "used for another text")]
-fn known_issue_a_keyed_file_that_was_saved_with_its_place_can_be_repeated_without() {
-    let World { stage: _stage, alice, .. } = world().unwrap();
-    let first = send(&alice, "a.jpg", PHOTO, &["@bob", "--key", "7", "--keep-location"]).unwrap();
-    assert_eq!(send(&alice, "a.jpg", PHOTO, &["@bob", "--key", "7"]).unwrap(), first);
+fn a_keyed_file_that_was_saved_with_its_place_is_named_when_it_is_repeated_without() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    let first = send(&alice, "a.jpg", PHOTO, &["@bob", "--key", "7", "--keep-location"])?;
+    let again = alice.run(&["send", "--file", &path(&alice, "a.jpg"), "@bob", "--key", "7"])?;
+    assert_eq!((again.code, again.field("key")?, again.field("id")?), (3, "saved", &*first));
+    Ok(())
 }

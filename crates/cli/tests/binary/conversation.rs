@@ -205,7 +205,9 @@ fn search_finds_letters_whose_case_depends_on_their_place() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_start_of_an_id_which_messages_share_names_none_of_them() -> Result<()> {
-    use lanternpost_client::{ChatCommand, Client, Command, MessageId, Options, SignUp};
+    use lanternpost_client::{
+        ChatCommand, Client, Command, MessageId, Options, Outgoing, SendId, SignUp,
+    };
     let World { stage, alice, .. } = world()?;
     let cluster = lanternpost_app::read_cluster_file(&stage.cluster.cluster_file())?;
     let carol = Client::open(Options::memory(cluster), |_| {})?;
@@ -214,7 +216,8 @@ async fn the_start_of_an_id_which_messages_share_names_none_of_them() -> Result<
     for end in [[0x11, 0x11], [0x11, 0x22]] {
         let mut id = MessageId([0x22; 16]);
         id.0[14..].copy_from_slice(&end);
-        let send = ChatCommand::SendWithId { chat: "@alice".parse()?, id, content: "hi".into() };
+        let send =
+            ChatCommand::Submit(Outgoing::new("@alice".parse()?, SendId::Callers(id), "hi".into()));
         carol.call(Command::Chat(send)).await?;
     }
     assert_eq!(alice.run(&["react", "@carol", "22222222", "👍"])?.code, 1);

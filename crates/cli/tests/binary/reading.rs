@@ -190,10 +190,13 @@ fn a_send_from_the_command_line_marks_only_what_its_home_has_printed() -> Result
         alice.send("@bob", "on my way")?;
         assert_eq!([unread(&alice, &[])?, unread(&laptop, &[])?], [1, 1], "after {look:?}");
     }
+    let first_unread =
+        || anyhow::Ok(alice.run(&["chats"])?.done()?.last()?["first_unread"].clone());
+    let unseen = first_unread()?;
     bob.send("@alice", "really")?;
     alice.run(&["history", "@bob", "--last", "1"])?.done()?;
     alice.send("@bob", "really what?")?;
-    assert_eq!(unread(&alice, &[])?, 2);
+    assert_eq!((unread(&alice, &[])?, first_unread()?), (1.into(), unseen));
     Ok(())
 }
 

@@ -173,21 +173,15 @@ fn ctrl_c_at_the_prompt_for_shares_leaves_the_terminal_as_it_was() -> Result<()>
 
 /// Version 0.4.0 sent such input with bare line feeds.
 #[test]
-fn a_keyed_text_is_the_same_text_with_crlf() -> Result<()> {
+fn a_key_is_refused_for_other_line_breaks_and_names_the_saved_message() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     let send = |text| alice.run_with(&["send", "@bob", "--stdin", "--key", "7"], text);
     let first = send("one\ntwo")?.done()?;
-    assert_eq!(send("one\r\ntwo\r\n")?.done()?.field("id")?, first.field("id")?);
-    assert_eq!(send("one\r\nthree")?.code, 3);
+    for other in ["one\r\ntwo\r\n", "one\r\nthree"] {
+        let again = send(other)?;
+        assert_eq!((again.code, again.field("key")?), (3, "saved"));
+        assert_eq!(again.field("id")?, first.field("id")?);
+    }
     assert_eq!(bob.texts(&["history", "@alice"])?, ["one\ntwo"]);
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "it is called saved")]
-fn known_issue_a_key_of_this_version_is_refused_for_other_line_breaks() {
-    let World { stage: _stage, alice, .. } = world().unwrap();
-    alice.run(&["send", "@bob", "one\ntwo", "--key", "7"]).unwrap().done().unwrap();
-    let again = alice.run_with(&["send", "@bob", "--stdin", "--key", "7"], "one\r\ntwo").unwrap();
-    assert_eq!(again.code, 3, "it is called saved");
 }

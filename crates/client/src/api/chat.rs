@@ -14,6 +14,7 @@ use crate::Error;
 pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
 pub use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, MemberChange, Named};
+pub use crate::api::outgoing::{Outgoing, SendId, Setback};
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,11 +49,8 @@ pub enum ChatCommand {
         content: Content,
         key: Option<String>,
     },
-    SendWithId {
-        chat: ChatRef,
-        id: MessageId,
-        content: Content,
-    },
+    /// As `Send`, for a caller who may try again.
+    Submit(Outgoing),
     Open(ChatRef),
     List,
     Info(ChatRef),
@@ -105,21 +103,6 @@ pub enum ChatCommand {
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
     /// comes once none is on its way, so that the next process inherits no doubt. Answered `Unsent`.
     HoldSends,
-    /// Repeats a `SendNew` that was left unanswered or unconfirmed. It is not refused if that
-    /// one may have saved it, and not sent if `TakeSettled` has already called it refused. Nor is it
-    /// sent if the cluster may have lost that one: it is then unconfirmed, with a cause.
-    SendAgain {
-        chat: ChatRef,
-        id: MessageId,
-        content: Content,
-    },
-    /// As `SendWithId`, for an id that was drawn for this call, so that no earlier send under it
-    /// need be looked for. It is repeated with `SendAgain`.
-    SendNew {
-        chat: ChatRef,
-        id: MessageId,
-        content: Content,
-    },
     /// As `TakeSettled`, but each is handed out again until `ForgetSettled` names it.
     Settled,
     ForgetSettled(Vec<Sent>),
@@ -129,18 +112,6 @@ pub enum ChatCommand {
     SendKeys(ChatRef),
     /// Has a send settled as if this device had called it unconfirmed. Its deadline must have passed.
     Abandon(Abandoned),
-    /// As `SendAgain`, for a `Send` with a key.
-    SendKeyAgain {
-        chat: ChatRef,
-        content: Content,
-        key: String,
-    },
-    /// As `SendWithId`, for an id that is kept only in this home, which therefore knows of every try.
-    SendKept {
-        chat: ChatRef,
-        id: MessageId,
-        content: Content,
-    },
     /// Waits until the account's conversation with itself has been read to its end. With `anew`
     /// the store is asked for that end, even if pushes should have told of it. It fails with
     /// `NotCurrent` only if the time ran out while reading was making progress.
@@ -396,15 +367,43 @@ pub struct Sent {
     /// Why it was refused, unless that is only that it was not saved before its deadline. An
     /// unconfirmed send has one if this try was refused, and an earlier try's end can't be known.
     pub cause: Option<Error>,
+    /// What a refusal says of the caller's key or id, unless that is known to be unused.
+    pub key: Option<KeyStatus>,
+}
+
+/// How the key of a refused send stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyStatus {
+    /// A message with other content is saved under it. The answer has that message's id.
+    Saved,
+    /// It belongs to a message with other content, which is not known to be saved.
+    Taken,
+    /// No try from this home has used it. Only the cluster knows if another copy of the home has.
+    Unknown,
 }
 
 impl Sent {
     pub(crate) fn new(id: MessageId, chat: ChatId, status: SendStatus) -> Self {
-        Self { id, chat, status, cause: None }
+        Self { id, chat, status, cause: None, key: None }
     }
 
     pub(crate) fn refused(id: MessageId, chat: ChatId, cause: Error) -> Self {
-        Self { id, chat, status: SendStatus::Refused(cause.to_string()), cause: Some(cause) }
+        let key = match cause {
+            Error::KeyUsed { is_saved: true } => Some(KeyStatus::Saved),
+            Error::KeyUsed { is_saved: false } => Some(KeyStatus::Taken),
+            _ => None,
+        };
+        Self { id, chat, status: SendStatus::Refused(cause.to_string()), cause: Some(cause), key }
+    }
+
+    /// A refusal under a caller's key, by a device that can't ask the cluster about that key.
+    pub(crate) fn refused_unasked(id: MessageId, chat: ChatId, cause: Error) -> Self {
+        let why = format!(
+            "{cause}. Whether another copy of this home has used the key is unknown, so repeat the send under the same key"
+        );
+        let (status, key) = (SendStatus::Refused(why), Some(KeyStatus::Unknown));
+        Self { id, chat, status, cause: Some(cause), key }
     }
 
     /// Whether it is not known to be saved, and the same send may succeed later.

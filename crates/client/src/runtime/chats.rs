@@ -5,6 +5,7 @@ use crate::api::chat::{
     Message, MessageId, Person, Sent,
 };
 use crate::{Client, Command, Pending, Reply};
+use crate::{Outgoing, SendId};
 
 /// Submits a command and unwraps the one kind of reply that it can have.
 macro_rules! ask {
@@ -35,7 +36,8 @@ impl Client {
     /// As [`send_once`](Self::send_once), with the id itself as the key. Rising ids are cheapest
     /// for recipients to index.
     pub fn send_with_id(&self, chat: ChatRef, id: MessageId, content: Content) -> Pending<Sent> {
-        ask!(self, ChatCommand::SendWithId { chat, id, content }, ChatReply::Sent(sent) => sent)
+        let send = Outgoing::new(chat, SendId::Callers(id), content);
+        ask!(self, ChatCommand::Submit(send), ChatReply::Sent(sent) => sent)
     }
 
     /// How unconfirmed sends ended, each handed out once, even across restarts.

@@ -110,7 +110,7 @@ pub(crate) enum Table {
     BareFacts = 172,
     /// One row or none: the device has at some time subscribed to wake-ups.
     Subscribed = 177,
-    // 160 and 161 belong to `atomic`.
+    // 160 and 161 belong to `atomic`, and 169 to `sqlite`.
     /// One row or none: the warnings that may not have reached the user.
     Warnings = 162,
     /// One row or none: when a recovery began, until it has made this device a member.

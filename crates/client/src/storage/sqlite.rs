@@ -8,6 +8,7 @@
 
 #[cfg(not(target_family = "wasm"))]
 mod folder;
+mod generation;
 #[cfg(not(target_family = "wasm"))]
 mod rekey;
 
@@ -81,8 +82,9 @@ impl HomeStorage {
     /// Opens or creates the home in `dir`, encrypted under `key`.
     pub fn open(dir: &Path, key: &Secret) -> Result<Self, Error> {
         let lock = folder::claim(dir)?;
-        let files = open_files(dir, [VAULT, CACHE].map(|name| dir.join(name)), key)?;
-        Ok(Self { dir: dir.to_owned(), files, _lock: lock })
+        let [mut vault, mut cache] = open_files(dir, [VAULT, CACHE].map(|it| dir.join(it)), key)?;
+        generation::check(&mut vault, &mut cache)?;
+        Ok(Self { dir: dir.to_owned(), files: [vault, cache], _lock: lock })
     }
 
     /// Copies every row into a new home, which may have another key, and closes both.

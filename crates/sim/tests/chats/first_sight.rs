@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternpost_client::{ChatReply, Command, Error, Sent};
+use lanternpost_client::{ChatReply, Command, Error, Outgoing, SendId, Sent};
 use lanternpost_wire::{KeyRecord, RosterEntry};
 
 use super::by_hand::OldGroup;
@@ -227,7 +227,7 @@ fn a_rebuilt_device_sends_under_a_new_id_without_reading_anything() {
     let (mut world, ada, _) = after_many_keyed_sends();
     rebuild_without(&mut world, ada, |_| true);
     let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
-    let send = ChatCommand::SendNew { chat, id, content: "new".into() };
+    let send = ChatCommand::Submit(Outgoing::new(chat, SendId::Fresh(id), "new".into()));
     let ticket = world.start(ada, Command::Chat(send));
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
 }

@@ -1,6 +1,6 @@
 //! A send is saved once, refused for good, or settled later (D6).
 
-use lanternpost_client::{Abandoned, ChatReply, Command, Content, Error, Reply};
+use lanternpost_client::{Abandoned, ChatReply, Command, Content, Error, Outgoing, Reply, SendId};
 
 use super::*;
 
@@ -271,9 +271,9 @@ fn a_send_that_was_turned_down_is_still_refused_after_a_hand_over() {
         others.iter().for_each(|&node| world.kill_node(node));
         world.run_for(100);
         let (id, hi) = (MessageId([7; 16]), || Content::from("hi"));
-        let kept = ChatCommand::SendKept { chat: chat.clone(), id, content: hi() };
-        let new = ChatCommand::SendNew { chat: chat.clone(), id, content: hi() };
-        let again = ChatCommand::SendAgain { chat, id, content: hi() };
+        let kept = ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::InHome(id), hi()));
+        let new = ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), hi()));
+        let again = ChatCommand::Submit(Outgoing::new(chat, SendId::Fresh(id), hi()).resumed());
         let (first, repeat) = if is_kept { (kept.clone(), kept) } else { (new, again) };
         world.start(ada, Command::Chat(first));
         world.run_for(after_ms);
@@ -298,7 +298,7 @@ fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
         if was_saved {
             world.chat(
                 ada,
-                ChatCommand::SendWithId { chat: chat.clone(), id, content: "hi".into() },
+                ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Callers(id), "hi".into())),
             );
         }
         (1..=2).for_each(|node| world.kill_node(node));
@@ -307,7 +307,12 @@ fn a_send_that_is_repeated_after_a_kill_is_refused_only_if_it_was_not_saved() {
             world.storage(ada).clear_cache();
         }
         world.restart(ada);
-        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+        let ticket = world.start(
+            ada,
+            Command::Chat(ChatCommand::Submit(
+                Outgoing::new(chat, SendId::Fresh(id), content).resumed(),
+            )),
+        );
         let status = world.finish_send(ticket).status;
         assert_eq!(status == SendStatus::Unconfirmed, cache_is_behind, "{status:?}");
         (1..=2).for_each(|node| world.start_node(node));
@@ -328,7 +333,8 @@ fn a_send_that_is_repeated_under_a_new_owner_is_never_both_refused_and_saved() {
         let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
         let (id, content) = (MessageId([7; 16]), Content::from("hi"));
         on_appends(&mut world, ada, Verdict::Drop, |_| true);
-        let first = ChatCommand::SendWithId { chat: chat.clone(), id, content: content.clone() };
+        let first =
+            ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Callers(id), content.clone()));
         world.start(ada, Command::Chat(first));
         world.run_for(50);
         world.crash(ada);
@@ -340,7 +346,7 @@ fn a_send_that_is_repeated_under_a_new_owner_is_never_both_refused_and_saved() {
             other => panic!("not a list: {other:?}"),
         };
         let mut refusals = if is_read_first { take(&mut world) } else { 0 };
-        let again = ChatCommand::SendAgain { chat, id, content };
+        let again = ChatCommand::Submit(Outgoing::new(chat, SendId::Fresh(id), content).resumed());
         let ticket = world.start(ada, Command::Chat(again));
         world.run_for(500);
         refusals += take(&mut world);
@@ -386,7 +392,7 @@ fn a_late_answer_that_it_was_saved_stands_while_the_fence_is_refused() {
     });
     world.timeout_ms = 500;
     let id = MessageId([7; 16]);
-    let send = ChatCommand::SendWithId { chat, id, content: "late".into() };
+    let send = ChatCommand::Submit(Outgoing::new(chat, SendId::Callers(id), "late".into()));
     let ticket = world.start(ada, Command::Chat(send));
     assert_eq!(world.finish_send(ticket).status, SendStatus::Unconfirmed);
     world.run_for(700);
@@ -402,7 +408,8 @@ fn a_refusal_that_was_told_binds_every_later_owner() {
     let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
     let (id, content) = (MessageId([7; 16]), Content::from("pay"));
     on_appends(&mut world, ada, Verdict::Drop, |_| true);
-    let first = ChatCommand::SendNew { chat: chat.clone(), id, content: content.clone() };
+    let first =
+        ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), content.clone()));
     world.start(ada, Command::Chat(first));
     world.run_for(50);
     world.crash(ada);
@@ -411,7 +418,12 @@ fn a_refusal_that_was_told_binds_every_later_owner() {
     world.run_for(1_000);
     assert_eq!(take_settled(&mut world, ada), [(id, false)]);
     world.rebuild(ada);
-    let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+    let ticket = world.start(
+        ada,
+        Command::Chat(ChatCommand::Submit(
+            Outgoing::new(chat, SendId::Fresh(id), content).resumed(),
+        )),
+    );
     assert!(matches!(world.finish_send(ticket).status, SendStatus::Refused(_)));
     assert_eq!(world.texts(bob, "@ada"), ["before"]);
 }
@@ -515,7 +527,8 @@ fn a_send_that_its_caller_has_abandoned_is_settled_however_far_it_got() {
         let (mut world, [ada, bob]) = people(18);
         let chat = ChatRef::Id(world.say(ada, "@bob", "before").chat);
         let id = MessageId([7; 16]);
-        let send = ChatCommand::SendNew { chat: chat.clone(), id, content: "first".into() };
+        let send =
+            ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), "first".into()));
         let is_saved = steps >= 2;
         if is_saved {
             world.chat(ada, send.clone());
@@ -564,7 +577,7 @@ fn a_key_that_version_0_2_has_used_is_still_saved_only_once() {
         let hash = lanternpost_crypto::Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
         let (chat, id) =
             (ChatRef::Name("bob".into()), MessageId(std::array::from_fn(|at| hash.0[at])));
-        world.chat(ada, ChatCommand::SendNew { chat, id, content: "paid".into() });
+        world.chat(ada, ChatCommand::Submit(Outgoing::new(chat, SendId::Fresh(id), "paid".into())));
         say_all(&mut world, ada, "@bob", &numbered(since));
         if is_rebuilt {
             // The repeat must not depend on history having been read.
@@ -672,7 +685,8 @@ fn a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_rea
             }
             _ => Verdict::Pass,
         });
-        let first = ChatCommand::SendNew { chat: chat.clone(), id, content: content.clone() };
+        let first =
+            ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), content.clone()));
         world.start(ada, Command::Chat(first));
         world.run_for(200);
         world.rebuild(ada);
@@ -680,7 +694,12 @@ fn a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_rea
             world.run_for(1_000);
             assert_eq!(take_settled(&mut world, ada), [(id, true)]);
         }
-        let ticket = world.start(ada, Command::Chat(ChatCommand::SendAgain { chat, id, content }));
+        let ticket = world.start(
+            ada,
+            Command::Chat(ChatCommand::Submit(
+                Outgoing::new(chat, SendId::Fresh(id), content).resumed(),
+            )),
+        );
         let status = world.finish_send(ticket).status;
         assert_eq!(world.shown(bob), ["hi"]);
         assert!(!matches!(status, SendStatus::Refused(_)), "{status:?}");
@@ -697,7 +716,8 @@ fn a_refusal_that_was_told_ends_a_resumed_send_under_a_key_but_not_a_new_one() {
     world.run_for(1_000);
     assert_eq!(take_settled(&mut world, ada), [(id, false)]);
     world.restart(ada);
-    let again = ChatCommand::SendKeyAgain { chat, content: "pay".into(), key: "key".into() };
+    let again =
+        ChatCommand::Submit(Outgoing::new(chat, SendId::Key("key".into()), "pay".into()).resumed());
     let resume = |world: &mut World| {
         let ticket = world.start(ada, Command::Chat(again.clone()));
         world.finish_send(ticket).status
@@ -802,7 +822,10 @@ fn a_saved_send_that_is_abandoned_is_settled_as_saved_without_the_cache() {
             _ => ChatRef::Id(world.create_group(ada, "club", &["bob"])),
         };
         let id = MessageId([7; 16]);
-        world.chat(ada, ChatCommand::SendNew { chat: chat.clone(), id, content: "hi".into() });
+        world.chat(
+            ada,
+            ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), "hi".into())),
+        );
         world.stop(ada);
         world.storage(ada).clear_cache();
         (1..=3).for_each(|node| world.kill_node(node));
@@ -819,7 +842,7 @@ fn a_later_try_takes_back_the_refusal_of_a_send_whose_conversation_was_not_found
     let (mut world, [ada, _]) = people(20);
     let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
     world.chat(ada, ChatCommand::Abandon(Abandoned { chat: chat.clone(), id, keyed: None }));
-    let again = ChatCommand::SendWithId { chat, id, content: "hi".into() };
+    let again = ChatCommand::Submit(Outgoing::new(chat, SendId::Callers(id), "hi".into()));
     let ticket = world.start(ada, Command::Chat(again));
     assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
     assert_eq!(take_settled(&mut world, ada), []);
@@ -836,7 +859,7 @@ fn an_id_that_a_rewound_home_has_forgotten_is_not_refused_while_the_cluster_is_d
         let copy = world.storage(ada).snapshot();
         world.restart(ada);
         let (chat, id) = (ChatRef::Name("bob".into()), MessageId([7; 16]));
-        let send = ChatCommand::SendWithId { chat, id, content: "ship it".into() };
+        let send = ChatCommand::Submit(Outgoing::new(chat, SendId::Callers(id), "ship it".into()));
         if was_saved {
             world.chat(ada, send.clone());
         }

@@ -1,6 +1,6 @@
 //! What is history and what is news, once a new device has had to read the logs afresh.
 
-use lanternpost_client::{Command, Stance, Warning};
+use lanternpost_client::{Command, Outgoing, SendId, Stance, Warning};
 
 use super::*;
 
@@ -102,7 +102,7 @@ fn a_message_that_the_store_passed_off_as_history_is_no_news_after_a_false_resto
 fn after_a_relapse_new_messages_are_news_and_skipped_ones_are_not_whatever_their_ids() {
     let say = |world: &mut World, who, text: &str, id| {
         let (chat, id) = (ChatRef::Title("club".into()), MessageId([id; 16]));
-        let send = ChatCommand::SendWithId { chat, id, content: text.into() };
+        let send = ChatCommand::Submit(Outgoing::new(chat, SendId::Callers(id), text.into()));
         let ticket = world.start(who, Command::Chat(send));
         assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
     };

@@ -2,8 +2,8 @@
 //! known issue fails.
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatEvent, ChatId, ChatRef, ChatReply, Command, Event, Person,
-    SendStatus, Sent,
+    ChangeStatus, ChatCommand, ChatEvent, ChatId, ChatRef, ChatReply, Command, Event, Outgoing,
+    Person, SendId, SendStatus, Sent,
 };
 use lanternpost_crypto::Seal;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
@@ -174,7 +174,8 @@ fn a_key_that_0_2_0_left_in_doubt_keeps_its_id_after_a_restore() {
         let signature = world.keys(bob).1.signing().sign("lanternpost 1 send key", b"key");
         let hash = lanternpost_crypto::Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
         let id = lanternpost_wire::MessageId(std::array::from_fn(|at| hash.0[at]));
-        let first = ChatCommand::SendWithId { chat: chat.into(), id, content: "keyed".into() };
+        let first =
+            ChatCommand::Submit(Outgoing::new(chat.into(), SendId::Callers(id), "keyed".into()));
         let ticket = world.start(bob, Command::Chat(first));
         assert_eq!(world.finish_send(ticket).status, SendStatus::Unconfirmed);
         world.crash(bob);
@@ -324,8 +325,7 @@ fn a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal()
 }
 
 #[test]
-#[should_panic(expected = "a key that was saved is refused")]
-fn limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
+fn a_refusal_in_an_outage_says_that_another_copy_of_the_home_may_have_used_the_key() {
     let (mut world, [ada, bob, _], chat) = club(3);
     world.say(ada, "club", "before");
     world.sync(ada);
@@ -339,8 +339,9 @@ fn limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() 
     assert_eq!(world.texts(bob, "club"), ["before", "keyed"]);
     world.node_ids().into_iter().for_each(|node| world.kill_node(node));
     world.run_for(2_000);
-    let status = send_under_key(&mut world, ada, chat).status;
-    assert!(!matches!(status, SendStatus::Refused(_)), "a key that was saved is refused");
+    let sent = send_under_key(&mut world, ada, chat);
+    assert!(matches!(&sent.status, SendStatus::Refused(why) if why.contains("is unknown")));
+    assert_eq!(sent.key, Some(lanternpost_client::KeyStatus::Unknown));
 }
 
 #[test]
@@ -478,7 +479,8 @@ fn a_message_in_flight_at_a_restore_is_given_no_second_seq() {
             _ => Verdict::Pass,
         });
         let (chat, id) = (ChatRef::Id(chat), lanternpost_wire::MessageId([0xff; 16]));
-        let first = ChatCommand::SendNew { chat: chat.clone(), id, content: "in flight".into() };
+        let first =
+            ChatCommand::Submit(Outgoing::new(chat.clone(), SendId::Fresh(id), "in flight".into()));
         let mut ticket = world.start(ada, Command::Chat(first));
         world.run_for(100);
         let backup = if is_kept { world.back_up() } else { older };
@@ -487,8 +489,9 @@ fn a_message_in_flight_at_a_restore_is_given_no_second_seq() {
         if is_resumed {
             world.crash(ada);
             world.restart(ada);
-            let again =
-                ChatCommand::SendAgain { chat: chat.clone(), id, content: "in flight".into() };
+            let again = ChatCommand::Submit(
+                Outgoing::new(chat.clone(), SendId::Fresh(id), "in flight".into()).resumed(),
+            );
             ticket = world.start(ada, Command::Chat(again));
         }
         let sent = world.finish_send(ticket);
@@ -515,7 +518,8 @@ fn a_message_in_flight_at_a_restore_is_given_no_second_seq() {
         }
 
         // Whoever names it again has it saved, and no one is shown it twice.
-        let named = ChatCommand::SendKept { chat, id, content: "in flight".into() };
+        let named =
+            ChatCommand::Submit(Outgoing::new(chat, SendId::InHome(id), "in flight".into()));
         let ticket = world.start(ada, Command::Chat(named));
         assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
         assert_eq!(world.texts(laptop, "club").len(), 3);

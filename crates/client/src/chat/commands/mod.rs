@@ -14,7 +14,7 @@ use self::names::{Halt, Names};
 pub use self::run::OpenCommand;
 use self::run::Runner;
 use self::search::Search;
-use crate::api::chat::{ChatCommand, ChatRef};
+use crate::api::chat::{ChatCommand, ChatRef, Outgoing};
 use crate::chat::schedule::Scheduler;
 use crate::{Ctx, Reply};
 
@@ -117,10 +117,7 @@ fn given_title(command: &ChatCommand) -> Option<ChatRef> {
 fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
     match command {
         ChatCommand::Send { chat, .. }
-        | ChatCommand::SendWithId { chat, .. }
-        | ChatCommand::SendKept { chat, .. }
-        | ChatCommand::SendNew { chat, .. }
-        | ChatCommand::SendAgain { chat, .. }
+        | ChatCommand::Submit(Outgoing { chat, .. })
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }
         | ChatCommand::AppointAdmins { chat, .. }
@@ -129,7 +126,6 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
         | ChatCommand::RenameGroup { chat, .. }
         | ChatCommand::Vouch { chat, .. }
         | ChatCommand::LeaveGroup(chat)
-        | ChatCommand::SendKeyAgain { chat, .. }
         | ChatCommand::SendKeys(chat)
         | ChatCommand::Open(chat) => Some(chat),
         _ => None,

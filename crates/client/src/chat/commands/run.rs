@@ -9,12 +9,13 @@ use super::describe::{group_log, info, member_changes};
 use super::keys::former_id;
 use super::names::{Halt, Intent, Names, Target, unknown};
 use crate::api::chat::{
-    Abandoned, ChatCommand, ChatRef, ChatReply, Content, SendKeys, SendStatus, Sent,
+    Abandoned, ChatCommand, ChatRef, ChatReply, Content, Outgoing, SendId, SendKeys, SendStatus,
+    Sent,
 };
 use crate::chat::common::tables::Table;
 use crate::chat::history;
 use crate::chat::schedule::{namesakes, titles};
-use crate::chat::sending::job::Task;
+use crate::chat::sending::job::{IdUse, Task};
 use crate::chat::sending::outbox::Founding;
 use crate::chat::sending::settle;
 use crate::{CommandId, Ctx, Error};
@@ -43,14 +44,13 @@ impl Runner<'_> {
         let id = match command {
             // Without its conversation, the device can't tell whether an earlier call has saved it.
             ChatCommand::Send { key: Some(_), .. }
-            | ChatCommand::SendKeyAgain { .. }
-            | ChatCommand::SendWithId { .. }
-            | ChatCommand::SendKept { chat: ChatRef::Title(_), .. } => {
-                return Err(if why.is_passing() { Error::Unconfirmed } else { why });
-            }
-            ChatCommand::SendKept { id, .. }
-            | ChatCommand::SendNew { id, .. }
-            | ChatCommand::SendAgain { id, .. } => *id,
+            | ChatCommand::Submit(
+                Outgoing { id: SendId::Key(_) | SendId::Callers(_), .. }
+                | Outgoing { id: SendId::InHome(_), chat: ChatRef::Title(_), .. },
+            ) => return Err(if why.is_passing() { Error::Unconfirmed } else { why }),
+            ChatCommand::Submit(Outgoing {
+                id: SendId::Fresh(id) | SendId::InHome(id), ..
+            }) => *id,
             ChatCommand::Send { .. } => self.names.scheduler.shared.next_id(cx),
             _ => return Err(why),
         };
@@ -66,27 +66,14 @@ impl Runner<'_> {
             ChatReply::Messages(list.into_iter().map(|(_, message)| message).collect())
         };
         Ok(match &open.command {
-            ChatCommand::Send { chat, content, .. } => {
-                return self.send(cx, open, chat, None, content);
+            ChatCommand::Send { chat, content, key } => {
+                let id = key.clone().map(SendId::Key);
+                return self.send(cx, open, (chat, content), id.as_ref(), false);
             }
-            ChatCommand::SendWithId { chat, id, content }
-            | ChatCommand::SendKept { chat, id, content }
-            | ChatCommand::SendNew { chat, id, content } => {
-                return self.send(cx, open, chat, Some(*id), content);
-            }
-            ChatCommand::SendAgain { chat, id, content } => {
-                match settle::told_refused(&cx.db, *id) {
+            ChatCommand::Submit(send @ Outgoing { chat, content, id, resumes }) => {
+                match self.told_refused(cx, send)? {
                     Some(sent) => ChatReply::Sent(sent),
-                    None => return self.send(cx, open, chat, Some(*id), content),
-                }
-            }
-            ChatCommand::SendKeyAgain { chat, content, key } => {
-                let here = self.names.target(cx, chat, Intent::Write)?.chat;
-                let ids = [SendKeys::of(cx, here).id(key), former_id(cx, key)].into_iter();
-                let mut told = ids.filter_map(|id| settle::told_refused(&cx.db, id));
-                match told.find(|sent| sent.chat == here) {
-                    Some(sent) => ChatReply::Sent(sent),
-                    None => return self.send(cx, open, chat, None, content),
+                    None => return self.send(cx, open, (chat, content), Some(id), *resumes),
                 }
             }
             ChatCommand::SendKeys(chat) => {
@@ -257,19 +244,32 @@ impl Runner<'_> {
         }
         scheduler.update_active(cx, |cx, it, around| it.sender(around).drop_needless_notes(cx));
         let jobs = scheduler.active().flat_map(|(it, _)| &it.outbox).flat_map(|it| &it.jobs);
-        let new = jobs.filter(|job| matches!(job.task, Task::Message { keyed: false, .. }));
+        let new = jobs.filter(|job| matches!(job.task, Task::Message { id: IdUse::None, .. }));
         let unsent =
             new.filter(|job| !job.is_in_doubt() && job.noted.is_none() && job.landed.is_none());
         Ok(ChatReply::Unsent(unsent.map(|job| job.id).collect()))
+    }
+
+    /// The refusal that has been told of the try which `send` carries on.
+    fn told_refused(&mut self, cx: &mut Ctx, send: &Outgoing) -> Result<Option<Sent>, Halt> {
+        Ok(match &send.id {
+            SendId::Fresh(id) if send.resumes => settle::told_refused(&cx.db, *id),
+            SendId::Key(key) if send.resumes => {
+                let here = self.names.target(cx, &send.chat, Intent::Write)?.chat;
+                let ids = [SendKeys::of(cx, here).id(key), former_id(cx, key)].into_iter();
+                ids.filter_map(|id| settle::told_refused(&cx.db, id)).find(|it| it.chat == here)
+            }
+            _ => None,
+        })
     }
 
     fn send(
         &mut self,
         cx: &mut Ctx,
         open: &OpenCommand,
-        chat: &ChatRef,
-        id: Option<MessageId>,
-        content: &Content,
+        (chat, content): (&ChatRef, &Content),
+        id: Option<&SendId>,
+        resumes: bool,
     ) -> Result<ChatReply, Halt> {
         let envelope =
             content.encode().ok_or_else(|| Error::invalid("that kind of content can't be sent"))?;
@@ -290,19 +290,17 @@ impl Runner<'_> {
             return Err(Error::invalid(cause).into());
         }
         let target = self.names.target(cx, chat, Intent::Write)?;
-        let (id, former) = match &open.command {
-            ChatCommand::Send { key: Some(key), .. } | ChatCommand::SendKeyAgain { key, .. } => {
-                (Some(SendKeys::of(cx, target.chat).id(key)), Some(former_id(cx, key)))
+        let (id, used) = match id {
+            None => (None, IdUse::None),
+            Some(SendId::Fresh(id)) => (Some(*id), if resumes { IdUse::Try } else { IdUse::None }),
+            Some(SendId::InHome(id)) => (Some(*id), IdUse::Home),
+            Some(SendId::Callers(id)) => (Some(*id), IdUse::Caller { former: None }),
+            Some(SendId::Key(key)) => {
+                let former = Some(former_id(cx, key));
+                (Some(SendKeys::of(cx, target.chat).id(key)), IdUse::Caller { former })
             }
-            _ => (id, None),
         };
-        let keyed = id.is_some() && !matches!(open.command, ChatCommand::SendNew { .. });
-        let outlives_home =
-            former.is_some() || matches!(open.command, ChatCommand::SendWithId { .. });
-        let is_named = outlives_home || matches!(open.command, ChatCommand::SendKept { .. });
-        let task =
-            Task::Message { envelope: envelope.into(), keyed, outlives_home, is_named, former };
-        self.queue(cx, open, &target, id, task)
+        self.queue(cx, open, &target, id, Task::Message { envelope: envelope.into(), id: used })
     }
 
     fn abandon(&mut self, cx: &mut Ctx, Abandoned { chat, id, keyed }: &Abandoned) {
@@ -312,14 +310,8 @@ impl Runner<'_> {
         };
         let envelope = keyed.as_ref().and_then(|(_, content)| content.encode()).unwrap_or_default();
         let former = keyed.as_ref().map(|(key, _)| former_id(cx, key));
-        let keyed = keyed.is_some();
-        let task = Task::Message {
-            envelope: envelope.into(),
-            keyed,
-            outlives_home: keyed,
-            is_named: keyed,
-            former,
-        };
+        let used = if keyed.is_some() { IdUse::Caller { former } } else { IdUse::None };
+        let task = Task::Message { envelope: envelope.into(), id: used };
         self.names
             .scheduler
             .update(cx, chat, |cx, it, around| it.sender(around).doubt(cx, *id, &task));

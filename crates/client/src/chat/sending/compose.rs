@@ -88,9 +88,9 @@ impl Sender<'_> {
         let run =
             (job.is_message() && !facts::plays_thief(cx)).then(|| cx.sender_sessions.sending());
         let (body, seals) = match job.task.clone() {
-            Task::Message { envelope, keyed, .. } => {
+            Task::Message { envelope, .. } => {
                 let key;
-                (generation, key) = self.message_key(cx, index, keyed)?;
+                (generation, key) = self.message_key(cx, index)?;
                 let is_member = |it| self.members.roster.is_member(it);
                 if has_picture(&envelope) && self.shared.blocked.iter().any(is_member) {
                     let why = "a blocked account has joined this chat".into();
@@ -253,18 +253,13 @@ impl Sender<'_> {
     }
 
     /// The generation and key under which the message at `index` may be sealed now.
-    fn message_key(
-        &mut self,
-        cx: &mut Ctx,
-        index: usize,
-        keyed: bool,
-    ) -> Result<(u64, Secret), Stop> {
+    fn message_key(&mut self, cx: &mut Ctx, index: usize) -> Result<(u64, Secret), Stop> {
         if !self.shared.may_send {
             self.shared.watchers.watch(self.chat, Topic::MaySend);
             return Err(Stop::Wait);
         }
         let job = &self.outbox.jobs[index];
-        if keyed || job.maybe {
+        if job.task.may_be_repeat() || job.maybe {
             self.check_unsaved(cx, index)?;
             self.check_not_lost(cx, index)?;
         }

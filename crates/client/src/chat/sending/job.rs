@@ -17,18 +17,26 @@ const ANSWER_MS: u64 = 1_000;
 /// An overloaded store may take this long over a call that it has let in.
 const CROWDED_ANSWER_MS: u64 = 2_000;
 
+/// Who may have used a message's id before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IdUse {
+    None,
+    /// An earlier try of the same send. It is not saved again if the store may have lost that.
+    Try,
+    /// This home, which wants it saved even so.
+    Home,
+    /// A caller who keeps its key or id elsewhere, so that an old copy of the home may not know of it.
+    Caller {
+        /// For a key, the id that version 0.2.0 gave it.
+        former: Option<MessageId>,
+    },
+}
+
 #[derive(Clone, PartialEq, Eq)]
 pub enum Task {
-    /// `keyed` if the caller may have used the id before, so that it was saved long ago.
     Message {
         envelope: Bytes,
-        keyed: bool,
-        /// Whether the caller keeps its key or id elsewhere, so that an old copy of the home may not know of it.
-        outlives_home: bool,
-        /// Whether the caller has named it, and so wants it saved even if the store may have lost it.
-        is_named: bool,
-        /// If it is sent under a caller's key: the id that version 0.2.0 gave that key.
-        former: Option<MessageId>,
+        id: IdUse,
     },
     /// Starts the generation after `over`, unless someone else has. After 0, founds the conversation.
     Rekey {
@@ -53,23 +61,29 @@ pub enum Task {
 }
 
 impl Task {
+    /// Whether it is a message whose id may have been used before.
+    pub fn may_be_repeat(&self) -> bool {
+        matches!(self, Self::Message { id, .. } if *id != IdUse::None)
+    }
+
+    /// Whether it is a message whose id an old copy of the home may not know to be used.
+    pub fn outlives_home(&self) -> bool {
+        matches!(self, Self::Message { id: IdUse::Caller { .. }, .. })
+    }
+
     /// What a message says, if another text may have been sent under its id.
     pub fn keyed_text(&self) -> Option<TextDigest> {
         match self {
-            Self::Message { envelope, keyed: true, .. } => Some(TextDigest::of(envelope)),
+            Self::Message { envelope, .. } if self.may_be_repeat() => {
+                Some(TextDigest::of(envelope))
+            }
             _ => None,
         }
     }
 
     /// Passes on what other devices may have missed: an edit, a deletion, or that groups share a title.
     pub fn disclosure(envelope: Bytes) -> Self {
-        Self::Message {
-            envelope,
-            keyed: false,
-            outlives_home: false,
-            is_named: false,
-            former: None,
-        }
+        Self::Message { envelope, id: IdUse::None }
     }
 
     pub fn is_disclosure(&self) -> bool {
@@ -81,7 +95,7 @@ impl Task {
     }
 
     pub fn former_id(&self) -> Option<MessageId> {
-        if let Self::Message { former, .. } = self { *former } else { None }
+        if let Self::Message { id: IdUse::Caller { former }, .. } = self { *former } else { None }
     }
 
     /// Whether a user is told how it ends, so that no copy may outlive the device's memory of it.

@@ -50,6 +50,16 @@ impl IdSearch {
     }
 }
 
+fn may_not_read(cx: &Ctx) -> bool {
+    cx.catch_up.is_suspended() || cx.shut_out().is_some() || cx.removed()
+}
+
+/// Whether a send was refused for `why` with no word from the store of what other copies of the home
+/// have saved.
+pub(super) fn is_unasked(cx: &Ctx, why: &Error) -> bool {
+    why.is_passing() || may_not_read(cx) && !matches!(why, Error::KeyUsed { .. })
+}
+
 impl Sender<'_> {
     /// The id under which `task` goes: that of version 0.2.0, if its key was used then.
     pub(super) fn id_in_use(&self, cx: &Ctx, id: MessageId, task: &Task) -> MessageId {
@@ -82,27 +92,26 @@ impl Sender<'_> {
 
     /// Whether an earlier call may have saved the message of `job`, whose own copies never will be.
     pub(super) fn may_be_saved(&mut self, cx: &Ctx, job: &Job, why: &Error) -> bool {
-        let Task::Message { keyed: true, outlives_home, former, .. } = job.task else {
+        if !job.task.may_be_repeat() || matches!(why, Error::KeyUsed { .. }) {
             return false;
-        };
+        }
+        let (outlives_home, former) = (job.task.outlives_home(), job.task.former_id());
         // Only the store can say that this home is not an old copy.
         let has_read_all = cx.catch_up.has_ever_caught_up()
             && !self.holds.contains_device(self.chat, cx.me().device);
         // A device that may not read can't look for what it has forgotten, as in an outage.
-        let may_not_read = cx.catch_up.is_suspended() || cx.shut_out().is_some() || cx.removed();
         let cannot_know =
-            why.is_passing() || may_not_read && cx.sender_sessions.may_have_forgotten();
+            why.is_passing() || may_not_read(cx) && cx.sender_sessions.may_have_forgotten();
         let may_be_a_copy =
             cx.sender_sessions.has_found_a_copy() || outlives_home && cannot_know && !has_read_all;
         // All that is unread was then sent by this process, which knows the keys that it has used.
         let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
-        *why != Error::other_text()
-            && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
-                || job.id_taken_at.is_some()
-                || may_be_a_copy && !cx.sender_sessions.allow_sending()
-                || settle::was_saved(&cx.db, self.chat, job.id)
-                || settle::is_unknowable(&cx.db, self.chat, job.id)
-                || !knows_its_keys && self.has_unread_entries(cx))
+        [job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
+            || job.id_taken_at.is_some()
+            || may_be_a_copy && !cx.sender_sessions.allow_sending()
+            || settle::was_saved(&cx.db, self.chat, job.id)
+            || settle::is_unknowable(&cx.db, self.chat, job.id)
+            || !knows_its_keys && self.has_unread_entries(cx)
     }
 
     /// Whether the vault or the store has named an entry of this device's that is yet to be read.
@@ -123,16 +132,20 @@ impl Sender<'_> {
             && !self.holds.contains_device(self.chat, me.device)
     }
 
+    fn key_used(&self, by: OwnText) -> Error {
+        Error::KeyUsed { is_saved: by.is_in(self.log) }
+    }
+
     /// Refuses a message whose id is known to have another text. One that is known to have been
     /// saved is in doubt until the store has answered, and is never refused.
     pub(super) fn admit_repeat(&mut self, cx: &mut Ctx, job: &mut Job) -> Result<(), Error> {
         let Some(text) = job.task.keyed_text() else { return Ok(()) };
         if let Some(queued) = self.outbox.message(job.id) {
             let is_same = matches!((&queued.task, &job.task), (Task::Message { envelope: a, .. }, Task::Message { envelope: b, .. }) if a == b);
-            return if is_same { Ok(()) } else { Err(Error::other_text()) };
+            return if is_same { Ok(()) } else { Err(Error::KeyUsed { is_saved: false }) };
         }
         match OwnText::load(&cx.db, self.log, job.id) {
-            Some(known) if known.digest != Some(text) => return Err(Error::other_text()),
+            Some(known) if known.digest != Some(text) => return Err(self.key_used(known)),
             Some(known) if known.is_in(self.log) && !self.unsettled.contains(job.id) => {
                 (job.maybe, job.noted) = (true, Some(self.log.attempt));
                 settle::note_repeat(cx, self.log, job);
@@ -156,7 +169,7 @@ impl Sender<'_> {
             Some(known) if text.is_some() && known.digest != text => {
                 // No copy of this text can be saved, so none is in doubt.
                 job.maybe = false;
-                return Err(Stop::Denied(Error::other_text()));
+                return Err(Stop::Denied(self.key_used(known)));
             }
             Some(known) if known.is_in(self.log) => {
                 if text.is_none() || job.serial < self.checked {

@@ -6,6 +6,7 @@ use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingChainEnd, Outage, 
 use super::compose::Stop;
 use super::job::{Draft, Job, Outcome, Task};
 use super::outbox::{MAX_WINDOW, StoreView};
+use super::own_ids::is_unasked;
 use super::settle;
 use super::{Sender, Wish};
 use crate::api::chat::{ChatReply, SendStatus, Sent};
@@ -43,7 +44,7 @@ impl Sender<'_> {
                 cx.reply(command, Ok(Reply::Chat(ChatReply::Sent(sent))));
             }
         };
-        if let Task::Message { keyed: true, .. } = task {
+        if task.may_be_repeat() {
             // Its caller may have gone, so it must not take the place of what is yet to be told.
             if deadline_ms <= cx.now_ms {
                 self.doubt(cx, id, &task);
@@ -188,15 +189,18 @@ impl Sender<'_> {
         if job.noted.is_some() {
             self.close_note(cx, job.id, matches!(outcome, Outcome::Unconfirmed));
         }
-        if matches!(job.task, Task::Message { keyed: true, .. }) {
+        if job.task.may_be_repeat() {
             settle::supersede(&mut cx.db, chat, job.id);
         }
         if matches!((&outcome, &job.task), (Outcome::Done, Task::Change(Wish::Add(_)))) {
             return self.additions.hold(cx, job.commands, job.deadline_ms);
         }
-        let sent = |status| Ok(ChatReply::Sent(Sent { id: job.id, chat, status, cause }));
+        let sent = |status| Ok(ChatReply::Sent(Sent { cause, ..Sent::new(job.id, chat, status) }));
         let reply = match (outcome, job.is_message()) {
             (Outcome::Done, true) => sent(SendStatus::Saved),
+            (Outcome::Refused(why), true) if job.task.outlives_home() && is_unasked(cx, &why) => {
+                Ok(ChatReply::Sent(Sent::refused_unasked(job.id, chat, why)))
+            }
             (Outcome::Refused(why), true) => Ok(ChatReply::Sent(Sent::refused(job.id, chat, why))),
             (Outcome::Unconfirmed, true) => sent(SendStatus::Unconfirmed),
             (Outcome::Done, false) => Ok(ChatReply::Chat(chat)),

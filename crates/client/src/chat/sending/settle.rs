@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sender;
 use super::compose::Stop;
-use super::job::{Job, Task};
+use super::job::{IdUse, Job, Task};
 use crate::api::chat::{ChatEvent, SendStatus, Sent};
 use crate::calls::Purpose;
 use crate::chat::calls;
@@ -257,7 +257,7 @@ impl Sender<'_> {
     pub(super) fn check_not_lost(&self, cx: &Ctx, index: usize) -> Result<(), Stop> {
         let job = &self.outbox.jobs[index];
         let has_crossed = |note: Note| note.losses < (cx.restores(), self.log.losses());
-        let may_be_lost = matches!(job.task, Task::Message { is_named: false, .. })
+        let may_be_lost = matches!(job.task, Task::Message { id: IdUse::None | IdUse::Try, .. })
             && (job.maybe && cx.db.get(&key(self.chat, job.id)).is_some_and(has_crossed)
                 || is_unknowable(&cx.db, self.chat, job.id));
         if may_be_lost { Err(Stop::Denied(may_be_shown())) } else { Ok(()) }
