@@ -531,6 +531,14 @@ impl Command {
         }
     }
 
+    /// The device that brings facts into a group with it, and its voucher.
+    pub(crate) fn group_author(&self) -> Option<(Caller, u64)> {
+        let Self::ChangeGroup { append: Append { entry, .. }, voucher, .. } = self else {
+            return None;
+        };
+        Some((Caller { account: entry.account, device: entry.device }, *voucher))
+    }
+
     /// The bytes to propose.
     pub fn encode(&self) -> Bytes {
         encode_as(self.since(), self)

@@ -131,7 +131,7 @@ spaces! {
     /// Account: a turn, and the conversations that wake none of its devices.
     Muted = 122, No;
     /// Group: what its facts come to.
-    Group = 80, No;
+    Group = 80, Part;
     /// Group, fact: true. The fact is held.
     GroupFact = 81, No;
     /// Group: whose change goes first.
@@ -171,9 +171,9 @@ spaces! {
     /// File: why no message may carry it for now.
     FileHold = 109, No;
     /// Account, group, device: the last fact that it has signed there as an admin.
-    LastFact = 180, No;
+    LastFact = 180, Part;
     /// Group, device: a chain end of it that the log has lost, and that has been given back.
-    LostChainEnd = 181, No;
+    LostChainEnd = 181, Part;
     /// By group, account and device: who last chain end that device, and the fact that the chain end names.
     NamingCut = 183, No;
     /// Nothing: how far the shard has come with its ledger.
@@ -190,6 +190,8 @@ spaces! {
     EarlyBars = 205, No;
     /// Account: how it stood before a replay, until that has ended.
     Replayed = 206, No;
+    /// Group: the members that its prepared changes put out, and that are barred meanwhile.
+    Expelled = 207, No;
     /// Nothing: which ledger the shard follows, and whether it serves.
     Gate = 220, No;
 }
@@ -259,6 +261,11 @@ impl Key {
 pub(crate) struct Suffix(Bytes);
 
 impl Suffix {
+    /// What follows the space in a whole `key`.
+    pub(crate) fn of(key: &Bytes) -> Self {
+        Self(key.slice(1..))
+    }
+
     /// Takes the next part off the front.
     pub(crate) fn take<const N: usize>(&mut self) -> [u8; N] {
         let part = self.0.split_to(N);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, PublicKey, Seal};
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
 use lanternpost_wire::{
     Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingChainEnd, Role,
@@ -155,10 +155,9 @@ pub enum Outcome {
     /// The ledger is down, so the change was not taken.
     #[n(200)]
     LedgerDown,
-    /// The change, or one that it follows, is prepared, and takes effect once the ledger has it. Every
-    /// shard bars these devices meanwhile.
+    /// The change, or one that it follows, is prepared, and takes effect once the ledger has it.
     #[n(201)]
-    Unwritten(#[n(0)] Vec<DeviceId>),
+    Unwritten(#[n(0)] lanternpost_wire::Barred),
 }
 
 /// Those with whom one account exchanges signals. For a stranger there are none.
@@ -314,12 +313,20 @@ impl std::fmt::Debug for ReadJob {
 }
 
 impl Work {
+    /// The reply to a command that reads no history, and is not held.
+    pub(crate) fn into_reply(self) -> Reply {
+        match self {
+            Self::Ready(reply) => reply,
+            Self::Job(_) | Self::Held(_) => unreachable!("such a command is answered at once"),
+        }
+    }
+
     /// The reply, reading on this thread if need be.
     pub fn finish(self) -> Result<Reply, HistoryError> {
         match self {
             Self::Ready(reply) => Ok(reply),
             Self::Job(job) => job.run(),
-            Self::Held(_) => Ok(Ok(Outcome::Unwritten(Vec::new()))),
+            Self::Held(_) => Ok(Ok(Outcome::Unwritten(Default::default()))),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod applying;
 mod copying;
 mod gate;
+mod groups;
 mod preparing;
 mod queue;
 mod replaying;
@@ -12,10 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
+use lanternpost_wire::{Answer, CheckIn, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts, Terms, wakeups};
-use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
+use crate::chat::{self, Chats, NewFacts, Occasion, Proposed, Stage};
 use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::ledger::{Gate, LedgerState};
@@ -120,7 +121,7 @@ impl Machine for Shard {
         let result = Command::decode(command).and_then(|(version, command)| match command {
             Command::Ledger { step, .. } => {
                 let change;
-                (change, written) = self.take_step(step, kv);
+                (change, written) = self.take_step(step, version, kv);
                 Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), change))
             }
             Command::Gate { step, .. } => {
@@ -135,6 +136,7 @@ impl Machine for Shard {
             command => self.run(version, command, bytes, kv),
         });
         if self.queue != queue {
+            self.queue.fix_record(&self.chats, kv);
             self.queue.save(kv);
         }
         if !kv.may_undo() {
@@ -312,7 +314,7 @@ impl Shard {
             }
             _ => None,
         };
-        let (work, change) = self.execute(version, command, bytes, kv)?;
+        let (work, change) = self.execute(version, command, (bytes, Stage::Final), kv)?;
         if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
             self.follow(change, author, bytes, kv);
         }
@@ -339,7 +341,7 @@ impl Shard {
         &mut self,
         version: Version,
         command: Command,
-        bytes: u64,
+        (bytes, stage): (u64, Stage),
         kv: &mut Kv,
     ) -> Result<(Work, Option<Change>), Denial> {
         let account_index = self.account_index();
@@ -363,6 +365,8 @@ impl Shard {
                 let new = NewFacts::default();
                 let entry = Proposed {
                     bytes,
+                    stage,
+                    expelled: self.queue.expelled(&append.entry.chat, kv),
                     append,
                     new,
                     hash,
@@ -385,6 +389,8 @@ impl Shard {
                 let uptime = None;
                 let entry = Proposed {
                     bytes,
+                    stage,
+                    expelled: self.queue.expelled(&append.entry.chat, kv),
                     append,
                     new,
                     hash,
@@ -399,7 +405,7 @@ impl Shard {
             }
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
                 let lost = chat::LostSigners { credentials, unproven };
-                let occasion = Occasion { index, restores, era, at_ms };
+                let occasion = Occasion { index, shelf: index, restores, era, at_ms };
                 let marker = chats.return_facts(chat, facts, lost, (occasion, version), kv);
                 cuts.iter().for_each(|cut| chat::keep_lost_chain_end(&chat, cut, kv));
                 (Answer::Done, marker)
@@ -660,16 +666,15 @@ impl Shard {
     /// A restore runs this before the shard's index is of the new `era`.
     fn close(&mut self, closures: &[Closure], era: u64, kv: &mut Kv) -> Option<Change> {
         let closed: Vec<_> = closures.iter().filter_map(|it| it.apply(kv)).collect();
-        self.unseat(&closed, era, kv)
-    }
-
-    fn unseat(&mut self, closed: &[Closing], era: u64, kv: &mut Kv) -> Option<Change> {
         let at_ms = closed.iter().map(|it| it.number).max()?;
-        let restores = (self.account_index() >> INDEX_ERA_SHIFT).max(era >> ERA_SHIFT);
-        let occasion = Occasion { index: self.applied, restores, era, at_ms };
-        let markers = self.chats.unseat(closed, occasion, kv);
+        let markers = self.chats.unseat(&closed, self.occasion(era, at_ms), kv);
         let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());
         Some(Change::Several(own.map(Change::Closed).chain(markers).collect()))
+    }
+
+    fn occasion(&self, era: u64, at_ms: u64) -> Occasion {
+        let restores = (self.account_index() >> INDEX_ERA_SHIFT).max(era >> ERA_SHIFT);
+        Occasion { index: self.applied, shelf: self.applied, restores, era, at_ms }
     }
 
     fn answer(&mut self, query: &Query, kv: &Kv) -> Result<Work, Denial> {
@@ -749,6 +754,15 @@ impl Shard {
             Query::Shards { account } => Outcome::Shards(Accounts::shards(account, kv)?),
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
+            // A chain end names its device's last fact, and the removal is confirmed only after that.
+            Query::MissingChainEnds { caller, .. }
+                if self.queue.authors(&caller.account, kv).any(|(who, voucher)| {
+                    chat::check_reader(&who.account, Asker::new(who.device, voucher), 0, kv)
+                        .is_err()
+                }) =>
+            {
+                Outcome::Unwritten(Default::default())
+            }
             Query::MissingChainEnds { caller, .. } => {
                 Outcome::ChainEnds(chats.missing_chain_ends(caller, kv))
             }

@@ -34,6 +34,31 @@ pub enum Failure {
     #[error("the store lost its leader or its majority before it could answer")]
     #[n(2)]
     Unknown,
+    /// It, or a change that it follows, waits for the cluster's ledger, and may yet take effect. Earlier
+    /// versions read this as `Unknown`.
+    #[error(
+        "the change waits for the cluster's ledger, and takes effect once that is back; check again later, or tell its operator"
+    )]
+    #[n(200)]
+    Unwritten(#[n(0)] Barred),
+}
+
+/// Who already gets no new message, while a change waits for the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Barred {
+    /// Devices of the account, in all its conversations.
+    #[n(0)]
+    pub devices: Vec<lanternpost_identity::DeviceId>,
+    /// Members of the group.
+    #[n(1)]
+    pub members: Vec<lanternpost_identity::AccountId>,
+}
+
+impl Failure {
+    /// Whether the call may have taken effect, or yet may.
+    pub fn is_uncertain(&self) -> bool {
+        matches!(self, Self::Unknown | Self::Unwritten(_))
+    }
 }
 
 /// Why the store can't take a call now.

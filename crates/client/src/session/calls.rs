@@ -34,7 +34,7 @@ impl Lost {
 
     /// Whether the call may have taken effect, or yet may.
     pub(crate) fn is_uncertain(&self) -> bool {
-        matches!(self, Self::Link | Self::Failed(Failure::Unknown))
+        matches!(self, Self::Link) || matches!(self, Self::Failed(it) if it.is_uncertain())
     }
 }
 

@@ -43,7 +43,7 @@ impl Line {
                         tracing::debug!(%why, retry_ms, "a call is retried");
                         sleep(Duration::from_millis(retry_ms.into())).await;
                     }
-                    Err(Failure::Unknown) => {
+                    Err(Failure::Unknown | Failure::Unwritten(_)) => {
                         self.open = None;
                         sleep(REDIAL_PAUSE).await;
                     }

@@ -50,7 +50,8 @@ impl HeldReplies {
     pub fn sweep(&mut self, now_ms: u64, links: &mut Links) {
         self.0.retain(|_, waiters| {
             for waiter in waiters.extract_if(.., |it| now_ms >= it.until_ms) {
-                links.answer(waiter.asker, Ended::Reply(Ok(Outcome::Unwritten(Vec::new()))));
+                links
+                    .answer(waiter.asker, Ended::Reply(Ok(Outcome::Unwritten(Default::default()))));
             }
             !waiters.is_empty()
         });

@@ -186,12 +186,12 @@ impl Shards {
         let is_of_account = change.as_ref().is_some_and(Change::is_of_account);
         let gateway =
             token.and_then(|token| self.server.applied((at.0, token), work, is_of_account, cx));
+        written.into_iter().for_each(|it| self.server.held.release(at.0, it, cx.links));
         if is_of_account {
             self.outbox.may_owe(at.0);
         }
         change.iter().for_each(|change| self.wakeups.applied(cx, at.0, change));
         self.feed.applied(at, change, gateway, cx.now_ms, cx.links);
-        written.into_iter().for_each(|it| self.server.held.release(at.0, it, cx.links));
     }
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {

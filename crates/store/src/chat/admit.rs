@@ -153,4 +153,19 @@ pub(crate) struct Proposed {
     pub version: lanternpost_wire::Version,
     /// Its size.
     pub bytes: u64,
+    pub stage: Stage,
+    /// The members that are barred while their removal waits for the ledger.
+    pub expelled: Vec<AccountId>,
+}
+
+/// What is to become of an entry that is admitted.
+#[derive(Clone)]
+pub(crate) enum Stage {
+    /// It is saved.
+    Final,
+    /// Nothing, since the ledger must first have it. It is answered `Unwritten` with those who would
+    /// go, or else turned down with the `objection`.
+    Judging { objection: Option<StaleReason> },
+    /// It is saved, and has had its turn. It was prepared at the shard's `index`.
+    Written { index: u64 },
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Denial, Entry, LogHash, Members, Origin, Outage, Saved, Stale,
-    StaleReason, Tip,
+    Answer, Append, Barred, Body, ChatId, Denial, Entry, LogHash, Members, Origin, Outage, Saved,
+    Stale, StaleReason, Tip,
 };
 
 use super::Chats;
-use super::admit::Proposed;
+use super::admit::{Proposed, Stage};
 use super::authors::Authors;
 use super::device_set::{enrol, newcomer, seats, writer_key};
 use super::group::admission::{AdmissionContext, Effect, Objection};
@@ -61,7 +61,8 @@ impl Chats {
         // Anyone can work out a one-to-one conversation's id. To others it looks as if it had no entry.
         let is_hidden =
             circle.is_some_and(|it| it.members.origin == Origin::Direct && !it.holds(&who.account));
-        let (before, circle) = if is_hidden { (Log::default(), None) } else { (before, circle) };
+        let (mut before, circle) =
+            if is_hidden { (Log::default(), None) } else { (before, circle) };
         let known = self.writers.load(&(chat, who.device), kv);
         let fresh =
             if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
@@ -77,6 +78,11 @@ impl Chats {
         }
         let asker = Asker::new(who.device, proposed.voucher);
         self.bars.check(&who.account, asker, proposed.index)?;
+        let has_had_turn = matches!(proposed.stage, Stage::Written { .. });
+        let is_chain_end = matches!(entry.body, Body::ChainEnd { .. });
+        if proposed.expelled.contains(&who.account) && !has_had_turn && !is_chain_end {
+            return Err(Denial::NotInChat);
+        }
         // Anyone else is refused below, and must not learn who is in.
         if circle.is_some_and(|it| it.holds(&who.account)) {
             migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
@@ -92,7 +98,10 @@ impl Chats {
         };
         let reason = match scene.admit(&mut proposed.append) {
             Ok(_) if is_hidden => return Err(Denial::NotInChat),
-            Ok(effect) => Ok(effect),
+            Ok(effect) => match &proposed.stage {
+                Stage::Judging { objection: Some(reason) } => Err(reason.clone()),
+                _ => Ok(effect),
+            },
             Err(Objection::Denied(denial)) => return Err(denial),
             Err(Objection::Stale(reason)) => Err(reason),
             Err(Objection::NeedsKey) => {
@@ -155,6 +164,18 @@ impl Chats {
             Newcomers::after(step, circle, (who, proposed.voucher), proposed.at_ms, kv)
         };
         let newcomers = changed.map(judge).transpose()?;
+        match proposed.stage {
+            Stage::Final => {}
+            Stage::Judging { .. } => {
+                let members = step.filter(|_| only_shrinks).map(|it| it.going(circle));
+                let barred = Barred { members: members.unwrap_or_default(), ..Barred::default() };
+                return Ok((Outcome::Unwritten(barred), None));
+            }
+            Stage::Written { index } => {
+                before = before.shelved_at(index);
+                proposed.at_ms = proposed.at_ms.max(before.at_ms);
+            }
+        }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
         let mut after = grown(before, &proposed, &self.skips);
@@ -174,6 +195,7 @@ impl Chats {
             index,
             version,
             bytes,
+            expelled,
             ..
         } = proposed;
         match log {
@@ -219,6 +241,9 @@ impl Chats {
         }
         if is_screened {
             audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
+        }
+        if !expelled.is_empty() {
+            audience = audience.iter().filter(|it| !expelled.contains(it)).copied().collect();
         }
         let wakes = matches!(saved.entry.body, Body::Message { .. }) && is_quiet != Some(true);
         let is_unanswered = wakes && is_screened && self.is_unanswered(&saved.entry, kv);
@@ -306,10 +331,15 @@ impl Chats {
 fn pace_entry(
     verdict: Result<Effect, StaleReason>,
     only_shrinks: bool,
-    Proposed { append: Append { entry, .. }, new, at_ms, .. }: &Proposed,
+    Proposed { append: Append { entry, .. }, new, at_ms, stage, .. }: &Proposed,
     before: (&Members, KeyState),
     kv: &mut Kv,
 ) -> Result<Effect, StaleReason> {
+    if let Stage::Written { .. } = stage {
+        // It gave way when it was judged. Now its author's turn is used up.
+        _ = take_turn(Ok(only_shrinks), (entry, new), *at_ms, kv);
+        return verdict;
+    }
     if !entry.body.heads().is_empty() {
         take_turn(verdict.as_ref().map(|_| only_shrinks), (entry, new), *at_ms, kv)?;
     }

@@ -48,7 +48,9 @@ impl Growth {
         if self.0.len() == GROWTH_ENTRIES {
             self.0.pop_front();
         }
-        self.0.push_back((commit, chat));
+        // One command may add to several conversations.
+        let later = self.0.iter().rev().take_while(|(it, _)| *it > commit).count();
+        self.0.insert(self.0.len() - later, (commit, chat));
     }
 
     pub fn last_chat(&self) -> Option<ChatId> {

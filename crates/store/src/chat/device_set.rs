@@ -86,6 +86,18 @@ impl Chats {
         }
     }
 
+    /// The device's facts have gone behind a marker. Its chain end is to name them, even if it is out by now.
+    pub(crate) fn enrol_author(&mut self, who: &Caller, chat: ChatId, voucher: u64, kv: &mut Kv) {
+        let id = (chat, who.device);
+        let status = match self.writers.load(&id, kv) {
+            Some(writer) => writer.status,
+            None => enrol(&mut self.writers, id, newcomer(who, voucher, kv), voucher, kv).status,
+        };
+        if status == Status::Barred {
+            self.bar(who, &chat, kv);
+        }
+    }
+
     /// The chain that a chain end would end. It is empty if only the device's facts came back after a loss,
     /// when it was out already.
     pub(super) fn chain_end_target(
@@ -202,7 +214,15 @@ fn epochs(
 }
 
 pub(super) fn held(account: &AccountId, kv: &Kv) -> Option<DeviceSet> {
-    Space::DeviceSet.of(account).get(kv)
+    Space::DeviceSet.of(account).get(kv).filter(|it: &DeviceSet| it.index > 0)
+}
+
+/// Has the renewal that follows an opening fetch the account's device set, if none is held.
+pub(crate) fn await_device_set(account: &AccountId, kv: &mut Kv) {
+    if held(account, kv).is_none() {
+        let none = DeviceSet { index: 0, epoch: EpochId::default(), devices: Vec::new() };
+        Space::DeviceSet.of(account).put(kv, &none);
+    }
 }
 
 /// The last fact that a device has signed as an admin of `chat`, which its chain end is to name.

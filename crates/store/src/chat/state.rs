@@ -96,10 +96,15 @@ impl Log {
         at_ms: u64,
         skips: &Skips,
     ) -> Self {
-        let shelf = if self.seq == 0 { Shelf(index) } else { self.shelf };
+        let shelf = self.shelved_at(index).shelf;
         let seq = skips.place_after((self.seq, self.index), restores);
         let hash = self.end().next(seq, LogHash::step(at_ms, &entry.signature)).hash;
         Self { shelf, seq, at_ms, index, hash, ..self }
+    }
+
+    /// The same, with its logs numbered by `index` unless they have a number.
+    pub fn shelved_at(self, index: u64) -> Self {
+        if (self.seq, self.shelf.0) == (0, 0) { Self { shelf: Shelf(index), ..self } } else { self }
     }
 
     pub fn end(&self) -> Checkpoint {
@@ -384,6 +389,11 @@ impl Access {
         if log.hash != LogHash::default() {
             (self.later.left_hash, self.later.left_generation) = (log.hash, log.generation);
         }
+    }
+
+    /// Takes back the end of the last stay.
+    pub fn resume(&mut self) {
+        self.joined = self.joined.or_else(|| Some(self.past.pop()?.joined));
     }
 
     /// The last place that may be read, and the shard's index there.

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
-use lanternpost_identity::AccountId;
+use lanternpost_group::Signer;
+use lanternpost_identity::{AccountId, Fact};
+use lanternpost_wire::{ChatId, Entry};
 use minicbor::{Decode, Encode};
 
 use super::{LedgerClaim, LedgerStep, OpeningDate};
@@ -20,6 +22,25 @@ pub(crate) enum Part {
     /// What an operator has set for an account.
     #[n(1)]
     Restrictions(#[n(0)] AccountId, #[n(1)] Restrictions),
+    /// Some of a group's facts.
+    #[n(2)]
+    Group(#[n(0)] GroupPart),
+}
+
+/// What the ledger holds of a group. The rest is derived from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct GroupPart {
+    #[n(0)]
+    pub chat: ChatId,
+    /// Parents first.
+    #[cbor(n(1), with = "cbor::bytes")]
+    pub facts: Vec<Bytes>,
+    /// For those of their signers whom the cluster has lost.
+    #[n(2)]
+    pub credentials: Vec<(Signer, Vec<Fact>)>,
+    /// Those that name a fact.
+    #[n(3)]
+    pub chain_ends: Vec<Entry>,
 }
 
 /// A stored key, and its value unless it is deleted.
@@ -47,6 +68,7 @@ impl Part {
         match self {
             Self::Rows(rows) => rows.iter().map(Row::bytes).sum(),
             Self::Restrictions(..) => size_of::<(AccountId, Restrictions)>(),
+            Self::Group(part) => cbor::to_vec(part).len(),
         }
     }
 
@@ -54,7 +76,7 @@ impl Part {
     fn split(self) -> Vec<Self> {
         match self {
             Self::Rows(rows) => rows.into_iter().map(|row| Self::Rows(vec![row])).collect(),
-            Self::Restrictions(..) => vec![self],
+            Self::Restrictions(..) | Self::Group(_) => vec![self],
         }
     }
 }
@@ -81,7 +103,9 @@ pub fn replay_steps(
             steps.push(Vec::new());
             room_bytes = STEP_BYTES;
         }
-        room_bytes = room_bytes.saturating_sub(part.bytes());
+        // A new conversation's logs are numbered by its command, so no two may share one.
+        let is_last = matches!(part, Part::Group(_));
+        room_bytes = if is_last { 0 } else { room_bytes.saturating_sub(part.bytes()) };
         steps.last_mut().expect("one has been begun").push(part);
     }
     Ok(steps.iter().map(|parts| LedgerStep::Replay { claim, parts: encode(parts), date }).collect())

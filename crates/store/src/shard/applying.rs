@@ -1,20 +1,24 @@
 //! Takes the leader's steps with the ledger, and applies the changes that it has written.
 
+use std::collections::BTreeSet;
+
 use lanternpost_backup::Claim as LedgerClaim;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
+use lanternpost_wire::Version;
 
 use super::Shard;
 use super::queue::{Phase, Prepared, Sequel};
 use crate::keys::Space;
 use crate::ledger::LedgerStep;
 use crate::ledger::record::{Part, Row};
-use crate::{Change, Written, closure};
+use crate::{Change, Written};
 
 impl Shard {
     pub(super) fn take_step(
         &mut self,
         step: LedgerStep,
+        version: Version,
         kv: &mut Kv,
     ) -> (Option<Change>, Option<Written>) {
         let (mut changes, mut written) = (Vec::new(), None);
@@ -31,8 +35,8 @@ impl Shard {
         };
         match (step, self.queue.phase) {
             _ if Some(claim) != self.queue.claim => {}
-            (LedgerStep::Replay { parts, .. }, Phase::Replaying) => {
-                changes.extend(self.replay(&parts, kv));
+            (LedgerStep::Replay { parts, date, .. }, Phase::Replaying) => {
+                changes.extend(self.replay(&parts, date, version, kv));
             }
             (LedgerStep::Open { copies, date, .. }, Phase::Replaying | Phase::Settling) => {
                 self.queue.phase = Phase::Settling;
@@ -47,9 +51,15 @@ impl Shard {
                 if number == self.queue.state().applied =>
             {
                 self.queue.is_down = false;
-                written = self.apply_record(&mut changes, kv);
+                written = self.apply_record(&mut changes, version, kv);
             }
-            (LedgerStep::Reach { is_down, .. }, Phase::Recording) => self.queue.is_down = is_down,
+            (LedgerStep::Reach { is_down, .. }, Phase::Recording) => {
+                self.queue.is_down = is_down;
+                let groups = self.queue.changes(kv).filter_map(|it| Some(it.group()?.0));
+                for chat in BTreeSet::from_iter(groups.filter(|_| is_down)) {
+                    self.bar_going(chat, kv);
+                }
+            }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
                 changes = self.take_up(claim, kv);
                 self.queue.phase = Phase::Off;
@@ -57,15 +67,12 @@ impl Shard {
             (LedgerStep::End { .. }, Phase::Recording | Phase::Ending) => {
                 (self.queue.phase, self.queue.is_down) = (Phase::Ending, false);
                 self.queue.end_copy();
-                written = self.apply_record(&mut changes, kv);
+                written = self.apply_record(&mut changes, version, kv);
                 if self.queue.counts().is_empty() {
                     self.queue.phase = Phase::Off;
                 }
             }
             _ => {}
-        }
-        if matches!(self.queue.phase, Phase::Recording | Phase::Ending) {
-            self.queue.fix_record(kv);
         }
         self.watch = self.watch.stopped(self.queue.is_down);
         (Change::all(changes), written)
@@ -75,21 +82,37 @@ impl Shard {
     fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) -> Vec<Change> {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);
+        let mut changes = Vec::new();
+        for (chat, _) in dropped.iter().filter_map(Prepared::group) {
+            changes.extend(self.lift_bars(chat, kv));
+        }
         let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
-        barring.filter_map(|account| self.renew_early_bars(&account, kv)).collect()
+        changes.extend(barring.filter_map(|account| self.renew_early_bars(&account, kv)));
+        changes
     }
 
-    fn apply_record(&mut self, changes: &mut Vec<Change>, kv: &mut Kv) -> Option<Written> {
-        let written = Written { changes: self.queue.close_record(kv)?, replies: Vec::new() };
-        for _ in written.changes.clone() {
-            let Some(change) = self.queue.pop(kv) else { continue };
-            let closure = match change.sequel {
-                Sequel::Closure(era) => account_of(&change).map(|account| (account, era)),
-                _ => None,
-            };
-            changes.extend(self.install(change, kv));
-            if let Some((account, era)) = closure {
-                changes.extend(self.unseat(closure::closing(&account, kv).as_slice(), era, kv));
+    fn apply_record(
+        &mut self,
+        changes: &mut Vec<Change>,
+        version: Version,
+        kv: &mut Kv,
+    ) -> Option<Written> {
+        let mut written = Written { changes: self.queue.close_record(kv)?, replies: Vec::new() };
+        for count in written.changes.clone() {
+            match self.queue.pop(kv) {
+                Some(Prepared {
+                    part: Part::Group(part), sequel: Sequel::Group(sequel), ..
+                }) => {
+                    let reply = self.apply_to_group(part, *sequel, version, changes, kv);
+                    written.replies.extend(reply.map(|reply| (count, reply)));
+                }
+                Some(change @ Prepared { sequel: Sequel::Closure(era), .. }) => {
+                    let account = account_of(&change);
+                    self.install(change, kv);
+                    changes.extend(account.and_then(|it| self.heed_closure(it, era, kv)));
+                }
+                Some(change) => changes.extend(self.install(change, kv)),
+                None => {}
             }
         }
         Some(written)

@@ -6,23 +6,27 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Answer, CheckIn, Denial, Version};
+use lanternpost_wire::{Answer, Barred, Body, CheckIn, Denial, Version};
 
 use super::queue::{Phase, Prepared, Sequel};
 use super::{Shard, copying};
 use crate::account::{self, EarlyBars, wakeups};
+use crate::chat::Stage;
 use crate::keys::{InLedger, Space};
 use crate::ledger::record::{Part, Row};
 use crate::rules::Rules;
 use crate::{Change, Closure, Command, Held, Outcome, Reply, Times, Work};
 
-type Ran = Result<(Work, Option<Change>), Denial>;
+pub(super) type Ran = Result<(Work, Option<Change>), Denial>;
 
 /// What a command changes of all that the ledger holds.
-enum Subject {
+enum Subject<'a> {
     /// It may bar devices, if it names who asks and when.
     Account(AccountId, Option<(DeviceId, Times)>),
     Claim(lanternpost_crypto::Hash),
+    /// With the era.
+    Closures(&'a [Closure], u64),
+    Group,
     Nothing,
 }
 
@@ -34,8 +38,8 @@ struct Verdict {
     dispute_ends_ms: Option<u64>,
 }
 
-impl Subject {
-    fn of(command: &Command) -> Self {
+impl<'a> Subject<'a> {
+    fn of(command: &'a Command) -> Self {
         match *command {
             Command::Admit { account, ref facts, times, .. } => {
                 let removes = |it: &&(lanternpost_identity::Fact, _)| {
@@ -66,6 +70,14 @@ impl Subject {
             Command::Claim { ref claim, .. }
             | Command::Reclaim { ref claim, .. }
             | Command::Release { ref claim, .. } => Self::Claim(claim.digest()),
+            Command::Close { ref closures, era, .. } => Self::Closures(closures, era),
+            Command::ChangeGroup { ref new, .. } if !new.facts.is_empty() => Self::Group,
+            Command::Append { ref append, .. } | Command::ChangeGroup { ref append, .. }
+                if matches!(append.entry.body, Body::ChainEnd { last_fact: Some(_), .. }) =>
+            {
+                Self::Group
+            }
+            Command::ReturnFacts { .. } => Self::Group,
             _ => Self::Nothing,
         }
     }
@@ -80,12 +92,13 @@ impl Shard {
         bytes: u64,
         kv: &mut Kv,
     ) -> Ran {
-        if let Command::Close { closures, era, .. } = &command {
-            return Ok((self.prepare_closures(closures, *era, kv), None));
-        }
         let (subject, account, asker) = match Subject::of(&command) {
             Subject::Account(account, asker) => (account.0, Some(account), asker),
             Subject::Claim(digest) => (digest.0, None, None),
+            Subject::Closures(closures, era) => {
+                return Ok((self.prepare_closures(closures, era, kv), None));
+            }
+            Subject::Group => return self.prepare_for_group(version, command, bytes, kv),
             Subject::Nothing => return self.run(version, command, bytes, kv),
         };
         if self.queue.phase != Phase::Recording {
@@ -105,7 +118,6 @@ impl Shard {
         let has_bars = !bars.is_empty();
         let subject = Bytes::copy_from_slice(&subject);
         self.queue.push(&Prepared { subject: subject.clone(), part, sequel, bars }, kv);
-        self.queue.fix_record(kv);
         if let Some(((_, times), until_ms)) = asker.zip(dispute_ends_ms) {
             self.note_time(times, until_ms, rules, kv);
         }
@@ -150,12 +162,9 @@ impl Shard {
         };
         let free = asker.map(|(account, _)| self.accounts.free_members(&account, kv));
         let (mut verdict, writes) = kv.rehearse(|kv| {
-            let ran = self.execute(version, command, bytes, kv);
+            let ran = self.execute(version, command, (bytes, Stage::Final), kv);
             let has_changed = matches!(ran, Ok((_, Some(_))));
-            let reply = ran.and_then(|(work, _)| match work {
-                Work::Ready(reply) => reply,
-                Work::Job(_) | Work::Held(_) => unreachable!("such commands read no history"),
-            });
+            let reply = ran.and_then(|(work, _)| work.into_reply());
             let mut verdict =
                 Verdict { reply, change: None, bars: Default::default(), dispute_ends_ms: None };
             if let Some(((account, (by, times)), free)) = asker.zip(free).filter(|_| has_changed) {
@@ -202,7 +211,6 @@ impl Shard {
                 let (subject, bars) = (Bytes::copy_from_slice(&account.0), EarlyBars::default());
                 self.queue
                     .push(&Prepared { subject, part, sequel: Sequel::Closure(era), bars }, kv);
-                self.queue.fix_record(kv);
             }
             if self.queue.has_changes_of(account, kv) {
                 work = self.hold_for_all(Ok(Outcome::Answer(Answer::Done)));
@@ -221,7 +229,7 @@ impl Shard {
     }
 
     /// Holds `reply` until all that it may rest on has been applied.
-    fn hold(
+    pub(super) fn hold(
         &mut self,
         subject: &[u8],
         account: Option<AccountId>,
@@ -233,8 +241,9 @@ impl Shard {
             None => Work::Ready(reply),
             Some(_) if self.queue.is_down && reply.is_err() => Work::Ready(Ok(Outcome::LedgerDown)),
             Some(_) if self.queue.is_down => {
-                let barred = account.map(|it| self.accounts.barred_everywhere(&it, kv));
-                Work::Ready(Ok(Outcome::Unwritten(barred.unwrap_or_default())))
+                let devices = account.map(|it| self.accounts.barred_everywhere(&it, kv));
+                let barred = Barred { devices: devices.unwrap_or_default(), ..Barred::default() };
+                Work::Ready(Ok(Outcome::Unwritten(barred)))
             }
             Some((change, _)) => Work::Held(Held { change, is_new, reply }),
         }
@@ -242,7 +251,7 @@ impl Shard {
 
     fn hold_for_all(&self, reply: Reply) -> Work {
         match self.queue.counts().next_back() {
-            Some(_) if self.queue.is_down => Work::Ready(Ok(Outcome::Unwritten(Vec::new()))),
+            Some(_) if self.queue.is_down => Work::Ready(Ok(Outcome::Unwritten(Barred::default()))),
             Some(change) => Work::Held(Held { change, is_new: false, reply }),
             None => Work::Ready(reply),
         }

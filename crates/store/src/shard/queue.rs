@@ -1,21 +1,24 @@
 //! The changes that are prepared, in order, and the record that holds the first of them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
 use lanternpost_backup::Claim as LedgerClaim;
 use lanternpost_cbor as cbor;
-use lanternpost_identity::DeviceId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
+use lanternpost_wire::ChatId;
 use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
 use super::copying;
 use crate::account::EarlyBars;
+use crate::chat::{self, Chats};
 use crate::keys::{Key, Space};
 use crate::ledger::record::{self, Part};
-use crate::ledger::{LedgerState, Record};
-use crate::{Origin, Restriction, Times};
+use crate::ledger::{LedgerState, OpeningDate, Record};
+use crate::{Caller, Command, Origin, Restriction, Times};
 
 /// A record takes no further change once it has this much.
 const RECORD_BYTES: usize = 1 << 20;
@@ -61,6 +64,52 @@ pub(super) enum Sequel {
     /// It closes or opens an account, in this era.
     #[n(3)]
     Closure(#[n(0)] u64),
+    /// It changes a group.
+    #[n(4)]
+    Group(#[n(0)] Box<GroupSequel>),
+}
+
+/// How facts are to enter their group's log.
+#[derive(Clone, Encode, Decode)]
+pub(super) struct GroupSequel {
+    /// The command whose entry is to bring them. Without one that still fits, a marker does.
+    #[n(0)]
+    pub entry: Option<Command>,
+    /// The size of that.
+    #[n(1)]
+    pub bytes: u64,
+    /// The shard's index when they were prepared.
+    #[n(2)]
+    pub index: u64,
+    #[n(3)]
+    pub date: OpeningDate,
+    /// The members that they put out, if no one comes in.
+    #[n(4)]
+    pub going: Vec<AccountId>,
+}
+
+impl Prepared {
+    pub fn group(&self) -> Option<(ChatId, &GroupSequel)> {
+        match (&self.part, &self.sequel) {
+            (Part::Group(part), Sequel::Group(sequel)) => Some((part.chat, sequel)),
+            _ => None,
+        }
+    }
+
+    /// The device whose entry is to bring a group's facts, and its voucher.
+    pub fn author(&self) -> Option<(Caller, u64)> {
+        self.group()?.1.entry.as_ref()?.group_author()
+    }
+
+    /// What it is listed under.
+    fn subjects(&self) -> impl Iterator<Item = Bytes> {
+        let author = self.author().map(|(who, _)| as_author(&who.account));
+        [self.subject.clone()].into_iter().chain(author)
+    }
+}
+
+fn as_author(account: &AccountId) -> Bytes {
+    [&account.0[..], b"author"].concat().into()
 }
 
 /// What a shard is doing under its claim.
@@ -120,6 +169,9 @@ pub(super) struct Queue {
     end: u64,
     #[n(8)]
     bytes: u64,
+    /// How many groups have members that are barred.
+    #[n(9)]
+    pub groups_with_bars: u32,
 }
 
 impl Queue {
@@ -166,6 +218,21 @@ impl Queue {
         counts.filter_map(|count| Some((count, load(count, kv)?))).collect()
     }
 
+    /// The devices of `account` that have prepared facts in groups here, with their vouchers.
+    pub fn authors(&self, account: &AccountId, kv: &Kv) -> impl Iterator<Item = (Caller, u64)> {
+        self.changes_of(&as_author(account), kv).into_iter().filter_map(|(_, it)| it.author())
+    }
+
+    /// The members of `chat` that are barred. While the ledger is up, that costs no read.
+    pub fn expelled(&self, chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
+        if self.groups_with_bars == 0 { Vec::new() } else { chat::expelled(chat, kv) }
+    }
+
+    /// All prepared changes, oldest first.
+    pub fn changes(&self, kv: &Kv) -> impl Iterator<Item = Prepared> {
+        self.counts().filter_map(|count| load(count, kv))
+    }
+
     fn counts_of(&self, subject: &[u8], kv: &Kv) -> Vec<u64> {
         let row = (self.first < self.end).then(|| Space::PreparedFor.of(subject).get(kv));
         row.flatten().unwrap_or_default()
@@ -177,9 +244,12 @@ impl Queue {
 
     /// Returns the change's count.
     pub fn push(&mut self, change: &Prepared, kv: &mut Kv) -> u64 {
-        let (count, mut counts) = (self.end, self.counts_of(&change.subject, kv));
-        counts.push(count);
-        Space::PreparedFor.of(&change.subject).put(kv, &counts);
+        let count = self.end;
+        for subject in change.subjects() {
+            let mut counts = self.counts_of(&subject, kv);
+            counts.push(count);
+            Space::PreparedFor.of(subject).put(kv, &counts);
+        }
         key(count).put(kv, &Tagged(change));
         self.end += 1;
         self.bytes += change.part.bytes() as u64;
@@ -190,15 +260,16 @@ impl Queue {
     pub fn pop(&mut self, kv: &mut Kv) -> Option<Prepared> {
         let count = self.first;
         let change = load(count, kv);
-        if let Some(change) = &change {
-            let mut counts = self.counts_of(&change.subject, kv);
+        for subject in change.iter().flat_map(Prepared::subjects) {
+            let mut counts = self.counts_of(&subject, kv);
             counts.retain(|it| *it != count);
             match counts.is_empty() {
-                true => Space::PreparedFor.of(&change.subject).delete(kv),
-                false => Space::PreparedFor.of(&change.subject).put(kv, &counts),
+                true => Space::PreparedFor.of(subject).delete(kv),
+                false => Space::PreparedFor.of(subject).put(kv, &counts),
             }
-            self.bytes = self.bytes.saturating_sub(change.part.bytes() as u64);
         }
+        let bytes = change.as_ref().map_or(0, |it| it.part.bytes());
+        self.bytes = self.bytes.saturating_sub(bytes as u64);
         key(count).delete(kv);
         self.first += 1;
         change
@@ -211,8 +282,8 @@ impl Queue {
 
     /// Begins again under `claim`. Nothing may be prepared.
     pub fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
-        let Self { first, end, .. } = *self;
-        *self = Self { claim: Some(claim), phase: Phase::Replaying, first, end, ..Self::default() };
+        let (Self { first, end, groups_with_bars, .. }, phase) = (*self, Phase::Replaying);
+        *self = Self { claim: Some(claim), phase, first, end, groups_with_bars, ..Self::default() };
         Space::Record.key().delete(kv);
     }
 
@@ -228,18 +299,23 @@ impl Queue {
     /// Fixes the next record, unless there is one or nothing is to be written.
     ///
     /// All earlier records are applied, so rows that are copied now belong just before its changes.
-    pub fn fix_record(&mut self, kv: &mut Kv) {
+    pub fn fix_record(&mut self, chats: &Chats, kv: &mut Kv) {
         let is_copying = self.copying == Copying::Going;
-        if self.record_end.is_some() || !is_copying && self.counts().is_empty() {
+        let may_write = matches!(self.phase, Phase::Recording | Phase::Ending);
+        if !may_write || self.record_end.is_some() || !is_copying && self.counts().is_empty() {
             return;
         }
         let mut parts = Vec::new();
-        if is_copying && copying::next_page(&mut parts, kv).is_break() {
+        if is_copying && copying::next_page(&mut parts, chats, kv).is_break() {
             self.copying = Copying::Through(self.applied);
         }
-        let (mut end, mut bytes) = (self.first, 0);
+        let (mut end, mut bytes, mut groups) = (self.first, 0, BTreeSet::new());
         while end < self.end && bytes < RECORD_BYTES {
             if let Some(change) = load(end, kv) {
+                // One command adds one entry to a log, at most.
+                if change.group().is_some_and(|(chat, _)| !groups.insert(chat)) {
+                    break;
+                }
                 bytes += change.part.bytes();
                 parts.push(change.part);
             }

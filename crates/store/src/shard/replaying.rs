@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
+use lanternpost_wire::Version;
 use lanternpost_wire::cbor::Tagged;
 
 use super::applying::put_rows;
@@ -14,25 +15,27 @@ use super::{Shard, copying};
 use crate::account::Before;
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
-use crate::ledger::record::{self, Part};
-use crate::{Change, Origin, closure};
+use crate::ledger::record::{self, GroupPart, Part};
+use crate::{Change, Origin, chat, closure};
 
 /// How many accounts one command settles.
 const PAGE_ACCOUNTS: usize = 256;
 
 impl Shard {
-    pub(super) fn replay(&mut self, parts: &[u8], kv: &mut Kv) -> Vec<Change> {
+    pub(super) fn replay(
+        &mut self,
+        parts: &[u8],
+        date: OpeningDate,
+        version: Version,
+        kv: &mut Kv,
+    ) -> Vec<Change> {
         let mut changes = Vec::new();
         for part in record::decode(parts).unwrap_or_default() {
             match part {
                 Part::Rows(rows) => {
                     let of_accounts = rows.iter().filter(|it| it.key[0] != Space::Claim as u8);
                     for account in of_accounts.filter_map(|it| copying::account_in(&it.key)) {
-                        let key = Space::Replayed.of(account);
-                        if kv.get(key.bytes()).is_none() {
-                            let before = self.accounts.before(&account, kv);
-                            key.put(kv, &Tagged(Before { has_other_facts: true, ..before }));
-                        }
+                        self.settle_later(account, kv);
                     }
                     put_rows(rows, kv);
                 }
@@ -42,9 +45,37 @@ impl Shard {
                     changes.extend(steps.into_iter().next_back());
                 }
                 Part::Restrictions(..) => {}
+                Part::Group(part) => changes.extend(self.replay_group(part, date, version, kv)),
             }
         }
         changes
+    }
+
+    fn settle_later(&mut self, account: AccountId, kv: &mut Kv) {
+        let key = Space::Replayed.of(account);
+        if kv.get(key.bytes()).is_none() {
+            let before = self.accounts.before(&account, kv);
+            key.put(kv, &Tagged(Before { has_other_facts: true, ..before }));
+        }
+    }
+
+    fn replay_group(
+        &mut self,
+        part: GroupPart,
+        date: OpeningDate,
+        version: Version,
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let occasion = self.occasion(date.era, date.at_ms);
+        let (joiners, change) = self.chats.install(part, (occasion, version), kv);
+        for account in joiners {
+            chat::await_device_set(&account, kv);
+            // The fact that puts it out again may not have been written.
+            if closure::closing(&account, kv).is_some() {
+                self.settle_later(account, kv);
+            }
+        }
+        change
     }
 
     /// Derives what follows for some of the accounts that were replayed, and breaks once none is left.
@@ -67,7 +98,7 @@ impl Shard {
                 self.follow(&change, None, 0, kv);
                 changes.push(Change::Account(change));
             }
-            changes.extend(self.unseat(closure::closing(&account, kv).as_slice(), date.era, kv));
+            changes.extend(self.heed_closure(account, date.era, kv));
         }
         if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }

@@ -15,7 +15,7 @@ type Answered = Result<Answer, Denial>;
 
 /// Four people, of whom the first three are in a group. The same seed gives the same again, which
 /// stands for a restore.
-fn club(seed: u64) -> (World, [Pen; 4]) {
+pub fn club(seed: u64) -> (World, [Pen; 4]) {
     let mut w = World::new(seed);
     let people = [(); 4].map(|()| Person::new(&mut w, 1));
     let root = Fact::create(people[0].id, [3; 16]);
@@ -29,12 +29,12 @@ fn club(seed: u64) -> (World, [Pen; 4]) {
     (w, pens)
 }
 
-fn id(pen: &Pen) -> AccountId {
+pub fn id(pen: &Pen) -> AccountId {
     pen.caller.account
 }
 
 /// The gateway checks signatures, so any key will do.
-fn sign(pen: &Pen, parents: &[FactId], change: Change) -> Fact {
+pub fn sign(pen: &Pen, parents: &[FactId], change: Change) -> Fact {
     sign_in_era(pen, parents, 0, change)
 }
 
@@ -44,7 +44,7 @@ fn sign_in_era(pen: &Pen, parents: &[FactId], era: u64, change: Change) -> Fact 
     Fact::sign(draft, &SigningKey::from_seed(&Secret::from_bytes([1; 32])))
 }
 
-fn key_for(w: &mut World, group: &Group, generation: u64) -> Body {
+pub fn key_for(w: &mut World, group: &Group, generation: u64) -> Body {
     let (state, chat) = (group.state(), group.facts().next().unwrap().chat());
     let members = Vec::from_iter(state.members());
     let origin = Origin::Group { creator: members[0], nonce: [0; 16] };
@@ -55,7 +55,7 @@ fn key_for(w: &mut World, group: &Group, generation: u64) -> Body {
     Body::Key(record)
 }
 
-fn post(
+pub fn post(
     w: &mut World,
     pen: &mut Pen,
     body: Body,
@@ -73,16 +73,16 @@ fn post(
     Ok(answer)
 }
 
-fn offer(w: &mut World, pen: &mut Pen, fact: Fact, limit: Option<Limit>) -> Answered {
+pub fn offer(w: &mut World, pen: &mut Pen, fact: Fact, limit: Option<Limit>) -> Answered {
     post(w, pen, Body::Group { heads: vec![fact.id()] }, &[fact], limit)
 }
 
-fn change(w: &mut World, pen: &mut Pen, change: Change) -> Answered {
+pub fn change(w: &mut World, pen: &mut Pen, change: Change) -> Answered {
     let fact = sign(pen, held(w, pen).state().heads(), change);
     offer(w, pen, fact, None)
 }
 
-fn rekey(w: &mut World, pen: &mut Pen, generation: u64) -> Answered {
+pub fn rekey(w: &mut World, pen: &mut Pen, generation: u64) -> Answered {
     let all = held(w, pen);
     let record = key_for(w, &all, generation);
     pen.write(w, record)
@@ -95,7 +95,7 @@ fn page(w: &mut World, pen: &Pen, after: FactCursor) -> Result<GroupFacts, Denia
     Ok(page)
 }
 
-fn held(w: &mut World, pen: &Pen) -> Group {
+pub fn held(w: &mut World, pen: &Pen) -> Group {
     let (mut all, mut last) =
         (Group::new(pen.chat), GroupFacts { more: true, ..Default::default() });
     while last.more {
@@ -105,7 +105,7 @@ fn held(w: &mut World, pen: &Pen) -> Group {
     all
 }
 
-fn members(w: &mut World, pen: &Pen) -> Vec<AccountId> {
+pub fn members(w: &mut World, pen: &Pen) -> Vec<AccountId> {
     held(w, pen).state().members().collect()
 }
 
@@ -126,7 +126,7 @@ fn give_back(w: &mut World, lost: &Group, skipped: usize) {
     );
 }
 
-fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool) {
+pub fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool) {
     let signature = is_closed.then(|| vec![1].into());
     let all = [Closure {
         account,

@@ -7,6 +7,7 @@ mod files;
 mod forks;
 mod group_facts;
 mod groups;
+mod ledger;
 mod limits;
 mod load;
 mod model;
@@ -16,3 +17,6 @@ mod removal;
 mod sending;
 mod upgrade;
 mod world;
+
+/// Whether each world's shards have a ledger. The `recording` tests run most of these again with one.
+const HAS_LEDGER: bool = false;

@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Kv, Machine, ShardId};
 use lanternpost_store::{
-    Change, Command, Config, Outcome, Placed, Query, Reply, Shard, ShardCursor, Telling,
+    Change, Command, Config, Outcome, Placed, Query, Reply, Shard, ShardCursor, Telling, Work,
+    Written,
 };
 use lanternpost_wire::{Answer, ChatId, Denial, End, Filter, Head, Page, Read, to_bytes};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+
+use crate::ledger::Ledger;
 
 pub const SHARDS: u16 = 4;
 /// The first byte of the keys that say what an account may read.
@@ -31,6 +34,9 @@ pub struct World {
     pub took: Duration,
     /// The last command, as it went into the log.
     pub logged: Vec<u8>,
+    pub ledger: Ledger,
+    /// What the last command has applied of the prepared changes.
+    pub written: Option<Written>,
 }
 
 /// `steady` flushes only at the end. `forgetful` keeps evicting, restarts every few commands, and makes a dry
@@ -63,6 +69,14 @@ impl Drop for Pair {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        let mut world = Self::without_ledger(seed);
+        if crate::HAS_LEDGER {
+            world.open_ledger();
+        }
+        world
+    }
+
+    pub fn without_ledger(seed: u64) -> Self {
         let replica = |config: &Config, id| {
             let kv = Kv::in_memory();
             (Shard::open(config, id, 0, &kv), kv)
@@ -82,11 +96,30 @@ impl World {
             change: None,
             took: Duration::ZERO,
             logged: Vec::new(),
+            ledger: Ledger::default(),
+            written: None,
             version: lanternpost_wire::VERSION,
         }
     }
 
+    /// A reply that is held comes once the ledger has been written, unless that is paused.
     pub fn apply(&mut self, command: Command) -> Reply {
+        let shard = command.shard(SHARDS);
+        let (reply, held) = self.apply_alone(command);
+        if self.ledger.is_paused {
+            return if held.is_some() { Ok(Outcome::Unwritten(Default::default())) } else { reply };
+        }
+        let mut late = self.write_records(shard).into_iter();
+        late.find(|(change, _)| Some((*change, true)) == held).map_or(reply, |(_, late)| late)
+    }
+
+    /// The replica of a shard that never restarts.
+    pub fn replica(&self, shard: ShardId) -> &(Shard, Kv) {
+        &self.shards[usize::from(shard)].steady
+    }
+
+    /// Also returns the change that the reply is held for, and whether that is the command's own.
+    pub fn apply_alone(&mut self, command: Command) -> (Reply, Option<(u64, bool)>) {
         let id = command.shard(SHARDS);
         let Pair { index, steady, forgetful, witness } = &mut self.shards[usize::from(id)];
         *index += 1;
@@ -97,13 +130,19 @@ impl World {
         self.logged = bytes.to_vec();
         forgetful.1.test_dry_run(|kv| drop(forgetful.0.apply(*index, &bytes, kv)));
         forgetful.0.undo();
-        let memory = |shard: &Shard| (shard.log_hash(), shard.last_entry(), shard.pending(8));
+        let memory = |shard: &Shard| {
+            (shard.log_hash(), shard.last_entry(), shard.pending(8), shard.ledger())
+        };
         assert_eq!(memory(&steady.0), memory(&forgetful.0), "a dry run has left a trace");
         let [second, first] = [&mut *forgetful, steady].map(|(shard, kv)| {
             let started = Instant::now();
             let applied = shard.apply(*index, &bytes, kv);
             self.took = started.elapsed();
-            (applied.work.finish().unwrap(), applied.change)
+            let answer = match applied.work {
+                Work::Held(held) => (held.reply, Some((held.change, held.is_new))),
+                work => (work.finish().unwrap(), None),
+            };
+            (answer, applied.change, applied.written)
         });
         assert_eq!(first, second, "the replicas differ");
         witness.0.apply(*index, &bytes, &mut witness.1);
@@ -115,7 +154,7 @@ impl World {
             shard.flush(kv);
             *shard = Shard::open(&TINY, id, *index, kv);
         }
-        self.change = first.1;
+        (self.change, self.written) = (first.1, first.2);
         first.0
     }
 

@@ -67,7 +67,7 @@ impl Sender<'_> {
                     Err(Lost::NotSent) => None,
                     Ok(_) | Err(Lost::Link) => Some(Failure::Unknown),
                 };
-                job.maybe |= failure == Some(Failure::Unknown);
+                job.maybe |= failure.as_ref().is_some_and(Failure::is_uncertain);
                 self.drop_needless_note(cx, index);
                 if is_this_round {
                     self.outbox.on_failure(cx, failure);
@@ -329,7 +329,7 @@ impl Outbox {
                 self.store.epochs.clear();
                 self.obstacle = refusal(&denial);
             }
-            Some(Failure::Unknown) | None => {}
+            Some(Failure::Unknown | Failure::Unwritten(_)) | None => {}
         }
     }
 }

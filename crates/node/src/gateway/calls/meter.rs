@@ -257,7 +257,7 @@ impl Gateway {
         if !std::mem::replace(&mut tab.is_listed, true) {
             self.meter.listed.entry(account.shard(shards)).or_default().push(account);
         }
-        if !matches!(result, Err(Failure::Unknown))
+        if !result.as_ref().is_err_and(Failure::is_uncertain)
             && matches!(result, Ok(Answer::Stale(_)) | Err(_))
         {
             return;

@@ -333,7 +333,7 @@ impl Gateway {
                 self.check_quarantine(cx, caller.conn)
             }
             Err(Failure::Unavailable { .. }) => self.stats.unavailable += 1,
-            Err(Failure::Unknown) => self.stats.unknown += 1,
+            Err(Failure::Unknown | Failure::Unwritten(_)) => self.stats.unknown += 1,
         }
         self.answer_with_frame(cx, caller, encode(&FromNode::Answer { id: caller.id, result }));
     }

@@ -13,12 +13,21 @@ use crate::keys::{Key, Space};
 
 /// Keeps `cut` if it ends a device that has acted as an admin of `chat`, and no better one is held.
 pub(crate) fn keep_lost_chain_end(chat: &ChatId, cut: &Entry, kv: &mut Kv) {
-    let Body::ChainEnd { device, last_fact: Some(_), .. } = cut.body else { return };
-    if cut.chat == *chat
+    if is_worth_keeping(chat, cut, kv) {
+        keep(cut, kv);
+    }
+}
+
+pub(super) fn is_worth_keeping(chat: &ChatId, cut: &Entry, kv: &Kv) -> bool {
+    let Body::ChainEnd { device, last_fact: Some(_), .. } = cut.body else { return false };
+    cut.chat == *chat
         && last_fact(&cut.account, chat, &device, kv).is_some()
         && load(chat, &device, kv).is_none_or(|it| it != *cut && worth(&it, kv) <= worth(cut, kv))
-    {
-        key(chat, &device).put(kv, &Tagged(cut));
+}
+
+pub(super) fn keep(cut: &Entry, kv: &mut Kv) {
+    if let Body::ChainEnd { device, .. } = cut.body {
+        key(&cut.chat, &device).put(kv, &Tagged(cut));
     }
 }
 

@@ -23,6 +23,8 @@ use crate::{Caller, Change, SavedEntry, closure};
 #[derive(Clone, Copy)]
 pub(crate) struct Occasion {
     pub index: u64,
+    /// The index that numbers the logs of a conversation which it founds.
+    pub shelf: u64,
     /// How many eras have followed the first.
     pub restores: u64,
     pub era: u64,
@@ -30,6 +32,7 @@ pub(crate) struct Occasion {
 }
 
 /// What the gateway has found of returned facts whose signers the cluster has lost.
+#[derive(Default)]
 pub(crate) struct LostSigners {
     /// Those that come with sound credentials.
     pub credentials: Vec<(Signer, Vec<AccountFact>)>,
@@ -43,14 +46,54 @@ impl Chats {
         &mut self,
         chat: ChatId,
         facts: Vec<Bytes>,
-        LostSigners { credentials, unproven }: LostSigners,
+        lost: LostSigners,
         (occasion, version): (Occasion, Version),
         kv: &mut Kv,
     ) -> Option<Change> {
+        let step = self.returning(chat, facts, lost, occasion, kv)?;
+        self.bring(step, (occasion, version), kv)
+    }
+
+    /// What [`Chats::return_facts`] takes. It puts out again whoever has been closed meanwhile.
+    pub(super) fn returning(
+        &mut self,
+        chat: ChatId,
+        facts: Vec<Bytes>,
+        lost: LostSigners,
+        occasion: Occasion,
+        kv: &Kv,
+    ) -> Option<Step> {
         let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
+        let mut step = self.merging(chat, facts, lost, circle.as_ref(), kv)?;
+        let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
+        let newcomers = step.after.state.members().filter(is_new);
+        // Reopening returns no seat, so neither does a joining from before the closing.
+        let is_later = |it: &Closing| {
+            let mut since = step.facts.iter().filter(|fact| fact.at_ms() >= it.number);
+            !since.any(|fact| {
+                fact.author() == Some(it.account) || fact.change().joiners().contains(&it.account)
+            })
+        };
+        let closing = |it| {
+            closure::closing(&it, kv).or_else(|| closure::last_closing(&it, kv).filter(is_later))
+        };
+        let closed = newcomers.filter_map(closing).collect();
+        step.unseat(closed, occasion);
+        Some(step)
+    }
+
+    /// Those of `facts` that are new and valid, whatever they cross. A first fact must fit `circle`.
+    pub(super) fn merging(
+        &mut self,
+        chat: ChatId,
+        facts: Vec<Bytes>,
+        LostSigners { credentials, unproven }: LostSigners,
+        circle: Option<&Circle>,
+        kv: &Kv,
+    ) -> Option<Step> {
         let shelf = self.logs.load(&chat, kv).map(|log| log.shelf).unwrap_or_default();
         let facts = facts.into_iter().filter_map(|it| Fact::from_trusted(it).ok());
-        let mut new = connected(chat, facts, circle.as_ref(), kv);
+        let mut new = connected(chat, facts, circle, kv);
         new.first()?;
         let mut step = Step::new(chat, kv);
         step.credentials.extend(credentials);
@@ -72,25 +115,23 @@ impl Chats {
                     break group;
                 }
                 let rest = new.into_iter().filter(|it| !awaited.contains(&it.id()));
-                new = connected(chat, rest, circle.as_ref(), kv);
+                new = connected(chat, rest, circle, kv);
             };
             step.facts = group.facts().skip(held.len()).cloned().collect();
             step.after.state = group.state().clone();
         }
-        let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
-        let newcomers = step.after.state.members().filter(is_new);
-        // Reopening returns no seat, so neither does a joining from before the closing.
-        let is_later = |it: &Closing| {
-            let mut since = step.facts.iter().filter(|fact| fact.at_ms() >= it.number);
-            !since.any(|fact| {
-                fact.author() == Some(it.account) || fact.change().joiners().contains(&it.account)
-            })
-        };
-        let closing = |it| {
-            closure::closing(&it, kv).or_else(|| closure::last_closing(&it, kv).filter(is_later))
-        };
-        let closed = newcomers.filter_map(closing).collect();
-        step.unseat(closed, occasion);
+        Some(step)
+    }
+
+    /// Saves facts that no entry brings.
+    pub(super) fn bring(
+        &mut self,
+        step: Step,
+        (occasion, version): (Occasion, Version),
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let chat = step.chat;
+        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
         let admins = step.facts.iter().filter_map(|it| it.acting_admin().and(it.signer()));
         for Signer { account, device, .. } in BTreeSet::from_iter(admins) {
             self.enrol_signer(&Caller { account, device }, chat, kv);
@@ -111,24 +152,37 @@ impl Chats {
         occasion: Occasion,
         kv: &mut Kv,
     ) -> Vec<Change> {
-        let accounts = closed.iter().map(|it| &it.account);
-        accounts.clone().for_each(|account| _ = self.outdate_keys(account, kv));
-        let chats = accounts.flat_map(|it| Listing::load(it, kv).into_chats(it, kv));
         let mut marked = Vec::new();
-        for chat in BTreeSet::from_iter(chats) {
-            let Some(circle) = self.circles.load(&chat, kv).map(|it| Circle::clone(it)) else {
-                continue;
-            };
-            let going: Vec<_> =
-                closed.iter().filter(|it| circle.holds(&it.account)).cloned().collect();
-            let mut step = Step::new(chat, kv);
-            if let Some(import) = Fact::import(&circle.members).filter(|_| !going.is_empty()) {
-                step.push(import);
-            }
-            step.unseat(going, occasion);
+        for chat in self.chats_of_closed(closed, kv) {
+            let Some((step, circle)) = self.unseating(chat, closed, occasion, kv) else { continue };
             marked.extend(self.mark(step, Some(circle), occasion, kv).map(|it| (it, chat)));
         }
         self.grow(marked)
+    }
+
+    /// The conversations of `closed` accounts, whose keys it makes stale.
+    pub(crate) fn chats_of_closed(&mut self, closed: &[Closing], kv: &mut Kv) -> BTreeSet<ChatId> {
+        let accounts = closed.iter().map(|it| &it.account);
+        accounts.clone().for_each(|account| _ = self.outdate_keys(account, kv));
+        accounts.flat_map(|it| Listing::load(it, kv).into_chats(it, kv)).collect()
+    }
+
+    /// The facts that take `closed` accounts out of `chat`, and its members until then.
+    pub(super) fn unseating(
+        &mut self,
+        chat: ChatId,
+        closed: &[Closing],
+        occasion: Occasion,
+        kv: &Kv,
+    ) -> Option<(Step, Circle)> {
+        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it))?;
+        let going: Vec<_> = closed.iter().filter(|it| circle.holds(&it.account)).cloned().collect();
+        let mut step = Step::new(chat, kv);
+        if let Some(import) = Fact::import(&circle.members).filter(|_| !going.is_empty()) {
+            step.push(import);
+        }
+        step.unseat(going, occasion);
+        Some((step, circle))
     }
 
     /// Tells the members of `chats` that their keys are stale, so that they offer nothing under those.
@@ -183,7 +237,7 @@ impl Chats {
         &mut self,
         step: Step,
         circle: Option<Circle>,
-        Occasion { index, restores, at_ms, .. }: Occasion,
+        Occasion { index, shelf, restores, at_ms, .. }: Occasion,
         kv: &mut Kv,
     ) -> Option<(Commit, Change)> {
         let (chat, state) = (step.chat, &step.after.state);
@@ -191,7 +245,7 @@ impl Chats {
         let entry = Arc::new(Entry::marker(chat, state.heads().to_vec()));
         let before = self.logs.load(&chat, kv).map_or_else(Log::default, |log| **log);
         let at_ms = at_ms.max(before.at_ms);
-        let mut log = before.next(&entry, (index, restores), at_ms, &self.skips);
+        let mut log = before.shelved_at(shelf).next(&entry, (index, restores), at_ms, &self.skips);
         if step.outdates_key(circle.as_ref()) {
             log.key = KeyState::Stale;
         }

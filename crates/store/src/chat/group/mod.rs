@@ -5,6 +5,8 @@
 
 pub(super) mod admission;
 mod change;
+mod expelled;
+mod ledger;
 mod lost_chain_ends;
 mod marker;
 mod newcomers;
@@ -23,6 +25,7 @@ use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members
 use minicbor::{Decode, Encode};
 
 pub use crate::command::NewFacts;
+pub(crate) use expelled::expelled;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
@@ -38,7 +41,7 @@ use crate::closure::{AgedFact, Closure};
 use crate::keys::{Key, Space, decode};
 
 /// What a group's facts come to. The default is that of no facts.
-#[derive(Default, Encode, Decode)]
+#[derive(Clone, Default, Encode, Decode)]
 struct Summary {
     #[n(0)]
     state: State,
@@ -65,6 +68,7 @@ struct Record {
 const LAST_FACTS: usize = 32;
 
 /// Facts that one entry is about to bring, and the group as it will then be.
+#[derive(Clone)]
 pub(super) struct Step {
     chat: ChatId,
     facts: Vec<Fact>,
@@ -113,6 +117,12 @@ impl Step {
     pub fn only_shrinks(&self, before: Option<&Circle>) -> bool {
         before.is_some_and(|it| self.after.state.members().len() < it.sorted.len())
             && self.facts.iter().all(|fact| fact.change().is_root() || fact.change().is_departure())
+    }
+
+    /// The members `before` it that are none after it.
+    pub fn going(&self, before: Option<&Circle>) -> Vec<AccountId> {
+        let all = before.iter().flat_map(|it| it.sorted.iter().copied());
+        all.filter(|it| !self.after.state.is_member(it)).collect()
     }
 
     /// Stores its facts, which the last entry of `log` has brought.

@@ -1,0 +1,281 @@
+//! Prepares changes to groups, and applies them once they are written.
+//!
+//! An entry that brings facts is judged when it comes, and offered to its log again when the ledger has
+//! those. It reserves no place there, or messages would wait. If it no longer fits, a marker brings its
+//! facts. A group takes one change at a time, but for those that only put someone out.
+
+use bytes::Bytes;
+use lanternpost_group::{Change as GroupChange, Fact};
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::{Answer, Append, Barred, Body, ChatId, StaleReason, Version};
+
+use super::Shard;
+use super::applying::put_rows;
+use super::preparing::Ran;
+use super::queue::{GroupSequel, Phase, Prepared, Sequel};
+use crate::account::Accounts;
+use crate::chat::{LostSigners, Stage};
+use crate::ledger::OpeningDate;
+use crate::ledger::record::{GroupPart, Part, Row};
+use crate::{Caller, Change, Command, Held, Outcome, Reply, Work, closure};
+
+impl Shard {
+    pub(super) fn prepare_for_group(
+        &mut self,
+        version: Version,
+        command: Command,
+        bytes: u64,
+        kv: &mut Kv,
+    ) -> Ran {
+        if self.queue.phase != Phase::Recording {
+            return Ok((Work::Ready(Ok(Outcome::Lull)), None));
+        }
+        let (append, facts, date) = match &command {
+            Command::ChangeGroup { append, new, at_ms, .. } => {
+                (append, new.facts.clone(), OpeningDate { era: new.era, at_ms: *at_ms })
+            }
+            Command::Append { append, at_ms, .. } => {
+                (append, Vec::new(), OpeningDate { era: 0, at_ms: *at_ms })
+            }
+            _ => return Ok((self.prepare_return(command, kv), None)),
+        };
+        let (chat, objection) = (append.entry.chat, self.objection(append, kv));
+        let is_chain_end = matches!(append.entry.body, Body::ChainEnd { .. });
+        let part = match is_chain_end {
+            true => {
+                GroupPart { chat, chain_ends: vec![(*append.entry).clone()], ..Default::default() }
+            }
+            false => GroupPart { chat, facts, ..Default::default() },
+        };
+        if matches!(&part.facts[..], [only] if is_import(only)) {
+            return self.import(version, command, (bytes, part), kv);
+        }
+        let who = Caller { account: append.entry.account, device: append.entry.device };
+        let going = match self.judge_entry(version, command.clone(), (bytes, objection), kv) {
+            Ok(going) => going,
+            Err(reply) if is_chain_end => return Ok((Work::Ready(reply), None)),
+            Err(reply) => return Ok((self.answer_unprepared(chat, who, reply, kv), None)),
+        };
+        let barred = self.queue.expelled(&chat, kv);
+        let bars_someone = going.iter().any(|it| !barred.contains(it));
+        if let Some(refusal) = self.obstacle(&chat.0, kv).filter(|_| !bars_someone) {
+            return Ok((self.answer_unprepared(chat, who, Ok(refusal), kv), None));
+        }
+        let sequel = GroupSequel { entry: Some(command), bytes, index: self.applied, date, going };
+        let change = self.push_for_group(part, sequel, kv);
+        let unwritten = Ok(self.unwritten_in(chat, kv));
+        let work = match self.queue.is_down {
+            true => Work::Ready(unwritten),
+            false => Work::Held(Held { change, is_new: true, reply: unwritten }),
+        };
+        Ok((work, None))
+    }
+
+    /// Why an entry has to wait although it fits.
+    fn objection(&self, Append { entry, .. }: &Append, kv: &Kv) -> Option<StaleReason> {
+        match entry.body {
+            // No one waits for its answer, but messages may wait behind it.
+            Body::ChainEnd { device, .. } => {
+                let mut authors = self.queue.authors(&entry.account, kv);
+                let is_early = self.queue.is_down || authors.any(|(it, _)| it.device == device);
+                is_early.then_some(StaleReason::ChainEnd)
+            }
+            _ if self.queue.is_down => None,
+            _ => self.queue.has_changes_of(entry.chat, kv).then_some(StaleReason::Heads),
+        }
+    }
+
+    /// Those whom an admissible entry would put out, or else its answer.
+    fn judge_entry(
+        &mut self,
+        version: Version,
+        command: Command,
+        (bytes, objection): (u64, Option<StaleReason>),
+        kv: &mut Kv,
+    ) -> Result<Vec<AccountId>, Reply> {
+        let stage = Stage::Judging { objection };
+        let (ran, writes) = kv.rehearse(|kv| self.execute(version, command, (bytes, stage), kv));
+        match ran.and_then(|(work, _)| work.into_reply()) {
+            Ok(Outcome::Unwritten(Barred { members, .. })) => Ok(members),
+            reply => {
+                // A refusal may be remembered, as when its author is to go first next time.
+                put_rows(writes.into_iter().map(|(key, value)| Row { key, value }).collect(), kv);
+                Err(reply)
+            }
+        }
+    }
+
+    /// Answers an entry that brings nothing to the ledger. If it is a repeat, it must not seem refused.
+    fn answer_unprepared(&mut self, chat: ChatId, who: Caller, reply: Reply, kv: &Kv) -> Work {
+        let changes = self.queue.changes_of(&chat.0, kv);
+        let has_own = changes.iter().any(|(_, it)| it.author().is_some_and(|(it, _)| it == who));
+        match (&reply, changes.last()) {
+            (Ok(Outcome::Answer(Answer::Saved(_))), _) | (_, None) => Work::Ready(reply),
+            _ if self.queue.is_down && has_own => Work::Ready(Ok(self.unwritten_in(chat, kv))),
+            _ if self.queue.is_down => Work::Ready(reply),
+            // Its author would only ask again in vain until then.
+            (_, Some(&(change, _))) => Work::Held(Held { change, is_new: false, reply }),
+        }
+    }
+
+    fn unwritten_in(&self, chat: ChatId, kv: &Kv) -> Outcome {
+        Outcome::Unwritten(Barred { members: self.queue.expelled(&chat, kv), ..Barred::default() })
+    }
+
+    /// An old group's first fact changes no one, and comes with a key that messages need. So it is saved at
+    /// once, and written before any fact that builds on it.
+    fn import(
+        &mut self,
+        version: Version,
+        command: Command,
+        (bytes, part): (u64, GroupPart),
+        kv: &mut Kv,
+    ) -> Ran {
+        let (work, change) = self.run(version, command, bytes, kv)?;
+        if change.is_some() {
+            let (subject, bars) = Default::default();
+            let (part, sequel) = (Part::Group(part), Sequel::None);
+            self.queue.push(&Prepared { subject, part, sequel, bars }, kv);
+        }
+        Ok((work, change))
+    }
+
+    fn prepare_return(&mut self, command: Command, kv: &mut Kv) -> Work {
+        let done = Ok(Outcome::Answer(Answer::Done));
+        let Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } = command
+        else {
+            return Work::Ready(done);
+        };
+        let (lost, occasion) = (LostSigners { credentials, unproven }, self.occasion(era, at_ms));
+        let Some(part) = self.chats.judge_return((chat, facts, cuts), lost, occasion, kv) else {
+            return Work::Ready(done);
+        };
+        let is_busy = self.queue.has_changes_of(chat, kv).then_some(Outcome::Lull);
+        if let Some(refusal) = self.obstacle(&chat.0, kv).or(is_busy) {
+            return Work::Ready(Ok(refusal));
+        }
+        self.push_for_marker(part, OpeningDate { era, at_ms }, Vec::new(), kv);
+        self.hold(&chat.0, None, done, true, kv)
+    }
+
+    /// Has a closed account put out of its groups here, once the ledger has those facts too.
+    pub(super) fn heed_closure(
+        &mut self,
+        account: AccountId,
+        era: u64,
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let closing = closure::closing(&account, kv)?;
+        for chat in self.chats.chats_of_closed(std::slice::from_ref(&closing), kv) {
+            self.prepare_unseating(chat, account, era, kv);
+        }
+        Accounts::shards(&account, kv).is_ok().then_some(Change::Closed(account))
+    }
+
+    fn prepare_unseating(&mut self, chat: ChatId, account: AccountId, era: u64, kv: &mut Kv) {
+        let Some(closing) = closure::closing(&account, kv) else { return };
+        let (date, occasion) =
+            (OpeningDate { era, at_ms: closing.number }, self.occasion(era, closing.number));
+        if let Some(part) = self.chats.judge_closing(chat, &closing, occasion, kv) {
+            self.push_for_marker(part, date, vec![account], kv);
+        }
+    }
+
+    fn push_for_marker(
+        &mut self,
+        part: GroupPart,
+        date: OpeningDate,
+        going: Vec<AccountId>,
+        kv: &mut Kv,
+    ) {
+        let sequel = GroupSequel { entry: None, bytes: 0, index: self.applied, date, going };
+        self.push_for_group(part, sequel, kv);
+    }
+
+    fn push_for_group(&mut self, part: GroupPart, sequel: GroupSequel, kv: &mut Kv) -> u64 {
+        let (chat, bars) = (part.chat, Default::default());
+        let (part, sequel) = (Part::Group(part), Sequel::Group(sequel.into()));
+        let subject = Bytes::copy_from_slice(&chat.0);
+        let count = self.queue.push(&Prepared { subject, part, sequel, bars }, kv);
+        if self.queue.is_down {
+            self.bar_going(chat, kv);
+        }
+        count
+    }
+
+    /// Returns the reply to its entry, if that has been saved.
+    pub(super) fn apply_to_group(
+        &mut self,
+        part: GroupPart,
+        GroupSequel { entry, bytes, index, date, .. }: GroupSequel,
+        version: Version,
+        changes: &mut Vec<Change>,
+        kv: &mut Kv,
+    ) -> Option<Reply> {
+        let (chat, mut reply) = (part.chat, None);
+        let author = entry.as_ref().and_then(Command::group_author);
+        if let Some(command) = entry
+            && let Ok((work, change)) =
+                self.execute(version, command, (bytes, Stage::Written { index }), kv)
+            && let saved @ Ok(Outcome::Answer(Answer::Saved(_))) = work.into_reply()
+        {
+            changes.extend(change);
+            reply = Some(saved);
+        }
+        let occasion =
+            crate::chat::Occasion { shelf: index, ..self.occasion(date.era, date.at_ms) };
+        let (joiners, marker) = self.chats.install(part, (occasion, version), kv);
+        if let Some((who, voucher)) = author.filter(|_| marker.is_some()) {
+            self.chats.enrol_author(&who, chat, voucher, kv);
+        }
+        changes.extend(marker);
+        changes.extend(self.lift_bars(chat, kv));
+        joiners.into_iter().for_each(|it| self.prepare_unseating(chat, it, date.era, kv));
+        reply
+    }
+
+    /// The members of `chat` that its prepared changes put out.
+    fn going(&self, chat: ChatId, kv: &Kv) -> Vec<AccountId> {
+        let changes = self.queue.changes_of(&chat.0, kv);
+        let going = changes.iter().filter_map(|(_, it)| it.group()).flat_map(|(_, it)| &it.going);
+        let going = Vec::from_iter(going);
+        let mut members = self.chats.member_accounts(&chat, kv);
+        members.retain(|it| going.contains(&it));
+        members
+    }
+
+    /// While the ledger is up, no one is barred: the change is a moment away, and its author is told nothing
+    /// before then.
+    pub(super) fn bar_going(&mut self, chat: ChatId, kv: &mut Kv) {
+        let going = self.going(chat, kv);
+        self.set_expelled(chat, &going, kv);
+    }
+
+    /// Ends the bars that no prepared change stands behind any more, and has their devices look again.
+    pub(super) fn lift_bars(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
+        let barred = self.queue.expelled(&chat, kv);
+        if barred.is_empty() {
+            return Vec::new();
+        }
+        let going = self.going(chat, kv);
+        let (still, lifted): (Vec<_>, Vec<_>) =
+            barred.into_iter().partition(|it| going.contains(it));
+        self.set_expelled(chat, &still, kv);
+        lifted.into_iter().map(Change::Registered).collect()
+    }
+
+    fn set_expelled(&mut self, chat: ChatId, barred: &[AccountId], kv: &mut Kv) {
+        let before = self.queue.expelled(&chat, kv);
+        if before != barred {
+            self.chats.set_expelled(&chat, barred, kv);
+            self.queue.groups_with_bars += u32::from(before.is_empty());
+            self.queue.groups_with_bars -= u32::from(barred.is_empty());
+        }
+    }
+}
+
+fn is_import(fact: &Bytes) -> bool {
+    Fact::from_trusted(fact.clone())
+        .is_ok_and(|it| matches!(it.change(), GroupChange::Import { .. }))
+}

@@ -1,0 +1,168 @@
+//! Replay brings back all that was applied, to a shard that has any part of it.
+
+use lanternpost_group::Change::{Add, Remove};
+use lanternpost_identity::Change;
+use lanternpost_store::ledger::LedgerStep;
+use lanternpost_store::{Claim, Command, Outcome, Query, Restriction, Times};
+use lanternpost_wire::{Answer, Ballot, Body, Cast, Denial, Role, StaleReason};
+
+use crate::group_facts::{change, club, held, id, key_for, members, post, set_closed};
+use crate::people::{Pen, Person, saved, stale};
+use crate::world::{SHARDS, World};
+
+/// Four people and their group, and then a change of each kind, up to the step `until`.
+fn story(w: &mut World, until: usize) -> ([Person; 4], Pen) {
+    let mut people = [3, 1, 1, 1].map(|devices| Person::new(w, devices));
+    let ids = people.each_ref().map(|it| it.id);
+    let root = lanternpost_group::Fact::create(ids[0], [3; 16]);
+    let (chat, mut all) = (root.chat(), lanternpost_group::Group::new(root.chat()));
+    ids.into_iter().for_each(|it| w.register(it, chat));
+    let [mut own, mut stolen] = [0, 1].map(|device| people[0].pen(w, device, chat));
+    all.extend([root.clone()]).unwrap();
+    let record = key_for(w, &all, 1);
+    saved(post(w, &mut own, record, &[root], None));
+    let (name, times) = (Claim::Name("ann".into()), Times::default());
+    for step in 0..until {
+        let [ann, bob, ..] = &mut people;
+        match step {
+            0 => drop(w.run(Command::Claim { claim: name.clone(), account: ann.id }).unwrap()),
+            1 => drop(saved(change(w, &mut stolen, Add(ids[1..].into())))),
+            2 => ann.remove(w, 1),
+            3 => {
+                w.tell();
+                let cut = own.missing_chain_ends(w).remove(0);
+                let (device, tip, last_fact) = (cut.device, cut.tip, cut.last_fact);
+                saved(own.write(w, Body::ChainEnd { device, tip, last_fact }));
+            }
+            4 => (0..70).for_each(|_| bob.change(w, Change::EpochRotated)),
+            5 => drop(saved(change(w, &mut own, Remove(vec![ids[2]])))),
+            6 => set_closed(w, ids[3], 1, true),
+            7 => {
+                let (account, restriction) = (ids[2], Restriction::Suspend);
+                w.run(Command::Restrict { account, restriction, seen: 0 }).unwrap();
+            }
+            _ => {
+                let ask = |it: &mut Ballot| it.ask(&[ann.device(2)]);
+                let cast = Cast::next(ann.id, ann.devices[0].signing(), &[], ask).into();
+                w.run(Command::Cast { cast, times }).unwrap();
+            }
+        }
+    }
+    w.tell();
+    (people, own)
+}
+
+const STEPS: usize = 9;
+
+/// All that the story has changed, as devices and the operator are shown it.
+fn shown(
+    w: &mut World,
+    (people, pen): &([Person; 4], Pen),
+) -> impl PartialEq + std::fmt::Debug + use<> {
+    let accounts = people.each_ref().map(|it| {
+        let facts = w.query(Query::Facts { account: it.id, after: 0, own: true });
+        let epochs = Vec::from_iter(it.journal.ids());
+        let epochs = epochs[epochs.len().saturating_sub(8)..].to_vec();
+        let secrets = w.query(Query::Secrets { account: it.id, key: it.device(0).key(), epochs });
+        let sessions = it.devices.iter().map(|keys| {
+            it.session(w, keys)
+                .map(|it| (it.role, it.root, it.epoch, it.ballots, it.quota.is_suspended))
+        });
+        (Vec::from_iter(sessions), facts, secrets)
+    });
+    let (account, device) = (people[0].id, people[0].device(1));
+    let (chat, asker) = (pen.chat, Default::default());
+    let proof =
+        w.ask(Query::Proof { account, asker, chat, device, after_n: u64::MAX, until: None });
+    let Ok(Answer::Proof(proof)) = proof else { panic!("no proof: {proof:?}") };
+    let name = w.query(Query::Find(Claim::Name("ann".into())));
+    (accounts, name, held(w, pen).state().clone(), proof.cut.unwrap().entry)
+}
+
+#[test]
+fn replay_completes_any_earlier_state_whether_the_rows_were_recorded_or_copied() {
+    for is_copied in [false, true] {
+        let live = &mut if is_copied { World::without_ledger(1) } else { World::new(1) };
+        let cast = story(live, STEPS);
+        if is_copied {
+            live.open_ledger();
+        }
+        for kept in [None].into_iter().chain((0..=STEPS).map(Some)) {
+            let w = &mut World::without_ledger(1);
+            kept.into_iter().for_each(|kept| drop(story(w, kept)));
+            w.recover(&live.ledger);
+            assert_eq!(shown(w, &cast), shown(live, &cast), "{kept:?} steps kept");
+        }
+    }
+}
+
+#[test]
+fn changes_that_are_made_during_a_copy_are_in_the_ledger_with_it() {
+    let live = &mut World::without_ledger(2);
+    let mut people = Vec::from_iter((0..40).map(|_| Person::new(live, 1)));
+    people.iter_mut().for_each(|it| (0..20).for_each(|_| it.change(live, Change::EpochRotated)));
+    live.ledger.is_paused = true;
+    live.open_ledger();
+    let mut rounds = 0;
+    while (0..SHARDS).any(|shard| live.replica(shard).0.ledger().is_copying) {
+        for person in people.iter_mut().skip(rounds % 2).step_by(2) {
+            let rotation = person.by(live, 0, Change::EpochRotated);
+            live.admit(&rotation).unwrap();
+            person.hold(&rotation);
+        }
+        (0..SHARDS).for_each(|shard| drop(live.write_record(shard)));
+        rounds += 1;
+    }
+    assert!(rounds > 2, "the copy took {rounds} records");
+    live.mend_ledger();
+    let w = &mut World::without_ledger(2);
+    w.recover(&live.ledger);
+    for it in &people {
+        assert_eq!(it.session(w, &it.devices[0]).unwrap().root, it.journal.root());
+        let facts = Query::Facts { account: it.id, after: 0, own: true };
+        assert_eq!(w.query(facts.clone()), live.query(facts));
+    }
+}
+
+#[test]
+fn a_replayed_removal_reaches_the_conversations_and_is_finished_again() {
+    let (live, w) = (&mut World::new(3), &mut World::without_ledger(3));
+    story(live, 3);
+    let ([ann, ..], mut own) = story(w, 2);
+    let mut stolen = ann.pen(w, 1, own.chat);
+    w.recover(&live.ledger);
+    assert_eq!((ann.role(w, 1), ann.progress(w).removing), (Ok(Role::Out), true));
+    assert_eq!(stolen.say(w), Err(Denial::Removed));
+    assert!(matches!(stale(own.say(w)), StaleReason::Roster(_)));
+    assert_eq!(own.missing_chain_ends(w).len(), 1);
+}
+
+#[test]
+fn a_replayed_member_whose_device_set_was_lost_is_listed_for_the_renewal() {
+    let (live, [a, .., d]) = &mut club(4);
+    saved(change(live, a, Add(vec![id(d)])));
+    let w = &mut World::without_ledger(4);
+    w.recover(&live.ledger);
+    let listed = w.query(crate::steps::device_sets(a.chat));
+    let Ok(Outcome::DeviceSets(listed)) = listed else { panic!("{listed:?}") };
+    assert_eq!(listed.len(), 4);
+}
+
+#[test]
+fn a_new_claim_drops_what_was_prepared_and_lifts_its_bars() {
+    let (w, [a, b, c, _]) = &mut club(5);
+    let ann = Person::new(w, 2);
+    w.cut_ledger();
+    let removal = ann.by(w, 0, Change::remove([ann.device(1)]));
+    w.admit(&removal).unwrap();
+    let expulsion = w.group_change(a, Remove(vec![id(b)]));
+    w.apply(expulsion).unwrap();
+    let (said, old) = (saved(c.say(w)).seq, w.ledger.clone());
+    w.recover(&old);
+    for number in 0..20 {
+        w.step_all(|_| LedgerStep::Written { claim: old.claim.unwrap(), number });
+    }
+    assert_eq!((ann.role(w, 1), members(w, a).len()), (Ok(Role::Member), 3));
+    assert!(w.readable(id(b), b.chat).contains(&said));
+    saved(b.say(w));
+}
