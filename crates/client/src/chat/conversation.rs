@@ -180,6 +180,7 @@ impl Conversation {
         }
         self.receiver(around).await_group_facts(cx);
         if cx.online() {
+            self.receiver(around).review_turns(cx);
             self.receiver(around).probe(cx, probe_room);
             self.members.exchange_facts(cx, &self.log, &mut self.alarm);
             self.fetch.step(cx, &self.log, &mut self.alarm);
@@ -304,7 +305,9 @@ impl Conversation {
             Topic::Facts(account) => {
                 let is_own = account == cx.me().account;
                 self.members.safe_with_own_facts = None;
-                self.holds.on_facts(account, is_own);
+                if self.holds.on_facts(account, is_own) {
+                    around.shared.progress_ms = cx.now_ms;
+                }
                 self.outbox.iter_mut().for_each(|outbox| _ = outbox.awaited.remove(&account));
                 if is_own {
                     self.repair.keys.may_open = true;

@@ -206,7 +206,7 @@ impl Chats {
     }
 
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
-        self.online_ms = cx.now_ms;
+        (self.online_ms, self.scheduler.shared.progress_ms) = (cx.now_ms, cx.now_ms);
         self.refresh(cx);
         self.heads.note_era(cx, &mut self.scheduler);
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));

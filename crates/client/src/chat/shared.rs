@@ -35,6 +35,8 @@ pub struct Shared {
     pub watchers: Watchers,
     pub mail: VecDeque<Mail>,
     pub listing: Listing,
+    /// When catching up last got further.
+    pub progress_ms: u64,
     /// The groups that have been asked for their titles since the last search or interruption,
     /// each with the serial of its latest question.
     pub titles_asked: BTreeMap<ChatId, u64>,
@@ -64,6 +66,7 @@ impl Shared {
             watchers: Watchers::default(),
             mail: VecDeque::new(),
             listing: Listing::default(),
+            progress_ms: 0,
             titles_asked: BTreeMap::new(),
             doubts_keys_until_ms: None,
             may_send: false,

@@ -31,4 +31,6 @@ pub enum Wait {
     ChainEnd { of: Author, by_proof: bool },
     /// A message of this device in another conversation.
     Hint { device: DeviceId, target: Target },
+    /// An earlier message of another device in the same backlog, which lacks only what is on its way.
+    Turn,
 }

@@ -44,6 +44,8 @@ pub(super) struct Connections {
     filter: Option<Filter>,
     held: Vec<super::Step>,
     dials: usize,
+    /// What distance adds to each frame of a device, either way.
+    one_way_ms: BTreeMap<Who, u64>,
     /// The nodes that devices can't reach, and the frames that wait for each.
     unreachable: BTreeMap<NodeId, Vec<super::Step>>,
 }
@@ -94,6 +96,11 @@ impl World {
             .iter()
             .filter_map(|conn| Some(self.connections.all.get(conn)?.node?.0))
             .collect()
+    }
+
+    /// Moves a device so far from every node that distance adds this to each round trip.
+    pub fn set_round_trip(&mut self, who: Who, round_trip_ms: u64) {
+        self.connections.one_way_ms.insert(who, round_trip_ms / 2);
     }
 
     /// How often devices have tried to connect, with or without success.
@@ -394,6 +401,9 @@ impl World {
     /// Does `step` once all that went the same way before it has arrived.
     fn in_order(&mut self, conn: ConnId, way: usize, step: impl FnOnce(&mut World) + 'static) {
         let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late));
+        let who = self.connection(conn).device.map(|(who, ..)| who);
+        let latency_ms =
+            latency_ms + who.and_then(|who| self.connections.one_way_ms.get(&who)).unwrap_or(&0);
         let connection = self.connection(conn);
         if !connection.dead {
             connection.last_ms[way] = connection.last_ms[way].max(now_ms + latency_ms);

@@ -29,11 +29,13 @@ mod past_admins;
 mod receiving;
 mod removal;
 mod restores;
+mod round_trips;
 mod sending;
 mod signals;
 mod starting_over;
 mod succession;
 mod titles;
+mod turns;
 mod versions;
 
 use lanternpost_client::{ChatCommand, ChatEvent, ChatId, ChatRef, Event, Person, SendStatus};

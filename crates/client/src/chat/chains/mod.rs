@@ -4,16 +4,18 @@
 //! An out device's entries count only on the chain that ends at its *cut*, which another device of
 //! its account writes (D2).
 
+mod accepted;
 pub mod proof;
 pub mod signed;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Body, ChatId, LogHash, Target, Tip};
 use serde::{Deserialize, Serialize};
 
+use self::accepted::Accepted;
 use self::signed::Signed;
 use crate::Ctx;
 use crate::calls::{ChainId, Lane};
@@ -23,8 +25,6 @@ use crate::storage::{Db, Key};
 
 /// How many waiting entries are read at a time.
 pub const PARKED_ROWS: usize = 256;
-/// A hint names one of so many latest entries, unless many sends overlapped.
-const RECENT_ENTRIES: usize = 16;
 
 impl ChainId {
     pub fn live(chat: ChatId, device: DeviceId) -> Self {
@@ -81,19 +81,18 @@ impl ChainEnd {
     }
 }
 
-/// A conversation's chains and cuts. Only those used in this batch are in memory, and the
-/// hashes of the last few entries.
+/// A conversation's chains and cuts. Only those used in this batch are in memory.
 pub struct Chains {
     chat: ChatId,
     /// Each with whether it has changed.
     chains: BTreeMap<(DeviceId, Lane), (Chain, bool)>,
     cuts: BTreeMap<(AccountId, DeviceId), Option<ChainEnd>>,
-    recent: VecDeque<LogHash>,
+    accepted: Accepted,
 }
 
 impl Chains {
     pub fn new(chat: ChatId) -> Self {
-        Self { chat, chains: BTreeMap::new(), cuts: BTreeMap::new(), recent: VecDeque::new() }
+        Self { chat, chains: BTreeMap::new(), cuts: BTreeMap::new(), accepted: Accepted::new(chat) }
     }
 
     pub fn get(&mut self, db: &Db, device: DeviceId, lane: Lane) -> Chain {
@@ -109,31 +108,21 @@ impl Chains {
 
     pub fn set(&mut self, device: DeviceId, lane: Lane, chain: Chain) {
         self.chains.insert((device, lane), (chain, true));
-        if lane == Lane::Live {
-            self.recent.truncate(RECENT_ENTRIES - 1);
-            self.recent.push_front(LogHash::of(&chain.tip.hash));
-        }
+    }
+
+    /// Moves a chain on to an entry that has been accepted.
+    pub fn advance(&mut self, db: &Db, id: ChainId, chain: Chain) {
+        self.set(id.device, id.lane, chain);
+        self.accepted.insert(db, chain.seq, LogHash::of(&chain.tip.hash));
     }
 
     /// Whether the very entry that a hint of `device` names is known to have been accepted.
     pub fn has_accepted(&mut self, db: &Db, device: DeviceId, target: Target) -> bool {
-        let chain = self.get(db, device, Lane::Live);
-        chain.seq == target.seq && LogHash::of(&chain.tip.hash) == target.entry
-            || chain.seq > target.seq
-                && (self.recent.contains(&target.entry)
-                    || self.last_message(db, device) == Some(target.entry))
-    }
-
-    /// An entry that is no message is about to follow `chain`. Hints may go on naming the last that was.
-    pub fn keep_last_message(&self, db: &mut Db, device: DeviceId, chain: &Chain, next: Tip) {
-        let key = Table::LastMessages.of(self.chat).bytes(&device.0);
-        let kept = db.get::<(LogHash, u64)>(&key).filter(|(_, n)| *n == chain.tip.n);
-        db.put(key, &(kept.map_or(LogHash::of(&chain.tip.hash), |(hash, _)| hash), next.n));
-    }
-
-    fn last_message(&self, db: &Db, device: DeviceId) -> Option<LogHash> {
-        let kept = db.get::<(LogHash, u64)>(&Table::LastMessages.of(self.chat).bytes(&device.0));
-        kept.map(|(hash, _)| hash)
+        Lane::BOTH.into_iter().any(|lane| {
+            let chain = self.get(db, device, lane);
+            chain.seq == target.seq && LogHash::of(&chain.tip.hash) == target.entry
+                || chain.seq > target.seq && self.accepted.contains(db, target.seq, target.entry)
+        })
     }
 
     /// The chain end that has come for a device, whether or not it counts.
@@ -175,6 +164,7 @@ impl Chains {
 
     pub fn save(&mut self, db: &mut Db) {
         self.cuts.clear();
+        self.accepted.save(db);
         for ((device, lane), (chain, is_changed)) in std::mem::take(&mut self.chains) {
             if is_changed {
                 db.put(ChainId { chat: self.chat, device, lane }.key(Table::Chains), &chain);
@@ -184,7 +174,7 @@ impl Chains {
 
     pub fn rewind(&mut self, db: &mut Db) {
         *self = Self::new(self.chat);
-        for table in [Table::Chains, Table::ChainEnds, Table::Proved, Table::LastMessages] {
+        for table in [Table::Chains, Table::ChainEnds, Table::Proved, Table::AcceptedHashes] {
             table.clear_of(db, self.chat);
         }
     }

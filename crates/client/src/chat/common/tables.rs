@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::storage::{Db, Key, Space};
 
 /// A table. The numbers are part of the stored format. A home may have rows under 54, 56, 57, 61, 64,
-/// 65, 112, 132, 171 and 172, which nothing reads.
+/// 65, 112, 132, 171, 172 and 208, which nothing reads.
 #[derive(Clone, Copy)]
 pub enum Table {
     /// One row: the catch-up cursor and the store's era.
@@ -105,8 +105,8 @@ pub enum Table {
     MissedEditsChecked = 203,
     /// By chat and chat: a group that the account has taken up under the first one's title.
     Namesakes = 204,
-    /// By chat and device: the hash of its last message, and the `n` up to which other entries follow.
-    LastMessages = 208,
+    /// By chat and block of places: the hashes of the entries that have been accepted.
+    AcceptedHashes = 118,
     /// By chat, generation and `seq`: amendments under a key record that has yet to be verified.
     UnjudgedAmendments = 209,
     /// By chat, `seq`, entry hash and generation: an amendment was passed on before this device read it.

@@ -53,9 +53,6 @@ impl Receiver<'_> {
             }
         }
         let message = entry.body.as_message(cx.config.version()).filter(|it| !it.1.is_empty());
-        if message.is_none() && id.lane == Lane::Live && chain.generation > 0 {
-            self.chains.keep_last_message(&mut cx.db, id.device, &chain, signed.tip());
-        }
         let chain = Chain {
             account: entry.account,
             tip: signed.tip(),
@@ -64,7 +61,8 @@ impl Receiver<'_> {
             generation: message.as_ref().map_or(chain.generation, |it| it.0),
             is_unproved: message.is_none() && self.is_first_of_stay(id, &chain, signed),
         };
-        self.chains.set(id.device, id.lane, chain);
+        self.chains.advance(&cx.db, id, chain);
+        self.note_progress(cx, id.lane, stored.seq);
         self.announce_advance();
         self.note_chained(cx, signed);
         if id.device == cx.me().device {
@@ -289,6 +287,7 @@ impl Receiver<'_> {
             Err(_) => return Err(Wait::Record),
         };
         self.await_hints(cx, stored)?;
+        self.await_turn(cx, stored)?;
         let root =
             facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
         let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };

@@ -130,11 +130,9 @@ impl Receiver<'_> {
         let needs_word =
             self.is_passed(cx, waiter.device, target) && !self.is_confirmed(target, own_seq);
         let other = self.others.look_at(cx, chat);
-        // The target may well be here, and itself wait for what is being read.
-        if !needs_word
-            && are_reading
-            && other.holds.contains(Waiter::Chain(ChainId::live(chat, waiter.device)))
-        {
+        // The target may well be here, and itself wait for what is being read or is on its way.
+        let hold = other.holds.get(Waiter::Chain(ChainId::live(chat, waiter.device)));
+        if !needs_word && hold.is_some_and(|it| are_reading || it.keeps_turn() && it.seq <= seq) {
             self.shared.watchers.watch(self.chat, Topic::AllRead);
             return Attempt::NotYet;
         }

@@ -36,10 +36,10 @@ pub struct Hold {
     /// False if all that waits is known to show nothing.
     pub hides_something: bool,
     /// Since when it has waited for its present reason, and whether that has been reported.
-    since_ms: u64,
+    pub since_ms: u64,
     is_reported: bool,
     /// Since when its first entry has waited for any reason, and the last report on that entry.
-    began_ms: u64,
+    pub began_ms: u64,
     report: Option<Held>,
     refetch: Refetch,
     retry: Retry,
@@ -49,6 +49,8 @@ pub struct Hold {
     pub linked: Option<Tip>,
     /// Waiting entries up to this `n` lead to a chain end.
     pub proved: u64,
+    /// Whether it has given up its turn. That lasts, so that no sender holds others up again and again.
+    is_overtaken: bool,
 }
 
 /// Whether facts have been fetched for the sake of a proof that named an unknown epoch.
@@ -75,6 +77,8 @@ pub struct Holds {
     /// For each lane, those worth another look, by the `seq` of their first entry, so that a
     /// backlog is shown in the conversation's order.
     ready: [BTreeSet<(u64, Waiter)>; 2],
+    /// The live chains that keep their turns, by the `seq` of their first entry.
+    turns: BTreeSet<(u64, Waiter)>,
     /// Those for which a call to the store is open.
     probing: BTreeSet<Waiter>,
     /// Whether another call is due, and waits for the device to have room.
@@ -100,11 +104,20 @@ impl Hold {
             answers: 0,
             linked: None,
             proved: 0,
+            is_overtaken: false,
         }
+    }
+
+    /// Whether later messages of a backlog wait behind it.
+    pub fn keeps_turn(&self) -> bool {
+        !self.is_overtaken || self.wait == Wait::Turn
     }
 
     /// When it is to be reported, if it is ripe for that.
     fn report_ms(&self, cx: &Ctx) -> Option<u64> {
+        if self.wait == Wait::Turn {
+            return None;
+        }
         let is_unanswered = matches!(self.wait, Wait::Facts(_))
             || self.refetch == Refetch::Asked
             || self.retry.tries > self.answers;
@@ -133,7 +146,9 @@ impl Hold {
             }
             Wait::Record | Wait::GroupFacts | Wait::Succession => (HeldFor::Members, None),
             Wait::Key { .. } => (HeldFor::Key, None),
-            Wait::Gap { .. } | Wait::Hint { .. } => (HeldFor::EarlierMessage, self.author),
+            Wait::Gap { .. } | Wait::Hint { .. } | Wait::Turn => {
+                (HeldFor::EarlierMessage, self.author)
+            }
         };
         let name = account.map(|account| facts::name(cx, account)).unwrap_or_default();
         Held { chat, waits_for, account, name }
@@ -145,7 +160,7 @@ impl Holds {
     pub fn resume(&mut self, db: &Db, chat: ChatId) {
         for waiter in Table::Held.all_of::<Waiter>(db, chat) {
             self.all.insert(waiter, Hold::new(Wait::Record));
-            self.wake(waiter);
+            self.retry_from(waiter, (0, 0));
         }
     }
 
@@ -184,7 +199,8 @@ impl Holds {
         waiter: Waiter,
         wait: Wait,
         first: Option<&Stored>,
-    ) -> &mut Hold {
+        hides_something: bool,
+    ) {
         let (n, seq) = first.map_or((0, 0), |first| (first.entry.n, first.seq));
         let is_new = !self.contains(waiter);
         if is_new {
@@ -202,13 +218,64 @@ impl Holds {
         if is_new || hold.n != n {
             (hold.began_ms, hold.report) = (cx.now_ms, None);
         }
-        (hold.wait, hold.n, hold.seq) = (wait, n, seq);
-        hold.author = first.map(|first| first.entry.account);
-        hold
+        self.change(waiter, |hold| {
+            (hold.wait, hold.n, hold.seq, hold.hides_something) = (wait, n, seq, hides_something);
+            hold.author = first.map(|first| first.entry.account);
+            hold.is_overtaken |= matches!(wait, Wait::Gap { .. });
+        });
+    }
+
+    /// Wakes a chain, whose first waiting entry now has this `n` and `seq`.
+    pub fn retry_from(&mut self, waiter: Waiter, (n, seq): (u64, u64)) {
+        self.change(waiter, |hold| {
+            // A push had come ahead of the backlog, and what held that is no concern of this entry.
+            hold.is_overtaken &= n >= hold.n;
+            (hold.n, hold.seq) = (n, seq);
+        });
+        self.wake(waiter);
+    }
+
+    pub fn give_up_turn(&mut self, waiter: Waiter) {
+        self.change(waiter, |hold| hold.is_overtaken = true);
+    }
+
+    /// Whether another chain than `waiter` keeps a turn before `seq`.
+    pub fn is_preceded(&self, waiter: Waiter, seq: u64) -> bool {
+        self.turns.iter().find(|(_, other)| *other != waiter).is_some_and(|(first, _)| *first < seq)
+    }
+
+    /// The chains that keep their turns while they wait for something of their own, and are not about to
+    /// have another look.
+    pub fn keeping_others(&self) -> Vec<Waiter> {
+        let waiting = self.turns.difference(&self.ready[Lane::Live as usize]).map(|(_, it)| *it);
+        waiting.filter(|it| !self.awaits_turn(*it)).collect()
+    }
+
+    fn awaits_turn(&self, waiter: Waiter) -> bool {
+        self.get(waiter).is_some_and(|hold| hold.wait == Wait::Turn)
+    }
+
+    /// Changes a hold in a way that may concern its turn.
+    fn change(&mut self, waiter: Waiter, change: impl FnOnce(&mut Hold)) {
+        let Some(hold) = self.all.get_mut(&waiter) else { return };
+        self.turns.remove(&(hold.seq, waiter));
+        change(hold);
+        if hold.keeps_turn() && matches!(waiter, Waiter::Chain(ChainId { lane: Lane::Live, .. })) {
+            self.turns.insert((hold.seq, waiter));
+        }
+        self.wake_next_in_turn();
+    }
+
+    fn wake_next_in_turn(&mut self) {
+        if let Some(&(_, next)) = self.turns.first().filter(|(_, it)| self.awaits_turn(*it)) {
+            self.wake(next);
+        }
     }
 
     pub fn release(&mut self, db: &mut Db, waiter: Waiter) {
-        if self.all.remove(&waiter).is_some() {
+        if let Some(hold) = self.all.remove(&waiter) {
+            self.turns.remove(&(hold.seq, waiter));
+            self.wake_next_in_turn();
             db.delete(key(waiter));
             self.probing.remove(&waiter);
             if self.all.is_empty() {
@@ -223,11 +290,11 @@ impl Holds {
         }
     }
 
-    /// Wakes the chains, but for those that wait on another conversation or account.
+    /// Wakes the chains, but for those that wait on another conversation, account or chain.
     pub fn wake_chains(&mut self) {
         self.wake_if(|waiter, hold| {
             matches!(waiter, Waiter::Chain(_))
-                && !matches!(hold.wait, Wait::Facts(_) | Wait::Hint { .. })
+                && !matches!(hold.wait, Wait::Facts(_) | Wait::Hint { .. } | Wait::Turn)
         });
     }
 
@@ -236,12 +303,14 @@ impl Holds {
         self.wake_if(|_, hold| matches!(hold.wait, Wait::Hint { .. }));
     }
 
-    /// A fetch of `account`'s facts has ended.
-    pub fn on_facts(&mut self, account: AccountId, is_own: bool) {
+    /// A fetch of `account`'s facts has ended. Says whether it was the first for anything that waits.
+    pub fn on_facts(&mut self, account: AccountId, is_own: bool) -> bool {
+        let mut is_first = false;
         self.wake_if(|_, hold| {
+            is_first |= hold.wait == Wait::Facts(account) && hold.answers == 0;
             hold.answers += u32::from(hold.wait == Wait::Facts(account));
             match hold.wait {
-                Wait::Update => false,
+                Wait::Update | Wait::Turn => false,
                 Wait::Facts(of) => of == account,
                 Wait::ChainEnd { of: Author { account: of, .. }, .. }
                 | Wait::Departure { account: of, .. } => {
@@ -254,6 +323,7 @@ impl Holds {
                 Wait::Gap { .. } | Wait::GroupFacts | Wait::Succession | Wait::Hint { .. } => false,
             }
         });
+        is_first
     }
 
     /// Makes everything that is missing worth asking for again.
@@ -277,7 +347,8 @@ impl Holds {
     pub fn held_devices(&self) -> impl Iterator<Item = (DeviceId, Option<u64>)> {
         self.all.iter().filter_map(|(waiter, hold)| match waiter {
             Waiter::Chain(ChainId { lane: Lane::Live, device, .. }) if hold.hides_something => {
-                let is_first = matches!(hold.wait, Wait::Hint { .. } | Wait::Key { .. });
+                let is_first =
+                    matches!(hold.wait, Wait::Hint { .. } | Wait::Key { .. } | Wait::Turn);
                 Some((*device, is_first.then_some(hold.seq)))
             }
             _ => None,
@@ -330,7 +401,7 @@ impl Holds {
     pub fn due_probes(&self, cx: &Ctx, alarm: &mut Alarm) -> Vec<Waiter> {
         let due = self.all.iter().filter(|(waiter, hold)| {
             !self.probing.contains(waiter)
-                && !matches!(hold.wait, Wait::Facts(_) | Wait::GroupFacts)
+                && !matches!(hold.wait, Wait::Facts(_) | Wait::GroupFacts | Wait::Turn)
                 && alarm.is_due(cx, hold.retry.due_ms)
         });
         due.map(|(&waiter, _)| waiter).collect()

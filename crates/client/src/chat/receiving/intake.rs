@@ -74,6 +74,7 @@ impl Receiver<'_> {
     pub fn digest_page(&mut self, cx: &mut Ctx, lane: Lane, budget: &mut usize) {
         let Some((page, covered)) = self.fetch.take_page(lane) else { return };
         *budget = budget.saturating_sub(page.entries.len());
+        self.note_progress(cx, lane, self.log.unread(lane).0.saturating_add(1));
         self.log.read_to(lane, covered);
         self.take_in(cx, page.entries);
         self.raise_head(page.head);
@@ -309,8 +310,8 @@ impl Receiver<'_> {
         }
         cx.db.put(id.parked_key(n), signed);
         if n <= hold.n || matches!(hold.wait, Wait::ChainEnd { .. }) {
-            (hold.n, hold.seq) = (hold.n.min(n), hold.seq.min(seq));
-            self.holds.wake(waiter);
+            let first = (hold.n.min(n), hold.seq.min(seq));
+            self.holds.retry_from(waiter, first);
         }
     }
 
@@ -324,8 +325,7 @@ impl Receiver<'_> {
             let (n, seq) = (signed.stored.entry.n, signed.stored.seq);
             if taken > 0 {
                 if *budget == 0 || self.holds.first_ready(id.lane).is_some_and(|it| it < seq) {
-                    self.holds.get_mut(waiter).into_iter().for_each(|it| (it.n, it.seq) = (n, seq));
-                    return self.holds.wake(waiter);
+                    return self.holds.retry_from(waiter, (n, seq));
                 }
                 *budget -= 1;
             }
@@ -347,7 +347,7 @@ impl Receiver<'_> {
             }
             _ => true,
         };
-        self.holds.hold(cx, waiter, wait, first).hides_something = hides_something;
+        self.holds.hold(cx, waiter, wait, first, hides_something);
         let topic = match wait {
             Wait::Facts(account) => {
                 cx.want_facts(account);
@@ -361,6 +361,7 @@ impl Receiver<'_> {
             | Wait::Record
             | Wait::GroupFacts
             | Wait::Succession
+            | Wait::Turn
             | Wait::Key { .. } => return,
         };
         self.shared.watchers.watch(self.chat, topic);

@@ -2,7 +2,7 @@
 //!
 //! An entry comes in a push or through `fetch`. `intake` checks its signature and offers it to its
 //! sender's chain, and `accept` judges it. What must wait is parked, with the reason in `holds`,
-//! and `probe` asks the store for what is missing. `cuts` and `hints` are two of those reasons.
+//! and `probe` asks the store for what is missing. `cuts`, `hints` and `turns` are among those reasons.
 
 mod accept;
 pub mod check;
@@ -15,6 +15,7 @@ pub mod holds;
 mod intake;
 mod newer;
 mod probe;
+mod turns;
 
 use std::collections::BTreeMap;
 

@@ -133,7 +133,7 @@ impl Receiver<'_> {
             let id = ChainId { chat: self.chat, device: cut.by.device, lane };
             match self.holds.get(Waiter::Chain(id)).map(|hold| hold.wait) {
                 Some(Wait::ChainEnd { .. }) => (author, seq) = (cut.by, cut.seq),
-                wait => return matches!(wait, Some(Wait::Hint { .. })),
+                wait => return matches!(wait, Some(Wait::Hint { .. } | Wait::Turn)),
             }
         }
         false

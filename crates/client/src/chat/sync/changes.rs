@@ -213,6 +213,7 @@ impl Heads {
             return false;
         }
         listing.on_heard();
+        scheduler.shared.progress_ms = cx.now_ms;
         let questions = &mut listing.questions;
         if complete && !self.first_heads.is_taking {
             (questions.answered, questions.complete) = (questions.asked, questions.asked);

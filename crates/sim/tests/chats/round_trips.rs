@@ -1,0 +1,111 @@
+//! Catching up takes round trips in proportion to its bytes, however the sends overlapped (P4).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_client::Command;
+
+use super::*;
+
+const ROUND_TRIP_MS: u64 = 300;
+
+/// Ada's groups with all `N` people, of whom the last then goes away, and far.
+fn groups<const N: usize>(seed: u64, count: usize) -> (World, [Who; N], Vec<String>) {
+    let (mut world, devices) = people::<N>(seed);
+    let titles = Vec::from_iter((0..count).map(|number| format!("g{number}")));
+    for title in &titles {
+        world.create_group(devices[0], title, &NAMES[1..N]);
+        world.say(devices[0], title, "hello");
+    }
+    devices.iter().for_each(|&who| world.sync(who));
+    world.stop(devices[N - 1]);
+    world.set_round_trip(devices[N - 1], ROUND_TRIP_MS);
+    world.timeout_ms = 60_000;
+    (world, devices, titles)
+}
+
+/// A distant `sender` writes a line to each group every 20 ms, so that many are on their way at once.
+fn overlap(world: &mut World, sender: Who, titles: &[String], lines: usize) {
+    world.set_round_trip(sender, ROUND_TRIP_MS);
+    let mut sends = Vec::new();
+    for line in numbered(lines) {
+        sends.extend(titles.iter().map(|title| world.start_send(sender, title, &line)));
+        world.run_for(20);
+    }
+    for send in sends {
+        assert_eq!(world.finish_send(send).status, SendStatus::Saved);
+    }
+}
+
+/// Counts the calls of `reader` that ask where one conversation ends.
+fn count_opens(world: &mut World, reader: Who) -> Rc<Cell<usize>> {
+    let opens = Rc::new(Cell::new(0));
+    let counted = opens.clone();
+    world.filter(move |who, frame| {
+        let is_open = matches!(frame, Frame::Down(_, Some(Request::Open(_))));
+        counted.set(counted.get() + usize::from(who == reader && is_open));
+        Verdict::Pass
+    });
+    opens
+}
+
+/// How many round trips `reader` takes from its start until it is current.
+fn catch_up(world: &mut World, reader: Who) -> u64 {
+    let began_ms = world.now_ms();
+    world.restart(reader);
+    world.sync(reader);
+    (world.now_ms() - began_ms) / ROUND_TRIP_MS
+}
+
+#[test]
+fn overlapping_sends_take_no_more_round_trips_than_sends_in_turn() {
+    let [in_turn, overlapping] = [1, 20].map(|at_once| {
+        let (mut world, [ada, bob], titles) = groups(1, 20);
+        titles.chunks(at_once).for_each(|some| overlap(&mut world, ada, some, 100));
+        let opens = count_opens(&mut world, bob);
+        let round_trips = catch_up(&mut world, bob);
+        assert_eq!((world.shown(bob).len(), opens.get()), (20 + 2_000, 0));
+        round_trips
+    });
+    assert!(in_turn <= 12 && overlapping <= in_turn + 1, "{in_turn} and {overlapping}");
+}
+
+#[test]
+fn a_reader_that_is_killed_every_few_round_trips_keeps_what_it_has_achieved() {
+    let (mut world, [ada, bob], titles) = groups(2, 20);
+    overlap(&mut world, ada, &titles, 100);
+    let mut counts = Vec::new();
+    for _ in 0..8 {
+        world.restart(bob);
+        world.run_for(6 * ROUND_TRIP_MS);
+        counts.push(world.shown(bob).len());
+    }
+    assert!(counts[0] < 20 + 2_000, "no run was cut short");
+    assert_eq!(counts.last(), Some(&(20 + 2_000)), "{counts:?}");
+    assert!(world.call(bob, Command::Sync).is_ok());
+}
+
+#[test]
+fn what_others_write_in_a_busy_group_makes_no_hint_cost_a_call() {
+    let (mut world, [ada, bob, cyd], titles) = groups(3, 2);
+    world.restart(cyd);
+    world.sync(cyd);
+    let opens = count_opens(&mut world, cyd);
+    world.say(ada, &titles[0], "first");
+    on_hold_until_others_have_written(&mut world, [ada, bob], &titles);
+    world.run_for(ROUND_TRIP_MS / 2 + 20);
+    assert_eq!((world.shown(cyd).last().map(String::as_str), opens.get()), (Some("late"), 0));
+}
+
+/// Ada begins a message in the second group, which is saved only after another of hers in the first, and
+/// many of bob's.
+fn on_hold_until_others_have_written(world: &mut World, [ada, bob]: [Who; 2], titles: &[String]) {
+    world.set_round_trip(ada, ROUND_TRIP_MS);
+    let second = world.start_send(ada, &titles[0], "second");
+    world.run_for(100);
+    let late = world.start_send(ada, &titles[1], "late");
+    world.run_for(60);
+    say_all(world, bob, &titles[0], &numbered(40));
+    world.finish_send(second);
+    world.finish_send(late);
+}
