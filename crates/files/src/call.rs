@@ -36,7 +36,6 @@ pub enum Call {
     #[n(4)]
     Seek(#[n(0)] PieceName),
     /// Whether the node has every piece up to these positions. Answered `Done` or `Missing`.
-    /// Only for peers that speak version 5.
     #[n(5)]
     Holds(#[n(0)] LogEnds),
 }

@@ -23,7 +23,7 @@ const PEER_MS: u64 = 2_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileStatus {
     /// The shards that it was asked about. It holds those that are not short, up to these positions.
-    /// A node of 0.4.0 does not say.
+    /// Only a [checked status](FileService::checked_status) has them.
     #[serde(default)]
     pub log_ends: Option<LogEnds>,
     /// The shards of which it should have more pieces than it does, or has yet to check.
@@ -99,12 +99,7 @@ impl FileService {
     }
 
     /// The homes of these shards that don't say that they hold them. This node may be among them.
-    /// `old_runs` has the present run of each node of 0.4.0.
-    pub async fn homes_in_doubt(
-        &self,
-        ends: &LogEnds,
-        old_runs: &BTreeMap<NodeId, u32>,
-    ) -> Vec<NodeId> {
+    pub async fn homes_in_doubt(&self, ends: &LogEnds) -> Vec<NodeId> {
         let mut questions = BTreeMap::<NodeId, LogEnds>::new();
         for (&shard, &end) in ends.iter().filter(|(_, end)| **end > 0) {
             for home in self.homes(shard) {
@@ -112,13 +107,8 @@ impl FileService {
             }
         }
         let ask = |(home, ends)| async move {
-            let holds = async {
-                match old_runs.get(&home) {
-                    Some(run) => self.has_shown(home, *run, ends).await,
-                    None => self.ask(home, Call::Holds(ends)).await == Reply::Done,
-                }
-            };
-            (self.within(PEER_MS, holds).await != Some(true)).then_some(home)
+            let reply = self.within(PEER_MS, self.ask(home, Call::Holds(ends))).await;
+            (reply != Some(Reply::Done)).then_some(home)
         };
         join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }

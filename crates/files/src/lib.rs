@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `piece`, `call`, `runtime` | Names, what nodes ask each other, and what the service runs on |
 //! | `service` | What a node knows, and its answers to peers |
-//! | `holding`, `old_homes`, `bucket_path`, `cut_links` | What a node can vouch for, and what it reaches |
+//! | `holding`, `bucket_path`, `cut_links` | What a node can vouch for, and what it reaches |
 //! | `transfer` | Storing, finding and fetching pieces for devices |
 //! | `repair`, `hand_over` | Getting what a home lacks, and giving up what a former home has |
 
@@ -16,7 +16,6 @@ mod call;
 mod cut_links;
 mod hand_over;
 mod holding;
-mod old_homes;
 mod piece;
 mod repair;
 mod runtime;

@@ -86,8 +86,6 @@ pub(crate) struct State {
     pub bucket_path_hangs: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
-    /// What fellow homes of 0.4.0 have shown.
-    pub shown: BTreeMap<(NodeId, ShardId), Shown>,
 }
 
 #[derive(Default)]
@@ -114,15 +112,6 @@ pub(crate) enum Loss {
     Missing,
     /// The bucket lists it and fails to read it, which may be damage or an outage.
     Unreadable,
-}
-
-/// What one run of a home of 0.4.0 has shown of one shard. The next question goes on from here.
-#[derive(Default)]
-pub(crate) struct Shown {
-    pub(crate) run: u32,
-    /// A position in the file log.
-    pub(crate) until: u64,
-    pub(crate) later: BTreeSet<PieceName>,
 }
 
 impl State {

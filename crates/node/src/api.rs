@@ -23,8 +23,8 @@ pub struct Config {
     pub invitation_key: Option<crate::InvitationKeys>,
     /// The key of receipts for facts. It is the same on every node, and outlasts a restore.
     pub receipt_key: Secret,
-    /// The active version from which a file waits for following backups. `None` if they copy none.
-    pub files_backed_up_from: Option<lanternpost_wire::Version>,
+    /// Whether following backups copy files.
+    pub are_files_backed_up: bool,
     /// What the closing of an account must be signed with.
     pub operator_key: lanternpost_crypto::OperatorKey,
     /// How devices are woken.

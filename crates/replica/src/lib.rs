@@ -71,6 +71,7 @@ pub use backup::{
     Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore, visit_rows,
 };
 pub use config::{Config, Tuning};
+pub use control::version::OLDEST_VERSION;
 pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;
 pub use followers::{BackupFolder, FollowerNote, Followers};

@@ -21,9 +21,6 @@ const MOST_ENDED: usize = 1024;
 /// How many of a file's messages its own row names. Before version 5 it can have no more.
 const SENDS_IN_ROW: usize = 256;
 
-/// The first version in which shards hold files, and know each follower.
-pub const FILE_HOLDS_VERSION: Version = 5;
-
 impl Placed for FileCommand {
     fn shard(&self, shards: u16) -> ShardId {
         match self {

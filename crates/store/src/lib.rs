@@ -50,7 +50,7 @@ pub use device_set::AccountChange;
 pub use device_set::DeviceSet;
 pub use file_copiers::Copier;
 pub use file_quota::{FileCharge, FileQuota};
-pub use files::{FILE_HOLDS_VERSION, Files};
+pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{

@@ -12,7 +12,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::cbor::{self, Error, Written};
 use crate::migrate::v1_entries as v1;
-use crate::{Body, ChatId, ENTRY_VERSION, Entry, MessageId, OLDEST_VERSION, Version, next};
+use crate::{Body, ChatId, ENTRY_VERSION, Entry, MessageId, Version, next};
 
 #[derive(Encode, Decode)]
 struct Envelope<P> {
@@ -133,7 +133,7 @@ impl Entry {
         if self.has_unknown_parts() {
             return next::explains(self).then_some(next::VERSION);
         }
-        Some(OLDEST_VERSION)
+        Some(0)
     }
 
     fn has_unknown_parts(&self) -> bool {

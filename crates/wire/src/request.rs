@@ -398,7 +398,7 @@ pub struct SignIn {
     #[n(4)]
     #[serde(skip)]
     pub background: Option<bool>,
-    /// `Some(true)` if the device knows [`Request::CheckIn`].
+    /// Always `Some(true)`, without which a node of version 5 would check the device in by itself.
     #[n(5)]
     #[serde(skip)]
     pub checks_in: Option<bool>,

@@ -10,5 +10,5 @@ pub type Version = u16;
 
 /// The newest version that this program speaks.
 pub const VERSION: Version = 6;
-/// The oldest version whose frames this program reads.
-pub const OLDEST_VERSION: Version = 4;
+/// The oldest version that this program talks to, or serves under. It opens stored data of any.
+pub const OLDEST_VERSION: Version = 5;

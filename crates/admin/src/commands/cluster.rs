@@ -305,7 +305,7 @@ impl ClusterArgs {
                 operator.ensure_gone_are_off(&status, off)?;
                 if !json {
                     eprintln!(
-                        "From protocol version 5 this begins a quarantine in shards that wait, or that have been \
+                        "This begins a quarantine in shards that wait, or that have been \
                          through a power cut: their groups, and their accounts with several devices, get no \
                          messages until enough devices have connected, for three days at most."
                     );

@@ -7,7 +7,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_store::{AccountLimits, Claim, Outcome, Quota, Restriction};
-use lanternpost_wire::{Answer, Denial, Failure, Version};
+use lanternpost_wire::{Answer, Denial, Failure};
 use serde::Serialize;
 
 use super::line::Line;
@@ -45,7 +45,6 @@ pub(super) struct Desk {
     /// That node's default limits, once it has answered.
     defaults: AccountLimits,
     default_file_bytes: u64,
-    pub active_version: Version,
 }
 
 impl Desk {
@@ -189,9 +188,8 @@ impl Operator {
         let status = self.status()?;
         let line = self.call(status.best_addr()?, ORDER_TIMEOUT)?;
         let mut reports = status.nodes.iter().flat_map(|node| &node.report);
-        let active_version = reports.clone().map(|it| it.status.active_version).max().unwrap_or(0);
         let default_file_bytes = reports.next().map_or(0, |report| report.account_file_bytes);
-        Ok(Desk { line, default_file_bytes, active_version, defaults: AccountLimits::default() })
+        Ok(Desk { line, default_file_bytes, defaults: AccountLimits::default() })
     }
 
     /// First has every node that answers report what accounts have used there.

@@ -306,7 +306,6 @@ impl Driver<'_> {
                 let (shards, of) = (catalog.copied(), catalog.heads.len());
                 let has_more = shards > self.writer.catalog().copied();
                 if let Some(pieces) = &self.pieces {
-                    catalog.active_version.into_iter().for_each(|it| pieces.set_version(it));
                     pieces.seek_lost();
                 }
                 let age = self.cut_marked.elapsed();

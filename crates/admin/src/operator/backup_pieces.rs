@@ -12,8 +12,7 @@ use lanternpost_files::PieceName;
 use lanternpost_node::Inquiry;
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_server::control::{Order, Reply};
-use lanternpost_store::{Copier, FILE_HOLDS_VERSION, FileEvent, FileLog, Outcome};
-use lanternpost_wire::Version;
+use lanternpost_store::{Copier, FileEvent, FileLog, Outcome};
 use rustls::ClientConfig;
 
 use super::Line;
@@ -68,10 +67,8 @@ struct State {
     forked: BTreeSet<ShardId>,
     /// The shards whose logs this run has once copied to their ends.
     caught_up: BTreeSet<ShardId>,
-    /// The positions that the shards have been told, whether they were among those, and in which form.
-    told: BTreeMap<ShardId, (u64, bool, bool)>,
-    /// Whether shards keep a position for each follower.
-    is_known_by_run: bool,
+    /// The positions that the shards have been told, and whether they were among those.
+    told: BTreeMap<ShardId, (u64, bool)>,
     /// The shards whose lost pieces are to be asked for, and when that was last decided.
     seeking: BTreeSet<ShardId>,
     sought: Option<Instant>,
@@ -112,16 +109,6 @@ impl PieceCopier {
         // A worker that waits for it holds up its shard's senders.
         for (_, socket) in state.sockets.values().filter(|(to, _)| *to == node) {
             socket.shutdown(Shutdown::Both).ok();
-        }
-    }
-
-    /// Takes the cluster's active version. After an upgrade, shards are told again in the new form.
-    pub fn set_version(&self, active: Version) {
-        let mut state = self.0.state();
-        if active >= FILE_HOLDS_VERSION && !std::mem::replace(&mut state.is_known_by_run, true) {
-            let shards = Vec::from_iter(state.ends.keys().copied());
-            drop(state);
-            self.look_at(shards);
         }
     }
 
@@ -362,14 +349,11 @@ impl Worker {
     fn tell(&mut self, shard: ShardId, position: u64) -> Result<()> {
         let position = self.shared.held_at(shard).map_or(position, |held| held.min(position));
         let has_caught_up = self.shared.state().caught_up.contains(&shard);
-        let is_known_by_run = self.shared.state().is_known_by_run;
-        let word = (position, has_caught_up, is_known_by_run);
+        let word = (position, has_caught_up);
         let is_news = self.shared.state().told.get(&shard) != Some(&word);
         if let Some(me) = self.shared.follower.filter(|_| is_news) {
-            let order = Order::Inquire(vec![match is_known_by_run {
-                true => Inquiry::FilesCopied(shard, Copier { position, has_caught_up, ..me }),
-                false => Inquiry::FilesBackedUp(shard, position, has_caught_up),
-            }]);
+            let copier = Copier { position, has_caught_up, ..me };
+            let order = Order::Inquire(vec![Inquiry::FilesCopied(shard, copier)]);
             if let Reply::Outcomes(outcomes, ..) = self.line()?.ask(&order)?
                 && matches!(outcomes[..], [Ok(_)])
             {

@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, bail};
 use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
-use lanternpost_server::control::{Order, Report};
+use lanternpost_server::control::Order;
 use lanternpost_server::files;
 use lanternpost_server::pki::Authority;
 use lanternpost_store::{Closure, Outcome};
@@ -46,8 +46,7 @@ impl Operator {
     /// Gives every decision to the nodes that answer, so that no shard serves in `era` without them.
     pub(super) fn brief(&self, status: &ClusterStatus, era: u64, serving: &[u16]) -> Result<()> {
         let all = self.closures()?;
-        let takes_it = |report: &Report| report.status.version >= 5;
-        for node in status.nodes.iter().filter(|it| it.report.as_ref().is_some_and(takes_it)) {
+        for node in status.nodes.iter().filter(|it| it.report.is_some()) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
                 let (closures, serving) = (some.into(), serving.into());
@@ -96,7 +95,7 @@ impl Operator {
         let sign =
             || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
-        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms && desk.active_version >= 5);
+        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
         let closure = Closure { account, name, at_ms, signature, last_facts, repeated_ms };
         all.push(closure.clone());
         files::write_json(&self.dir.join(CLOSURES), &all)?;

@@ -14,8 +14,8 @@ pub(super) const HEARING: Duration = Duration::from_millis(200);
 /// What one home says of one shard's files. The greatest is the word that counts.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Holding {
-    /// Where its replica's file log ends. A node of 0.4.0 does not say.
-    end: Option<u64>,
+    /// Where its replica's file log ends.
+    end: u64,
     is_whole: bool,
 }
 
@@ -41,18 +41,9 @@ impl NodeStatus {
             return Vec::new();
         };
         let files = &report.files;
-        // A node of 0.4.0 never looks in its bucket.
-        let has_looked = files.log_ends.is_some() || !files.has_bucket || !files.has_files;
-        let word = |shard, end| {
-            (shard, Holding { end, is_whole: has_looked && !files.short.contains(&shard) })
-        };
-        match &files.log_ends {
-            Some(ends) => ends.iter().map(|(shard, end)| word(*shard, Some(*end))).collect(),
-            None => (report.status.shards.iter())
-                .filter(|it| it.voters.contains(&self.info.id))
-                .map(|it| word(it.shard, None))
-                .collect(),
-        }
+        let word =
+            |(&shard, &end)| (shard, Holding { end, is_whole: !files.short.contains(&shard) });
+        files.log_ends.iter().flatten().map(word).collect()
     }
 }
 
@@ -69,10 +60,10 @@ impl ClusterStatus {
 
     /// Where each shard's file log ends by the replica that has come furthest, if another is behind.
     pub(super) fn disputed_file_log_ends(&self) -> Option<LogEnds> {
-        let end = |(shard, holding): (ShardId, Holding)| Some((shard, holding.end?));
-        let ends = LogEnds::from_iter(self.best_holdings(&[]).into_iter().filter_map(end));
+        let end = |(shard, holding): (ShardId, Holding)| (shard, holding.end);
+        let ends = LogEnds::from_iter(self.best_holdings(&[]).into_iter().map(end));
         let members = self.nodes.iter().filter(|node| node.is_in_cluster());
-        let mut words = members.flat_map(NodeStatus::holdings).filter_map(end);
+        let mut words = members.flat_map(NodeStatus::holdings).map(end);
         words.any(|(shard, end)| Some(&end) < ends.get(&shard)).then_some(ends)
     }
 
@@ -92,8 +83,7 @@ impl ClusterStatus {
         (short > 0).then(|| {
             format!(
                 "only {} may reach files of {short} shards, which the other nodes have yet to find \
-                 in their bucket; check that all have the same [files.s3] settings, and upgrade any \
-                 of 0.4.0, which never look there",
+                 in their bucket; check that all have the same [files.s3] settings",
                 leaver.info.name
             )
         })
@@ -134,7 +124,7 @@ impl ClusterStatus {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_replica::{NodeInfo, NodeState, Role, ShardStatus};
+    use lanternpost_replica::{NodeInfo, NodeState};
     use lanternpost_server::control::Report;
 
     use super::super::status::unasked_node;
@@ -191,22 +181,6 @@ mod tests {
             }
             assert_eq!(status.stranded_files(&[3]).is_none(), is_whole);
         }
-    }
-
-    #[test]
-    fn a_node_with_a_bucket_may_not_go_on_the_word_of_homes_of_0_4_0() {
-        let mut status = status([None; 2]);
-        for node in &mut status.nodes {
-            let report = node.report.insert(Report::default());
-            (report.files.has_bucket, report.files.has_files) = (true, true);
-            let (shard, role, term, applied) = (0, Role::Follower, 1, 0);
-            let (voters, healthy_voters, in_place) = (vec![1, 2], 2, true);
-            report.status.shards =
-                vec![ShardStatus { shard, role, term, applied, voters, healthy_voters, in_place }];
-        }
-        assert!(status.stranded_files(&[3]).is_some());
-        status.nodes[0].report.get_or_insert_default().files.log_ends = Some([(0, 9)].into());
-        assert_eq!(status.stranded_files(&[3]), None);
     }
 
     #[test]

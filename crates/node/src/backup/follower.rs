@@ -655,9 +655,7 @@ impl Follower {
             recent_ms
         };
         if let Some(cut) = &mut self.catalog.cut {
-            cut.is_followed = has_stopped
-                && self.complete_ms.is_some()
-                && self.catalog.active_version >= Some(lanternpost_store::ROLL_CALL_VERSION);
+            cut.is_followed = has_stopped && self.complete_ms.is_some();
         }
     }
 

@@ -73,7 +73,6 @@ use crate::{
 /// A connection that is neither signed in nor a standby is closed after one to two such spells
 /// without a call.
 const GUEST_IDLE_MS: u64 = 300_000;
-const QUARANTINE_CHECK_MS: u64 = 60_000;
 
 /// All that a gateway has of the rest of its node.
 pub(crate) struct Context<'a> {
@@ -114,7 +113,6 @@ pub(crate) struct Gateway {
     /// Whether a gap has been heard that the sessions have yet to be doubted for.
     lost_track: bool,
     guests_checked_ms: u64,
-    quarantines_checked_ms: u64,
     stopping: bool,
     /// The active version that signed-in devices have been told of.
     announced_version: Version,
@@ -155,7 +153,6 @@ impl Gateway {
             withheld: Withheld::default(),
             lost_track: false,
             guests_checked_ms: 0,
-            quarantines_checked_ms: 0,
             stopping: false,
             announced_version: cluster.active_version(),
             stats: Stats::default(),
@@ -314,7 +311,6 @@ impl Gateway {
     pub fn sweep_sessions(&mut self, cx: &mut Context) {
         self.sweep_returns(cx);
         self.send_resyncs(cx);
-        self.doubt_silent_quarantines(cx);
         self.check_doubted(cx);
         self.tell_addresses(cx);
         self.announce_version(cx);
@@ -333,17 +329,6 @@ impl Gateway {
                 self.notify(cx, conn, Notice::Active(active));
             }
         }
-    }
-
-    /// Time alone ends these, and such a device checks in for its groups only by signing in again.
-    fn doubt_silent_quarantines(&mut self, cx: &Context) {
-        if cx.now_ms < self.quarantines_checked_ms + QUARANTINE_CHECK_MS {
-            return;
-        }
-        self.quarantines_checked_ms = cx.now_ms;
-        self.doubted.extend(self.sessions.matching(|session| {
-            session.user.as_ref().is_some_and(|it| it.is_silent && it.quarantine.is_some())
-        }));
     }
 
     fn close_idle_guests(&mut self, cx: &mut Context) {

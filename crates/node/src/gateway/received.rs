@@ -20,16 +20,16 @@ pub(crate) struct Received {
     call_ms: u64,
     /// When it last asked what has changed.
     sync_ms: u64,
-    /// Pushes that no call has named, with their times. `None` unless it names them, and may be woken.
+    /// Pushes that no call has named, with their times. `None` unless it may be woken.
     unconfirmed: Option<VecDeque<(LogHash, u64)>>,
 }
 
 impl Received {
-    pub fn note_call(&mut self, call: &Checked, is_of_0_4: bool, now_ms: u64) {
+    pub fn note_call(&mut self, call: &Checked, now_ms: u64) {
         self.call_ms = now_ms;
         match call.request {
             Ok(Request::ChangesSince { .. }) => self.sync_ms = now_ms,
-            Ok(Request::Foreground(_) | Request::Subscribe(_)) if !is_of_0_4 => {
+            Ok(Request::Foreground(_) | Request::Subscribe(_)) => {
                 self.unconfirmed.get_or_insert_default();
             }
             _ => {}

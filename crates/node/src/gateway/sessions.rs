@@ -51,10 +51,6 @@ pub(crate) struct User {
     pub quarantine: Option<lanternpost_wire::Quarantine>,
     /// As of its last check. A roll call can begin while it is connected.
     pub owes_check_in: bool,
-    /// Whether the device is of 0.4.0, so that the gateway has to check it in.
-    pub is_silent: bool,
-    /// Whether it has done so for the account since the sign-in.
-    pub is_checked_in: bool,
     /// Whether the account changed while the sign-in awaited its answer, which may be older.
     pub is_overtaken: bool,
     /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.

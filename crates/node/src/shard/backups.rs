@@ -18,8 +18,6 @@ const FORGET_MS: u64 = 60_000;
 const KEEP_MS: u64 = 3_600_000;
 /// How long a disk waits for followers of which it doesn't know. It may be from before they began.
 const UNLISTED_MS: u64 = 1_000;
-/// From this version on, every follower gives its name, and every node keeps the list.
-const LISTS_FOLLOWERS: Version = 5;
 /// How many of a follower's rounds are remembered until it says which it has saved.
 const ROUNDS: usize = 16;
 #[derive(Default)]
@@ -224,7 +222,7 @@ impl Source {
         if !cut.is_empty() && self.runs.get(&run).is_some_and(|run| run.marker.follows(cx.host)) {
             cx.host.hear_backup(reader.folder, name.as_ref(), &cut);
             cx.host.expect_backup(UNLISTED_MS);
-            if let Some(name) = name.filter(|_| cx.host.active_version() >= LISTS_FOLLOWERS) {
+            if let Some(name) = name {
                 self.list(cx, &name, true);
                 let has_saved = self.runs[&run].marker.saved.is_some();
                 // With a cut from this run, and no shard that waits for them, it has all that they had.

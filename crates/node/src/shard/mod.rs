@@ -330,7 +330,7 @@ impl Shards {
             true => Some(Errand::Check { shard, shards, index_jump }),
             false => index_jump.is_in_doubt.then_some(Errand::Assure { shard, shards, index_jump }),
         };
-        let is_owed = watch.may_miss_bars() && cx.host.active_version() >= 5;
+        let is_owed = watch.may_miss_bars();
         let times = cx.running.times(cx.host.map()).ok().filter(|it| is_owed || watch.is_due(*it));
         let tick = times.map(|times| Errand::Tick { shard, times });
         mend.into_iter()

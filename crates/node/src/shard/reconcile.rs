@@ -139,8 +139,7 @@ impl Reconciling {
 
 fn due_skip(cx: &mut Context, shard: ShardId) -> Option<Command> {
     let term = cx.host.unvouched_term(shard);
-    let is_due = term > 0
-        && cx.host.active_version() >= 5
-        && cx.host.read(shard, |machine, _| machine.must_skip(term)) != Some(false);
+    let is_due =
+        term > 0 && cx.host.read(shard, |machine, _| machine.must_skip(term)) != Some(false);
     is_due.then_some(Command::Skip { shard, term, at_ms: cx.unix_ms })
 }

@@ -21,8 +21,6 @@ use crate::{
 
 /// How many entries may wait for the disk before they are proposed.
 const MAX_QUEUED: usize = 8_192;
-/// The first version whose nodes know [`PeerMessage::Lulls`].
-const ASKS_FOR_LULLS: lanternpost_wire::Version = 5;
 
 /// What a proposed command is, as far as lulls care.
 #[derive(Clone, Copy, Debug)]
@@ -198,8 +196,7 @@ impl Server {
     }
 
     fn note_refusal(&mut self, (shard, chat): (ShardId, ChatId), stale: &Stale, cx: &mut Context) {
-        if cx.host.active_version() >= ASKS_FOR_LULLS
-            && self.lulls.note_refusal(chat, stale, cx.now_ms)
+        if self.lulls.note_refusal(chat, stale, cx.now_ms)
             && let Some(Ok(members)) =
                 cx.host.try_read(shard, Loaded::default(), |it, kv| it.members(&chat, kv))
         {

@@ -9,7 +9,7 @@ mod identity;
 mod peers;
 mod reach;
 mod verdicts;
-mod version;
+pub(crate) mod version;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

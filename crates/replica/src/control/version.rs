@@ -9,6 +9,10 @@ use crate::migrate::v2_map;
 use crate::stored::{self, ACTIVE_VERSION_KEY, NODE_SLOT};
 use crate::{DiskError, Machine, NodeId, Version};
 
+/// A disk or backup with an earlier active version, or none, activates this one as it is opened.
+/// Every peer must speak it, and one that does not stops at the first frame.
+pub const OLDEST_VERSION: Version = 5;
+
 impl NodeControl {
     pub fn active_version(&self) -> Version {
         self.active_version
@@ -38,7 +42,9 @@ impl NodeControl {
         let record = cx.shared.disk.log.get(NODE_SLOT, ACTIVE_VERSION_KEY);
         self.active_version =
             record.map_or(Ok(v2_map::ACTIVE_VERSION), |bytes| stored::decode(&bytes))?;
-        self.config.check_version(self.active_version)
+        self.config.check_version(self.active_version)?;
+        self.learn_version(cx, OLDEST_VERSION.min(self.config.version));
+        Ok(())
     }
 
     /// Stops the node if its program is too old.

@@ -12,12 +12,9 @@ use raft::eraftpb::{
 };
 
 use super::Group;
+use crate::Machine;
 use crate::context::Context;
 use crate::stored::{ReplicaId, Swap, node_of};
-use crate::{Machine, Version};
-
-/// Earlier programs would take a swap for a plain promotion.
-const SWAP_VERSION: Version = 5;
 
 impl Swap {
     /// A promotion begins a swap if its `id`, which Raft leaves to its user, names the leaver.
@@ -36,7 +33,7 @@ impl<M: Machine> Group<M> {
         let leavers = voters.iter().copied().filter(|id| !self.is_home(cx, *id));
         leavers
             .max_by_key(|id| (zone(*id) == zone(joiner), self.is_down(cx, *id)))
-            .filter(|_| gains && cx.control.active_version() >= SWAP_VERSION)
+            .filter(|_| gains)
     }
 
     /// The change to make in place of `wanted`. Any change ends a swap, and the quorums that follow

@@ -229,16 +229,6 @@ impl<M: Machine> Host<M> {
         self.control.version_with(node)
     }
 
-    /// The peers that are up and speak `version` with this node, each with a number that a restart changes.
-    pub fn runs_of_peers_that_speak(
-        &self,
-        version: Version,
-    ) -> std::collections::BTreeMap<NodeId, u32> {
-        let peers = self.control.links.peers.iter();
-        let speakers = peers.filter(|(node, _)| self.version_with(**node) == Some(version));
-        speakers.filter_map(|(node, peer)| Some((*node, peer.latest?.1.run))).collect()
-    }
-
     /// Raises the active version for good, unless some node is not up and known to speak it. The error
     /// names that node.
     pub fn activate(&mut self, version: Version) -> Result<(), NodeId> {

@@ -72,59 +72,73 @@ fn heartbeat() -> Vec<u8> {
     to_vec(&Item::Heartbeat(Heartbeat { stopping: true, ..Heartbeat::default() }))
 }
 
-const TOO_OLD: DiskError = DiskError::Newer { needed: 5, own: 4 };
+const TOO_OLD: DiskError = DiskError::Newer { needed: 6, own: 5 };
 
 #[test]
 fn a_node_can_go_back_until_the_next_version_is_active() {
     let disk = MemoryDisk::new().disk();
-    serving(4, &disk);
-    assert_eq!(serving(5, &disk).propose(0, vec![5].into()), Err(Refusal::Busy));
-    assert_eq!(serving(4, &disk).activate(5), Err(1));
+    serving(5, &disk);
+    assert_eq!(serving(6, &disk).propose(0, vec![6].into()), Err(Refusal::Busy));
+    assert_eq!(serving(5, &disk).activate(6), Err(1));
 
-    let mut host = serving(5, &disk);
-    host.activate(5).unwrap();
-    host.propose(0, vec![5].into()).unwrap();
+    let mut host = serving(6, &disk);
+    host.activate(6).unwrap();
+    host.propose(0, vec![6].into()).unwrap();
     assert_eq!((work(&mut host), host.applied(0)), (None, Some(1)));
-    assert_eq!(start(4, &disk).err().unwrap().to_string(), TOO_OLD.to_string());
+    assert_eq!(start(5, &disk).err().unwrap().to_string(), TOO_OLD.to_string());
 }
 
 #[test]
 fn a_newer_command_in_the_log_stops_the_node_before_it_is_applied() {
     let disk = MemoryDisk::new().disk();
-    let mut host = serving(5, &disk);
-    host.propose(0, vec![5].into()).unwrap();
+    let mut host = serving(6, &disk);
+    host.propose(0, vec![6].into()).unwrap();
     work(&mut host);
-    disk.log.write(&[LogOp::Put(NODE_SLOT, ACTIVE_VERSION_KEY, stored::encode(&4u16))]).unwrap();
-    assert_eq!(work(&mut start(4, &disk).unwrap()), Some(TOO_OLD));
+    disk.log.write(&[LogOp::Put(NODE_SLOT, ACTIVE_VERSION_KEY, stored::encode(&5u16))]).unwrap();
+    assert_eq!(work(&mut start(5, &disk).unwrap()), Some(TOO_OLD));
 }
 
 #[test]
 fn any_frame_brings_the_active_version_and_stops_a_program_that_is_too_old() {
     let disk = MemoryDisk::new().disk();
-    let mut old = serving(4, &disk);
-    old.receive(2, frame(5, &[heartbeat()]));
+    let mut old = serving(5, &disk);
+    old.receive(2, frame(6, &[heartbeat()]));
     assert_eq!(work(&mut old), Some(TOO_OLD));
     assert!(!old.control.links.peers[&2].heartbeat.stopping, "it has acted on the frame");
 
-    let mut new = serving(5, &disk);
-    new.receive(2, frame(5, &[]));
+    let mut new = serving(6, &disk);
+    new.receive(2, frame(6, &[]));
     work(&mut new);
-    assert_eq!(start(5, &disk).unwrap().active_version(), 5);
+    assert_eq!(start(6, &disk).unwrap().active_version(), 6);
 }
 
 #[test]
 fn an_unknown_item_takes_no_other_with_it() {
-    let mut host = serving(4, &MemoryDisk::new().disk());
+    let mut host = serving(5, &MemoryDisk::new().disk());
     let nested = to_vec(&Unknown::new(6, (7, Unknown::new(900, ("a request",)))));
-    host.receive(2, frame(4, &[to_vec(&Unknown::new(900, ("an item",))), nested, heartbeat()]));
+    host.receive(2, frame(5, &[to_vec(&Unknown::new(900, ("an item",))), nested, heartbeat()]));
     assert!(host.control.links.peers[&2].heartbeat.stopping);
-    assert_eq!(host.control.links.peers[&2].version, Some(4));
+    assert_eq!(host.control.links.peers[&2].version, Some(5));
 }
 
 #[test]
 fn a_malformed_item_is_reported_and_none_of_its_frame_counts() {
-    let mut host = serving(4, &MemoryDisk::new().disk());
-    host.receive(2, frame(4, &[heartbeat(), to_vec(&Unknown::new(2, (0, "no number")))]));
+    let mut host = serving(5, &MemoryDisk::new().disk());
+    host.receive(2, frame(5, &[heartbeat(), to_vec(&Unknown::new(2, (0, "no number")))]));
     assert!(!host.control.links.peers[&2].heartbeat.stopping);
     assert!(host.status().waiting.iter().any(|it| it.contains("node 2")));
+}
+
+#[test]
+fn an_older_disk_activates_the_oldest_version_as_it_is_opened() {
+    let disk = MemoryDisk::new().disk();
+    let mut old = serving(4, &disk);
+    old.propose(0, vec![4].into()).unwrap();
+    work(&mut old);
+
+    let mut host = start(6, &disk).unwrap();
+    assert_eq!(host.active_version(), crate::OLDEST_VERSION);
+    assert_eq!((work(&mut host), host.applied(0)), (None, Some(1)));
+    assert!(start(4, &disk).is_err(), "the activation was not stored");
+    assert_eq!(serving(5, &disk).active_version(), 5);
 }

@@ -39,14 +39,9 @@ impl FileSettings {
         PieceFolder::new(data.join(FOLDER), self.reserve_bytes)
     }
 
-    /// The active version from which every following backup copies files.
-    pub(crate) fn backed_up_from(&self) -> Option<lanternpost_wire::Version> {
-        match &self.s3 {
-            None => Some(0),
-            Some(s3) if s3.skip_backups => None,
-            // A follower of 0.4.0 copies no bucket.
-            Some(_) => Some(5),
-        }
+    /// Whether following backups copy files.
+    pub(crate) fn are_backed_up(&self) -> bool {
+        self.s3.as_ref().is_none_or(|s3| !s3.skip_backups)
     }
 
     pub(crate) fn is_default(&self) -> bool {

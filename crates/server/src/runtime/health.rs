@@ -74,8 +74,7 @@ async fn file_log_ends(shared: &Shared) -> Result<LogEnds> {
 /// Why some file may need this node. Each home of its shards must say that it has all their pieces.
 async fn files_against_stopping(shared: &Shared) -> Result<Option<String>> {
     let service = &shared.files.wait().service;
-    let old_runs = visit(shared, |node| node.host().runs_of_peers_that_speak(4)).await?;
-    let in_doubt = service.homes_in_doubt(&file_log_ends(shared).await?, &old_runs).await;
+    let in_doubt = service.homes_in_doubt(&file_log_ends(shared).await?).await;
     if service.status().handing_over > 0 {
         return Ok(Some("it is still handing over files".into()));
     }
@@ -172,7 +171,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup_version: visit(shared, |node| node.backup_version()).await?,
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
-        backups_skip_bucket: shared.settings.files.backed_up_from().is_none(),
+        backups_skip_bucket: !shared.settings.files.are_backed_up(),
         account_file_bytes: shared.settings.files.account_bytes,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,

@@ -62,7 +62,7 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
                 services: settings.wakeups.clone(),
             },
             receipt_key: cluster_key,
-            files_backed_up_from: settings.files.backed_up_from(),
+            are_files_backed_up: settings.files.are_backed_up(),
             operator_key: Credentials::load(dir)?.operator_key()?,
             limits,
         },

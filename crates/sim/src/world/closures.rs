@@ -50,8 +50,7 @@ impl World {
         let digest = Closing::digest(&account, at_ms, &last_facts);
         let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
         let signature = is_closed.then(|| signed.0.to_vec().into());
-        let is_upgraded = self.node(1).is_some_and(|it| it.host().active_version() >= 5);
-        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms && is_upgraded);
+        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
         let closure =
             Closure { account, name: name.into(), at_ms, signature, last_facts, repeated_ms };
         self.closures.push(closure.clone());

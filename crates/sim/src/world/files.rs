@@ -123,10 +123,9 @@ impl World {
         let process = self.slot(id).process.as_mut()?;
         let (host, service) = (process.node.host_mut(), process.files.service.clone());
         let shards = 0..host.map()?.placement.len() as ShardId;
-        let old_runs = host.runs_of_peers_that_speak(4);
         let end = |shard| Some((shard, host.read(shard, |it, _| it.files().log_end)?));
         let (ends, (done, mut result)) = (shards.filter_map(end).collect(), oneshot::channel());
-        let ask = async move { drop(done.send(service.homes_in_doubt(&ends, &old_runs).await)) };
+        let ask = async move { drop(done.send(service.homes_in_doubt(&ends).await)) };
         self.spawn_file_task(id, ask.boxed());
         self.poll_files(id);
         self.run_until(10_000, |_| !result.is_empty());

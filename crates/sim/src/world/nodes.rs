@@ -199,7 +199,7 @@ impl World {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
-                files_backed_up_from: Some(0),
+                are_files_backed_up: true,
                 wakeups: super::push::config(),
                 operator_key: operator_key(),
                 limits: self.setup.limits,

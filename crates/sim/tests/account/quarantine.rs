@@ -4,7 +4,7 @@ use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Event, Perso
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
 use lanternpost_store::Placed;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Answer, Call, FromNode, Request};
+use lanternpost_wire::{Call, Request};
 
 use crate::restores::restore;
 use crate::{ada_with, removal};
@@ -166,22 +166,6 @@ fn limit_a_group_goes_on_without_the_only_member_who_knows_of_a_lost_removal() {
 }
 
 #[test]
-fn devices_of_0_4_0_end_a_quarantine_by_syncing() {
-    let (mut world, [phone, laptop, _], _) = with_a_sleeper(6);
-    age(&mut world);
-    connect_once(&mut world, laptop);
-    assert!(!has_read(&mut world, phone, "after"), "it had no time to give anything back");
-    world.run_for(180_000);
-    assert!(has_read(&mut world, phone, "after"));
-
-    let (mut world, [ada, bob, ..]) = lose_a_members_removal(6);
-    age(&mut world);
-    [ada, bob].into_iter().for_each(|who| world.restart(who));
-    world.run_for(180_000);
-    world.say(bob, "club", "after");
-}
-
-#[test]
 fn a_device_whose_removal_trusted_disks_lack_gets_nothing() {
     trust_disks_that_lack_a_removal(false, World::roll_back_and_skip);
 }
@@ -278,7 +262,7 @@ fn known_issue_a_stranger_loses_a_name_that_its_owner_has_taken_back() {
 }
 
 #[test]
-fn status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch() {
+fn a_mere_sign_in_gives_no_removal_back_and_so_does_not_vouch() {
     let (mut world, [phone, stolen], _) = ada_with(8);
     let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
     world.crash(stolen);
@@ -288,30 +272,29 @@ fn status_of_0_4_0_gives_no_removal_back_and_so_does_not_vouch() {
     restore(&mut world, &backup);
     world.say(bob, "@ada", "secret");
     connect_once(&mut world, stolen);
-    run_status_of_0_4_0(&mut world, phone);
+    only_sign_in(&mut world, phone);
     world.restart(stolen);
     assert!(!has_read(&mut world, stolen, "secret"), "the thief is let in");
 }
 
 #[test]
-fn status_of_0_4_0_does_not_vouch_for_the_replaced_shares_of_an_unchanged_account() {
+fn a_mere_sign_in_does_not_vouch_for_the_replaced_shares_of_an_unchanged_account() {
     let (mut world, [phone], leaked) = ada_with(24);
     let backup = world.back_up();
     world.replace_shares(phone, &leaked).unwrap();
     world.crash(phone);
     restore(&mut world, &backup);
-    run_status_of_0_4_0(&mut world, phone);
+    only_sign_in(&mut world, phone);
     world.filter(|_, _| Verdict::Pass);
     let thief = world.recover(&leaked);
     assert!(world.replace_shares(thief, &leaked).is_err(), "the thief has the account");
 }
 
 /// Signs in, and gives nothing back.
-fn run_status_of_0_4_0(world: &mut World, who: Who) {
+fn only_sign_in(world: &mut World, who: Who) {
     world.filter(|_, frame| {
         let Frame::Up(Call { request, .. }) = frame else { return Verdict::Pass };
         match request {
-            Request::SignIn(it) => it.checks_in = None,
             Request::CheckIn(_)
             | Request::Resubmit(_)
             | Request::GiveBack(_)
@@ -322,15 +305,6 @@ fn run_status_of_0_4_0(world: &mut World, who: Who) {
     });
     connect_once(world, who);
     world.run_for(180_000);
-}
-
-#[test]
-fn the_only_device_of_0_4_0_of_an_unchanged_account_replaces_its_shares() {
-    let (mut world, [phone], shares) = ada_with(25);
-    let backup = world.back_up();
-    age(&mut world);
-    restore(&mut world, &backup);
-    world.replace_shares(phone, &shares).unwrap();
 }
 
 #[test]
@@ -462,33 +436,6 @@ fn a_recovery_by_replaced_shares_empties_no_account_after_a_second_restore() {
     assert!(world.call(ada, Command::Sync).is_ok(), "her device is out");
 }
 
-/// Has every device act as one of 0.4.0.
-fn age(world: &mut World) {
-    world.filter(|_, frame| {
-        match frame {
-            Frame::Up(Call { request: Request::SignIn(it), .. }) => it.checks_in = None,
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(it)), .. }, _) => {
-                it.attendance = None
-            }
-            _ => {}
-        }
-        Verdict::Pass
-    })
-}
-
-#[test]
-fn the_only_device_of_0_4_0_of_an_unchanged_account_links_another_without_a_wait() {
-    let (mut world, [phone], _) = ada_with(17);
-    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
-    age(&mut world);
-    restore(&mut world, &backup);
-    world.sync(phone);
-    world.run_for(180_000);
-    let laptop = world.link(&[phone]);
-    world.say(bob, "@ada", "after");
-    assert!(has_read(&mut world, laptop, "after"));
-}
-
 #[test]
 fn a_device_whose_link_was_lost_helps_to_end_a_quarantine_by_a_removal() {
     let (mut world, [laptop, broken], _) = ada_with(18);
@@ -500,20 +447,6 @@ fn a_device_whose_link_was_lost_helps_to_end_a_quarantine_by_a_removal() {
     [laptop, phone].into_iter().for_each(|who| _ = world.call(who, remove.clone()));
     world.run_for(10_000);
     assert!(is_saved(&mut world, laptop, "@bob", "after"));
-}
-
-#[test]
-fn an_admins_devices_of_0_4_0_that_stay_connected_end_their_groups_quarantine() {
-    let (mut world, [phone, _], _) = ada_with(19);
-    let [bob, cyd, dee] = ["bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
-    world.create_group(phone, "club", &["bob", "cyd", "dee"]);
-    world.say(bob, "club", "before");
-    [cyd, dee].into_iter().for_each(|who| world.stop(who));
-    let backup = world.back_up();
-    age(&mut world);
-    restore(&mut world, &backup);
-    world.run_for(360_000);
-    assert!(is_saved(&mut world, bob, "club", "after"));
 }
 
 #[test]

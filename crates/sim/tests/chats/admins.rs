@@ -823,11 +823,10 @@ fn an_only_device_gives_a_group_away_after_a_policy_from_before_the_upgrade() {
     world.change(&[ada], Command::SetPolicy { grant: Some(2), revoke: None });
     for node in world.node_ids() {
         world.kill_node(node);
-        world.install(node, 5);
+        world.install(node, lanternpost_wire::VERSION);
         world.start_node(node);
         world.run_for(10_000);
     }
-    assert!(world.activate(1, 5));
     world.run_for(5_000);
     for change in [add(chat, "eve"), appoint(chat, "eve"), demote(chat, "ada")] {
         world.chat(ada, change);

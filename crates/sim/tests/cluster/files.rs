@@ -353,58 +353,6 @@ fn pieces_that_vanish_under_a_running_node_are_missed_and_fetched_again() {
 }
 
 #[test]
-fn an_upgraded_node_may_stop_only_if_the_nodes_of_0_4_0_reach_their_files() {
-    for bucket in [None, Some(SharedBucket::default())] {
-        let mut world =
-            World::founded_by(4, 1, Setup { bucket: bucket.clone(), ..Setup::default() });
-        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-        world.say(ada, "@bob", "hello");
-        let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
-        let upload = world.new_upload(ada, chat, 3);
-        world.crash(ada);
-        save(&mut world, &upload);
-        world.install(1, 5);
-        restart_all(&mut world);
-        world.run_for(10_000);
-        assert_eq!(world.homes_in_doubt(1), Some(vec![]));
-        world.kill_node(2);
-        world.start_node(2);
-        world.run_for(10_000);
-        world.damage_pieces(2);
-        bucket.iter().for_each(|it| it.state().refused = [2].into());
-        assert_eq!(world.homes_in_doubt(1), Some(vec![2]));
-        bucket.iter().for_each(|it| it.state().refused.clear());
-        let is_mended = |_| {
-            world.run_for(1_000);
-            world.homes_in_doubt(1) == Some(vec![])
-        };
-        assert!((0..5).any(is_mended));
-    }
-}
-
-#[test]
-fn an_object_that_no_node_can_read_casts_no_doubt_on_the_nodes_of_0_4_0() {
-    let bucket = SharedBucket::default();
-    let setup = Setup { bucket: Some(bucket.clone()), ..Setup::default() };
-    let mut world = World::founded_by(4, 1, setup);
-    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    world.say(ada, "@bob", "hello");
-    let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
-    let upload = world.new_upload(ada, chat, 3);
-    world.crash(ada);
-    save(&mut world, &upload);
-    let names = bucket.state().objects.keys().copied().take(1).collect();
-    bucket.state().damaged = names;
-    world.install(1, 5);
-    restart_all(&mut world);
-    world.run_for(30_000);
-    bucket.state().refused = [2].into();
-    assert_eq!(world.homes_in_doubt(1), Some(vec![2]));
-    bucket.state().refused.clear();
-    assert_eq!(world.homes_in_doubt(1), Some(vec![]));
-}
-
-#[test]
 fn a_node_without_the_bucket_hands_its_pieces_to_homes_that_have_switched() {
     let (mut world, upload, _) = scene(Setup::default());
     save(&mut world, &upload);

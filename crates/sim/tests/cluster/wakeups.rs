@@ -719,11 +719,10 @@ fn a_friend_whom_only_a_device_removed_before_the_upgrade_wrote_to_wakes_after_a
     world.run_for(10_000);
     for node in world.node_ids() {
         world.kill_node(node);
-        world.install(node, 5);
+        world.install(node, lanternpost_wire::VERSION);
         world.start_node(node);
         world.run_for(3_000);
     }
-    assert!(world.activate(1, 5));
     world.run_for(3_000);
     world.subscribe(phone);
     let account = world.keys(bob).0;

@@ -129,8 +129,7 @@ impl Gateway {
         self.stats.calls += 1;
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
-        let is_of_0_4 = session.user.as_ref().is_none_or(|it| it.is_silent);
-        session.received.note_call(&call, is_of_0_4, cx.now_ms);
+        session.received.note_call(&call, cx.now_ms);
         if let Err(why) = self.within_limits(cx, conn, &call) {
             let failure = match why {
                 Outage::Overloaded => Failure::Unavailable {

@@ -3,9 +3,7 @@
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
-use lanternpost_wire::{
-    Answer, CheckIn, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome,
-};
+use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
 
 use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, Whose, kind};
 use crate::{
@@ -13,7 +11,7 @@ use crate::{
     gateway::{
         Checked, Context, Gateway,
         addresses::Addresses,
-        plan::{self, Step, StepResult, unexpected},
+        plan::{Step, StepResult, unexpected},
         router::Freshness,
         sessions::{Trust, User},
     },
@@ -34,7 +32,7 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 
 impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
-        let SignIn { account, key, nodes_version, background, checks_in, .. } = proof;
+        let SignIn { account, key, nodes_version, background, .. } = proof;
         let user = User {
             account,
             key,
@@ -45,8 +43,6 @@ impl Gateway {
             trust: Trust::Asking,
             quarantine: None,
             owes_check_in: false,
-            is_silent: checks_in != Some(true),
-            is_checked_in: false,
             is_overtaken: false,
             has_missed: false,
             epochs: Vec::new(),
@@ -89,11 +85,7 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
-                let owes_groups = welcome.attendance.as_ref().is_some_and(|it| it.owes_groups);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
-                if owes_groups {
-                    self.check_in_if_silent(cx, conn, CheckIn::Groups);
-                }
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);
                 self.charge_waiting_guest(cx, conn);
@@ -162,37 +154,6 @@ impl Gateway {
             now_ms: cx.cluster.date()?,
             uptime: cx.cluster.uptime(),
         })
-    }
-
-    /// Checks a device of 0.4.0 in, which for its account is done once for each sign-in.
-    pub(super) fn check_in_if_silent(&mut self, cx: &mut Context, conn: ConnId, subject: CheckIn) {
-        let user = self.sessions.user(conn).filter(|it| it.is_silent && it.is_holder());
-        let (Some(user), Ok(shards)) = (user, cx.cluster.shards()) else { return };
-        let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
-        let is_due = match subject {
-            CheckIn::Account => {
-                user.owes_check_in && !std::mem::replace(&mut user.is_checked_in, true)
-            }
-            CheckIn::Groups => user.takes_pushes(),
-        };
-        if is_due {
-            self.run_plan(cx, Owner::Nobody, plan::check_in(who, subject, true, shards));
-        }
-    }
-
-    /// With one fact, no call of a sync tells that a device of 0.4.0 has nothing to give back. Its
-    /// first change does, and may need that check-in at once.
-    pub(super) fn check_in_before_first_change(
-        &mut self,
-        cx: &mut Context,
-        conn: ConnId,
-        shards: u16,
-    ) {
-        let user = self.sessions.user(conn);
-        if let Some(user) = user.filter(|it| it.is_silent && it.owes_check_in && it.facts == 1) {
-            let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
-            self.run_plan(cx, Owner::Nobody, plan::check_in(who, CheckIn::Account, false, shards));
-        }
     }
 
     /// A quarantine may have ended, since time alone can end it.

@@ -24,13 +24,6 @@ enum Start {
     Journal(AccountId),
 }
 
-/// Whether a device of 0.4.0 that makes this call has offered the facts that a restore lost. It then
-/// asks for their secrets, back to the first. One that sends keeps running for long enough.
-fn stands_for_check_in(request: &Request, account: AccountId) -> bool {
-    request.append().is_some()
-        || matches!(request, Request::Secrets(all) if matches!(all[..], [_, .., last] if last.0 == account.0))
-}
-
 /// Whether an account in quarantine may not make this call. A leaving could give a group away for good.
 fn waits_out_quarantine(request: &Request) -> bool {
     *request == Request::CheckIn(CheckIn::Groups)
@@ -182,12 +175,6 @@ impl Gateway {
         hash: Hash,
         shards: u16,
     ) -> Result<Start, Failure> {
-        let silent = self.sessions.user(caller.conn).filter(|it| it.is_silent);
-        if silent.is_some_and(|it| stands_for_check_in(&request, it.account)) {
-            self.check_in_if_silent(cx, caller.conn, CheckIn::Account);
-        } else if matches!(request, Request::Submit(_)) {
-            self.check_in_before_first_change(cx, caller.conn, shards);
-        }
         let times = cx.cluster.times();
         let at_ms = cx.cluster.date()?;
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
@@ -239,14 +226,14 @@ impl Gateway {
             // A device that is barred or out may have voted, or removed itself.
             Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
             Request::CheckIn(subject @ CheckIn::Account) if holder => {
-                return Ok(Start::Plan(plan::check_in(who, subject, false, shards)));
+                return Ok(Start::Plan(plan::check_in(who, subject, shards)));
             }
             _ if !member => return Err(not_allowed(user.role)),
             request if asker.quarantine.is_some() && waits_out_quarantine(&request) => {
                 return Err(unavailable(Outage::AccountInQuarantine));
             }
             Request::CheckIn(subject) => {
-                return Ok(Start::Plan(plan::check_in(who, subject, false, shards)));
+                return Ok(Start::Plan(plan::check_in(who, subject, shards)));
             }
 
             Request::Append(append)
@@ -293,9 +280,7 @@ impl Gateway {
                     shard,
                     at_ms,
                     limit_bytes,
-                    is_backed_up: (self.config.files_backed_up_from)
-                        .is_some_and(|it| cx.cluster.active_version() >= it),
-                    has_holds: cx.cluster.active_version() >= lanternpost_store::FILE_HOLDS_VERSION,
+                    is_backed_up: self.config.are_files_backed_up,
                 };
                 return Ok(Start::Plan(call.plan(request)));
             }

@@ -43,7 +43,7 @@ fn serving() -> Serving {
     let host = Host::open(config, Default::default(), MemoryDisk::new().disk(), 0).unwrap();
     let receipt_key = Secret::from_bytes([7; 32]);
     let config = Config {
-        files_backed_up_from: Some(0),
+        are_files_backed_up: true,
         me: 1,
         invitation_key: None,
         receipt_key,
@@ -79,8 +79,6 @@ fn connect(
 ) {
     let user = User {
         quarantine: None,
-        is_silent: false,
-        is_checked_in: false,
         owes_check_in: false,
         account: ACCOUNT,
         key: DeviceId::default().key(),

@@ -64,9 +64,9 @@ pub(crate) fn end_sender_sessions(caller: Caller, before: u64) -> Planned {
 }
 
 /// S10. The account's own shard is told last, since it tells sign-ins whether anything is owed.
-pub(crate) fn check_in(caller: Caller, subject: CheckIn, is_silent: bool, shards: u16) -> Planned {
+pub(crate) fn check_in(caller: Caller, subject: CheckIn, shards: u16) -> Planned {
     let home = caller.account.shard(shards);
-    let tell = move |shard| Step::Do(Command::CheckIn { shard, caller, subject, is_silent });
+    let tell = move |shard| Step::Do(Command::CheckIn { shard, caller, subject, is_silent: false });
     if subject == CheckIn::Account {
         return tell(home).last();
     }

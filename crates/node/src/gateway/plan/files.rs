@@ -18,7 +18,7 @@ const BLOCK_BYTES: u64 = 4096;
 /// How long one call waits for a backup. It is well within a device's default time limit.
 const BACKUP_WAIT_MS: u64 = 4_000;
 
-/// `None` for a file that has never been whole, and from a node of version 4.
+/// `None` for a file that has never been whole.
 type Whole = Option<Box<Clearance>>;
 
 /// A member's call about a file of `chat`.
@@ -33,8 +33,6 @@ pub(crate) struct FileCall {
     pub limit_bytes: u64,
     /// Whether following backups copy files.
     pub is_backed_up: bool,
-    /// Whether the active version lets shards hold files.
-    pub has_holds: bool,
 }
 
 impl FileCall {
@@ -141,8 +139,7 @@ impl FileCall {
         hold: Option<Hold>,
         then: impl FnOnce() -> Planned + Send + 'static,
     ) -> Planned {
-        // A shard that holds a file has the version for it, even if this node has yet to hear so.
-        let differs = whole.filter(|it| it.hold != hold && (self.has_holds || it.hold.is_some()));
+        let differs = whole.filter(|it| it.hold != hold);
         let Some(position) = differs.map(|it| it.position) else { return then() };
         change(FileCommand::Hold { chat: self.chat, file, position, hold }).then(|_| then())
     }

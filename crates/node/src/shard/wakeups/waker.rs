@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Caller, WakeupList, WakeupQuery};
-use lanternpost_wire::{NodeId, Version};
+use lanternpost_wire::NodeId;
 
 use super::{
     now_ms,
@@ -37,8 +37,6 @@ const UNHEARD_MS: u64 = 2_000;
 /// How long a node keeps the accounts once it is no replica. A request to a push service takes less.
 const RETIRED_MS: u64 = 15_000;
 const FORGET_EVERY_MS: u64 = 60_000;
-/// Earlier nodes can't say who added an account to a group.
-const TELLS_WHO_ADDED: Version = 5;
 
 /// The start of each connected device's id, with its gateway.
 #[derive(Default)]
@@ -191,10 +189,10 @@ impl Waker {
         self.replicas.flush(cx, shard, &self.recipients);
         let is_retired = !replicas::of(cx, shard).contains(&cx.links.me);
         self.retired_ms = is_retired.then(|| self.retired_ms.unwrap_or(now_ms));
-        self.question(cx, shard, now_ms)
+        self.question(shard, now_ms)
     }
 
-    fn question(&mut self, cx: &Context, shard: ShardId, now_ms: u64) -> Option<Errand> {
+    fn question(&mut self, shard: ShardId, now_ms: u64) -> Option<Errand> {
         if !self.leads() || now_ms < self.next_question_ms || self.asked.is_some() {
             return None;
         }
@@ -213,7 +211,7 @@ impl Waker {
         }
         self.asked = Some((now_ms, accounts.iter().map(|it| it.0).collect()));
         let with_alerts = !self.has_read_alerts;
-        let added_by = (cx.host.active_version() >= TELLS_WHO_ADDED).then(Default::default);
+        let added_by = Some(Default::default());
         Some(Errand::WhomToWake(WakeupQuery { shard, accounts, with_alerts, added_by }, now_ms))
     }
 
