@@ -11,7 +11,7 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
-from rig import NODES, Home, Line, Rig
+from rig import NODES, Home, Line, Rig, wait_until
 
 FIXTURES = Path(__file__).resolve().parent.parent / "crates/cli/tests/released"
 PEOPLE = ["ada", "bob", "cy", "dee", "eve", "fay"]
@@ -23,6 +23,8 @@ class Story:
         self.rig = rig
         # 0.2.0 had no follower, bars, drafts or unsent texts.
         self.is_early = release == "0.2.0"
+        # 0.5.0 came to keep an undoing that awaits a removal, and to say what a follower saw.
+        self.is_late = [int(part) for part in release.split(".")] >= [0, 5]
         self.shares = {name: rig.join(name, "signup", name)["shares"] for name in PEOPLE}
         self.groups: dict[str, str] = {}
         self.count = 0
@@ -90,11 +92,26 @@ class Story:
         policy = home("cy").run("policy", "set", "--grant", "2", "--revoke", "2", codes=(0, 5))[-1]
         if policy["status"] == "pending":
             home("cy-2").run("proposal", "sign", policy["proposal"])
-        home("cy").run("device", "remove", "cy-3", codes=(5,))
+        if self.is_late:
+            self.store_more()
+        undo = ["--undo-hours", "1"] if self.is_late else []
+        home("cy").run("device", "remove", "cy-3", *undo, codes=(5,))
         if not self.is_early:
             for label in ["fay-2", "fay-3", "fay-4"]:
                 self.link("fay", label, "fay", "fay-2")
             home("fay").run("device", "remove", "fay-3", "fay-4", codes=(5,))
+
+    def store_more(self) -> None:
+        """A thief's setting, a file, a send under a key, and an account that was closed."""
+        home = self.rig.home
+        home("cy-3").run("sync")
+        home("cy-3").run("mute", self.groups["garden"])
+        path = self.rig.root / "seeds.txt"
+        path.write_text("marigold, sweet pea\n" * 500)
+        home("ada").run("send", self.groups["garden"], "--file", str(path), "the order")
+        home("ada").run("send", "@bob", "under a key", "--key", "first")
+        self.rig.join("gus", "signup", "gus")
+        self.rig.operate("account", "close", "gus", "--yes").check_returncode()
 
     def end_offline(self) -> None:
         if not self.is_early:
@@ -138,6 +155,13 @@ def write(program: Path, release: str, root: Path) -> None:
             rig.operate("backup", str(rig.backup)).check_returncode()
         else:
             rig.follow()
+        if story.is_late:
+            # The follower sees the cluster stop, and the copy does not.
+            copy = rig.operate("copy-backup", str(rig.backup), str(rig.cluster / "backup-cold"))
+            copy.check_returncode()
+            rig.kill(*NODES)
+            manifest = rig.backup / "backup.json"
+            wait_until("the follower sees the stop", lambda: "is_followed" in manifest.read_text())
         rig.kill(*rig.processes)
         story.end_offline()
         for node in NODES:

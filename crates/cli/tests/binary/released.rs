@@ -2,11 +2,12 @@
 //!
 //! An archive in `tests/released` holds three nodes' disks, a backup and the homes of six people, with what
 //! those homes showed. One node has it all in its state, one has half, and one has it in its log alone.
+//! From 0.5.0 on, the follower saw the cluster stop, and `backup-cold` is a copy from before that.
 //! `scripts/write_fixture.py` tells the story. The keys protect nothing else. Never replace an archive.
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,8 @@ use crate::{PROGRAM, shell, watch};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PEOPLE: [&str; 6] = ["ada", "bob", "cy", "dee", "eve", "fay"];
+/// The backup as the release left it, since the first is extended.
+const WHOLE: &str = "backup-whole";
 /// Fields that are worded or timed afresh.
 const NOT_STORED: [&str; 2] = ["advice", "wait_ms"];
 
@@ -47,7 +50,15 @@ impl Released {
         let guess = r#""dee", "added_by": null}, {"seq": 14, "name": "fay", "added_by": "ada"}"#;
         expected = expected.replace(guess, r#""dee", "added_by": null}"#);
         let expected = serde_json::from_str(&expected)?;
-        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
+        shell(Command::new("cp").arg("-a").arg(cluster.join("backup-0")).arg(cluster.join(WHOLE)))?;
+        // Disks that turn up on new machines wait for each follower that they have listed.
+        let follower = (release >= "0.5.0").then(|| follow(&cluster)).transpose()?;
+        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {});
+        if let Some(mut follower) = follower {
+            follower.kill()?;
+            follower.wait()?;
+        }
+        let stage = stage?;
         stage.cluster.wait_settled(PATIENCE)?;
         Ok(Self { stage, expected, _ports })
     }
@@ -183,6 +194,12 @@ impl Released {
     }
 }
 
+fn follow(cluster: &Path) -> Result<Child> {
+    let mut command = Command::new(PROGRAM);
+    command.args(["cluster", "--operator", "operator", "backup", "backup-0", "--follow"]);
+    Ok(command.current_dir(cluster).stdout(Stdio::null()).spawn()?)
+}
+
 /// Whether `now` has all that was shown `then`. It may have further fields.
 fn is_kept(then: &Value, now: &Value) -> bool {
     match (then, now) {
@@ -240,8 +257,11 @@ fn opens_whole(release: &str) -> Result<()> {
     Ok(())
 }
 
-fn restores_whole(release: &str) -> Result<()> {
+fn restores_whole(release: &str, backup: &str) -> Result<()> {
     let mut released = Released::open(release)?;
+    let cluster = &released.stage.cluster;
+    fs::remove_dir_all(cluster.backup_dir())?;
+    fs::rename(cluster.dir().join(backup), cluster.backup_dir())?;
     released.restore()?;
     // First, so that no home has given anything back.
     released.check_recovery("eve")?;
@@ -251,6 +271,10 @@ fn restores_whole(release: &str) -> Result<()> {
         released
             .check_views(&home, name, |command| ["chats", "history", "device"].contains(&command))
     })?;
+    // The quarantine of a restore waits for these.
+    for name in ["cy-2", "cy-3", "fay", "fay-2"].into_iter().filter(|_| release >= "0.5.0") {
+        released.home(name)?.run(&["status"])?;
+    }
     released.home("fay")?;
     let [old, new] = ["eve", "eve-new"].map(|name| released.stage.home(name).dir);
     fs::remove_dir_all(&old)?;
@@ -275,18 +299,33 @@ fn the_nodes_and_homes_of_0_4_0_open_whole() -> Result<()> {
 }
 
 #[test]
+fn the_nodes_and_homes_of_0_5_0_open_whole() -> Result<()> {
+    opens_whole("0.5.0")
+}
+
+#[test]
 fn a_backup_of_0_2_0_restores_whole() -> Result<()> {
-    restores_whole("0.2.0")
+    restores_whole("0.2.0", WHOLE)
 }
 
 #[test]
 fn a_backup_of_0_3_0_restores_whole() -> Result<()> {
-    restores_whole("0.3.0")
+    restores_whole("0.3.0", WHOLE)
 }
 
 #[test]
 fn a_backup_of_0_4_0_restores_whole() -> Result<()> {
-    restores_whole("0.4.0")
+    restores_whole("0.4.0", WHOLE)
+}
+
+#[test]
+fn a_backup_of_0_5_0_restores_whole() -> Result<()> {
+    restores_whole("0.5.0", WHOLE)
+}
+
+#[test]
+fn a_cold_backup_of_0_5_0_restores_whole() -> Result<()> {
+    restores_whole("0.5.0", "backup-cold")
 }
 
 #[test]
@@ -297,6 +336,47 @@ fn the_bars_and_unsent_texts_of_0_3_0_are_kept() -> Result<()> {
 #[test]
 fn the_bars_and_unsent_texts_of_0_4_0_are_kept() -> Result<()> {
     keeps_bars_and_unsent_texts("0.4.0")
+}
+
+#[test]
+fn the_bars_and_unsent_texts_of_0_5_0_are_kept() -> Result<()> {
+    keeps_bars_and_unsent_texts("0.5.0")
+}
+
+#[test]
+fn an_undoing_that_0_5_0_awaited_is_done_once_its_removal_is_confirmed() -> Result<()> {
+    let mut released = Released::open("0.5.0")?;
+    released.upgrade()?;
+    let (cy, second) = (released.home("cy")?, released.home("cy-2")?);
+    let is_muted = || -> Result<bool> {
+        Ok(second.run(&["chats"])?.done()?.lines.iter().any(|it| it["muted"] == true))
+    };
+    let listed = cy.run(&["proposal", "list"])?.done()?;
+    assert!(is_muted()?);
+    second.run(&["proposal", "sign", listed.field("proposal")?])?.done()?;
+    cy.run(&["sync"])?.done()?;
+    assert!(!is_muted()?);
+    Ok(())
+}
+
+#[test]
+fn a_file_a_key_and_a_closing_of_0_5_0_are_kept() -> Result<()> {
+    let mut released = Released::open("0.5.0")?;
+    released.upgrade()?;
+    let (ada, bob, garden) =
+        (released.home("ada")?, released.home("bob")?, released.group("garden"));
+    let history = bob.run(&["history", garden])?.done()?;
+    let sent = history.lines.iter().find(|it| it["text"] == "the order").context("no file")?;
+    let (id, path) = (sent["id"].as_str().context("no id")?, bob.dir.with_extension("txt"));
+    bob.run(&["download", garden, id, "--to", &path.to_string_lossy()])?.done()?;
+    assert_eq!(fs::read_to_string(path)?, "marigold, sweet pea\n".repeat(500));
+
+    ada.run(&["send", "@bob", "under a key", "--key", "first"])?.done()?;
+    let texts = bob.texts(&["history", "@ada"])?;
+    assert_eq!(texts.iter().filter(|it| *it == "under a key").count(), 1);
+
+    assert_ne!(released.home("gus")?.run(&["send", "@bob", "from a closed account"])?.code, 0);
+    Ok(())
 }
 
 fn keeps_bars_and_unsent_texts(release: &str) -> Result<()> {
