@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from old_story import Story
-from rig import NODES, Rig
+from rig import NODES, Rig, is_spoken_to, release_of
 
 STEPS_BEFORE, STEPS_LOST, STEPS_AFTER = 22, 4, 6
 REMOVED = 3
@@ -26,13 +26,14 @@ def living(story: Story) -> list[str]:
 
 
 def lose_some(story: Story) -> None:
-    """Restores a backup that lacks some messages and changes of members."""
+    """Restores a backup that lacks some messages, and some changes of members if those are facts."""
     story.rig.operate("backup", str(story.rig.backup)).check_returncode()
     story.told.append("backup")
     since = len(story.told)
     unpassed = [(message, dict(message.stale)) for message in story.messages]
+    has_facts = release_of(story.rig.program) >= (0, 4, 0)
     for _ in range(STEPS_LOST):
-        story.random.choice([story.say, story.change_group])()
+        story.random.choice([story.say, story.change_group if has_facts else story.say])()
     for message in story.messages:
         message.is_lost = message.changed_at > since
     # What was passed on to a returning member is lost too, and only a member gets it again.
@@ -99,8 +100,9 @@ def compare(story: Story) -> None:
                     assert text in texts, f"{device} shows {text} for {message}"
 
 
-def play(story: Story, new: Path, is_live: bool, is_restored: bool) -> None:
-    story.passes_changes_on = is_live
+def play(story: Story, new: Path, is_restored: bool) -> None:
+    is_live = is_spoken_to(story.rig.program)
+    story.passes_changes_on = release_of(story.rig.program) >= (0, 4, 0)
     story.play(STEPS_BEFORE)
     if is_restored:
         lose_some(story)
@@ -137,7 +139,7 @@ def holds(args: argparse.Namespace, seed: int) -> bool:
         rig.settle()
         story = Story(rig, seed)
         try:
-            play(story, args.new.resolve(), args.live, is_restored=seed % 3 == 0)
+            play(story, args.new.resolve(), is_restored=seed % 3 == 0)
         except (AssertionError, RuntimeError, TimeoutError) as failure:
             (root / "story.txt").write_text("\n".join(story.told) + "\n")
             print(f"{root}: {failure}", flush=True)
@@ -150,7 +152,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="a released program")
     parser.add_argument("new", type=Path)
-    parser.add_argument("--live", action="store_true", help="OLD's devices can use NEW's nodes")
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)

@@ -2,12 +2,14 @@
 """Upgrades a loaded cluster, its homes and its backup, with kills on the way.
 
 It exits 0 only if every message that was confirmed is still shown, once and in order, and is in
-a restore from the backup.
+a restore from the backup. A release whose protocol is still spoken is upgraded while it serves,
+is gone back to, and keeps some devices to the end. An earlier one is upgraded with a stop.
 """
 
 import argparse
 import json
 import random
+import re
 import subprocess
 import tempfile
 import threading
@@ -16,7 +18,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from rig import NODES, Home, Rig, wait_until
+from rig import ENV, NODES, Home, Rig, is_spoken_to, wait_until
 
 TALKERS = ["ada", "bob", "cy"]
 # One sleeps through it all, and one is removed from the group before the upgrade.
@@ -27,11 +29,12 @@ KILLS = 5
 
 
 class Upgrade:
-    def __init__(self, rig: Rig) -> None:
+    def __init__(self, rig: Rig, has_follower: bool) -> None:
         self.rig = rig
+        self.followers = ["backup"] if has_follower else []
         rig.start(*NODES)
         rig.settle()
-        rig.follow()
+        self.follow()
         people = [*TALKERS, SLEEPER, REMOVED]
         self.shares = {name: rig.join(name, "signup", name)["shares"] for name in people}
         others = [f"@{name}" for name in people[1:]]
@@ -40,6 +43,10 @@ class Upgrade:
         self.begun = dict.fromkeys(TALKERS, 0)
         self.saved: dict[str, list[int]] = {name: [] for name in TALKERS}
         self.failed: list[str] = []
+
+    def follow(self) -> None:
+        if self.followers:
+            self.rig.follow()
 
     def talk(self, name: str, sender: subprocess.Popen[str]) -> None:
         assert sender.stdin and sender.stdout
@@ -80,11 +87,11 @@ class Upgrade:
 
     def kill_each_in_turn(self) -> None:
         for node in NODES:
-            self.rig.kill(node, "backup")
+            self.rig.kill(node, *self.followers)
             self.await_more()
             self.rig.start(node)
             self.rig.settle()
-            self.rig.follow()
+            self.follow()
 
     def start_with_kills(self) -> None:
         """Each first start of the new program is killed at a random moment."""
@@ -99,7 +106,7 @@ class Upgrade:
                 process.communicate()
         rig.start(*NODES)
         rig.settle()
-        rig.follow()
+        self.follow()
 
     def replace(self, node: str, program: Path) -> None:
         self.rig.stop(node)
@@ -110,28 +117,44 @@ class Upgrade:
         self.await_more()
 
     def roll(self, old: Path, new: Path) -> None:
-        """Follows the manual while the cluster serves, with kills at each mix and one step back."""
-        rig = self.rig
+        """Follows the manual while the cluster serves, with kills at each mix, and goes back once."""
         for node in NODES:
             self.replace(node, new)
             self.kill_each_in_turn()
         for program in [new, old, new]:
-            rig.stop("backup")
-            rig.programs["backup"] = program
-            rig.follow()
-            self.replace("n1", program)
-        rig.programs["operator"] = new
-        rig.activate()
+            for node in NODES:
+                if self.rig.programs[node] != program:
+                    self.replace(node, program)
+            self.rig.stop(*self.followers)
+            self.rig.programs["backup"] = program
+            self.follow()
+        self.rig.programs["operator"] = new
+        self.rig.activate()
         self.kill_each_in_turn()
 
+    def use_old_device(self, old: Path) -> None:
+        """It changes its account and a group, and a new device takes both up."""
+        rig = self.rig
+        home = Home(old, rig.root / SLEEPER)
+        self.check_history(home)
+        code = rig.join("linked", "link", SLEEPER, "--no-wait")["code"]
+        home.run("device", "approve", code)
+        chat = home.run("group", "create", "later", "@ada", "@bob")[-1]["chat"]
+        home.run("group", "remove", chat, "@bob")
+        home.run("send", chat, "from the old program")
+        for name, reads in [("linked", True), ("ada", True), ("bob", False)]:
+            texts = [line["text"] for line in rig.home(name).run("history", chat)]
+            assert texts == ["from the old program"] * reads, (name, texts)
+        assert home.run("device", "remove", "linked")[-1]["status"] == "confirmed"
+        rig.home("linked").run("send", chat, "removed", codes=(3,))
+
     def check_refusals(self, old: Path) -> None:
-        self.rig.follow()
+        self.follow()
         self.rig.kill("n1")
-        node = ["node", "run", "--dir", str(self.rig.cluster / "n1")]
-        for args in [node, ["cluster", "verify", str(self.rig.backup)]]:
-            argv = [str(old), *args]
-            ran = subprocess.run(argv, capture_output=True, text=True, check=False, timeout=60)
-            assert ran.returncode == 1 and "upgrade" in ran.stderr, ran
+        commands = [["node", "run", "--dir", str(self.rig.cluster / "n1")]]
+        commands += [["cluster", "verify", str(self.rig.backup)] for _ in self.followers]
+        for args in commands:
+            check_refused(old, *args)
         self.rig.start("n1")
         self.rig.settle()
 
@@ -144,21 +167,34 @@ class Upgrade:
             assert not (lost := set(saved) - set(shown)), f"{home.folder.name} lacks {name} {lost}"
 
 
-def check(old: Path, new: Path, root: Path, is_live: bool) -> None:
+def check_refused(old: Path, *args: str) -> None:
+    argv = [str(old), *args]
+    ran = subprocess.run(argv, capture_output=True, text=True, check=False, timeout=60, env=ENV)
+    assert ran.returncode != 0 and re.search("upgrade|update", ran.stderr, re.IGNORECASE), ran
+
+
+def check(old: Path, new: Path, root: Path, has_follower: bool) -> None:
+    is_live = is_spoken_to(old)
     with closing(Rig(old, root, shards=8)) as rig:
         for node in NODES:
             rig.tune(node, flush_every_ms=1_000)
-        run = Upgrade(rig)
+        run = Upgrade(rig, has_follower)
         with run.load():
-            run.kill_each_in_turn()
             if is_live:
                 run.roll(old, new)
             else:
+                run.kill_each_in_turn()
                 rig.kill(*rig.processes)
         before = sum(map(len, run.saved.values()))
         rig.program = new
-        if not is_live:
+        if is_live:
+            run.use_old_device(old)
+        else:
             run.start_with_kills()
+            cluster = ["--cluster", str(rig.cluster / "cluster.json")]
+            home = ["--home", str(root / "refused")]
+            check_refused(old, *home, "signup", "refused", *cluster)
+            rig.activate()
         with run.load():
             run.kill_each_in_turn()
             run.check_refusals(old)
@@ -166,10 +202,11 @@ def check(old: Path, new: Path, root: Path, is_live: bool) -> None:
         for name in [*TALKERS, SLEEPER]:
             run.check_history(rig.home(name))
         assert not any("text" in line for line in rig.home(REMOVED).run("sync"))
-        rig.follow()
-        rig.restore()
-        rig.join("recovered", "recover", stdin="\n".join(run.shares["bob"]))
-        run.check_history(rig.home("recovered"))
+        if has_follower:
+            rig.follow()
+            rig.restore()
+            rig.join("recovered", "recover", stdin="\n".join(run.shares["bob"]))
+            run.check_history(rig.home("recovered"))
         after = sum(map(len, run.saved.values())) - before
         print(f"Nothing was lost of {before} messages before the upgrade, and {after} after it.")
 
@@ -178,7 +215,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="a released program")
     parser.add_argument("new", type=Path)
-    parser.add_argument("--live", action="store_true", help="upgrade while the cluster serves")
+    parser.add_argument("--no-follower", action="store_true", help="take no backup")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        check(args.old.resolve(), args.new.resolve(), Path(folder), args.live)
+        check(args.old.resolve(), args.new.resolve(), Path(folder), not args.no_follower)

@@ -16,7 +16,7 @@ from typing import Any
 
 Line = dict[str, Any]
 
-KEY = "ab" * 32
+ENV = {**os.environ, "LANTERNPOST_KEY": "ab" * 32}
 NODES = ["n1", "n2", "n3"]
 PATIENCE_S = 120
 
@@ -29,6 +29,16 @@ def wait_until(what: str, is_done: Callable[[], bool]) -> None:
         time.sleep(0.1)
 
 
+def release_of(program: Path) -> tuple[int, ...]:
+    release = subprocess.check_output([program, "--version"], text=True).split()[-1]
+    return tuple(map(int, release.split(".")))
+
+
+def is_spoken_to(program: Path) -> bool:
+    """Whether today's nodes still serve this release's nodes and devices."""
+    return release_of(program) >= (0, 5, 0)
+
+
 @dataclass
 class Home:
     program: Path
@@ -37,7 +47,7 @@ class Home:
     def spawn(self, *args: str) -> subprocess.Popen[str]:
         return subprocess.Popen(
             [self.program, "--home", self.folder, "--json", *args],
-            env={**os.environ, "LANTERNPOST_KEY": KEY},
+            env=ENV,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
