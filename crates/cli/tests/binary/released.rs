@@ -7,7 +7,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -51,14 +51,8 @@ impl Released {
         expected = expected.replace(guess, r#""dee", "added_by": null}"#);
         let expected = serde_json::from_str(&expected)?;
         shell(Command::new("cp").arg("-a").arg(cluster.join("backup-0")).arg(cluster.join(WHOLE)))?;
-        // Disks that turn up on new machines wait for each follower that they have listed.
-        let follower = (release >= "0.5.0").then(|| follow(&cluster)).transpose()?;
-        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {});
-        if let Some(mut follower) = follower {
-            follower.kill()?;
-            follower.wait()?;
-        }
-        let stage = stage?;
+        retire_follower(&cluster)?;
+        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
         stage.cluster.wait_settled(PATIENCE)?;
         Ok(Self { stage, expected, _ports })
     }
@@ -194,10 +188,16 @@ impl Released {
     }
 }
 
-fn follow(cluster: &Path) -> Result<Child> {
-    let mut command = Command::new(PROGRAM);
-    command.args(["cluster", "--operator", "operator", "backup", "backup-0", "--follow"]);
-    Ok(command.current_dir(cluster).stdout(Stdio::null()).spawn()?)
+/// Disks that turn up on new machines wait for each follower that they list, and this one's folder
+/// has moved. An even count in a node's note says that it is retired.
+fn retire_follower(cluster: &Path) -> Result<()> {
+    let notes = ["n1", "n2", "n3"].map(|node| cluster.join(node).join("followers.json"));
+    for note in notes.iter().filter(|it| it.exists()) {
+        let listed: Vec<(Value, u64)> = serde_json::from_slice(&fs::read(note)?)?;
+        let retired = Vec::from_iter(listed.iter().map(|(folder, count)| (folder, count + 1)));
+        fs::write(note, serde_json::to_vec(&retired)?)?;
+    }
+    Ok(())
 }
 
 /// Whether `now` has all that was shown `then`. It may have further fields.
@@ -265,16 +265,18 @@ fn restores_whole(release: &str, backup: &str) -> Result<()> {
     released.restore()?;
     // First, so that no home has given anything back.
     released.check_recovery("eve")?;
+    // A restore under version 5 begins a quarantine, which waits for these too.
+    if release >= "0.5.0" {
+        side_by_side(&["cy", "cy-2", "cy-3", "fay", "fay-2", "fay-3", "fay-4"], |name| {
+            released.home(name)?.run(&["sync"]).map(drop)
+        })?;
+    }
     side_by_side(&PEOPLE[..4], |name| {
         let home = released.home(name)?;
         home.run(&["sync"])?.done()?;
         released
             .check_views(&home, name, |command| ["chats", "history", "device"].contains(&command))
     })?;
-    // The quarantine of a restore waits for these.
-    for name in ["cy-2", "cy-3", "fay", "fay-2"].into_iter().filter(|_| release >= "0.5.0") {
-        released.home(name)?.run(&["status"])?;
-    }
     released.home("fay")?;
     let [old, new] = ["eve", "eve-new"].map(|name| released.stage.home(name).dir);
     fs::remove_dir_all(&old)?;
