@@ -1,6 +1,8 @@
 //! Stores an object, and then looks for a higher claim. Either the writer sees that claim, or the
 //! claimant sees the object.
 
+use std::ops::Range;
+
 use crate::{Chain, Claim, Halt, Op, Place, Reply, names};
 
 /// One write under a claim.
@@ -8,8 +10,8 @@ use crate::{Chain, Claim, Halt, Op, Place, Reply, names};
 pub struct Writing {
     chain: Chain,
     claim: Claim,
-    /// The number of a record that the ledger must first show.
-    last: Option<u64>,
+    /// The numbers of the records that the ledger must first show.
+    earlier: Range<u64>,
     put: Option<Op>,
 }
 
@@ -22,35 +24,35 @@ impl Writing {
 
     /// Makes any other PUT.
     pub fn of(chain: Chain, claim: Claim, put: Op) -> Self {
-        Self { chain, claim, last: None, put: Some(put) }
+        Self { chain, claim, earlier: 0..0, put: Some(put) }
     }
 
     /// Writes nothing, for a shard that is idle.
     pub fn poll(chain: Chain, claim: Claim) -> Self {
-        Self { chain, claim, last: None, put: None }
+        Self { chain, claim, earlier: 0..0, put: None }
     }
 
-    /// Has it first make sure of the record before `next`, since a ledger that has gone back must not
+    /// Has it first make sure of these `earlier` records, since a ledger that has gone back must not
     /// be filled again: it has forgotten claims too.
-    pub fn after(self, next: Place) -> Self {
-        Self { last: next.number.checked_sub(1), ..self }
+    pub fn after(self, earlier: Range<u64>) -> Self {
+        Self { earlier, ..self }
     }
 
     /// What it waits for.
     pub fn op(&self) -> Op {
-        if let Some(last) = self.last {
-            return self.chain.list_records(self.claim, last);
+        if !self.earlier.is_empty() {
+            return self.chain.list_records(self.claim, self.earlier.start);
         }
         self.put.clone().unwrap_or_else(|| self.chain.list_claims(Some(self.claim)))
     }
 
     /// Takes the answer to that, and says whether the write has ended, and counts.
     pub fn handle(&mut self, reply: &Reply) -> Result<bool, Halt> {
-        if let Some(last) = self.last {
-            let Some(mut names) = reply.names() else { return Ok(false) };
-            self.last = None;
-            let is_there = names.any(|it| names::parse_number(it) == Some(last));
-            return is_there.then_some(false).ok_or(Halt::Damaged);
+        if !self.earlier.is_empty() {
+            let Some(names) = reply.names() else { return Ok(false) };
+            let earlier = std::mem::take(&mut self.earlier);
+            let found = names.filter_map(names::parse_number).filter(|it| earlier.contains(it));
+            return (found.count() == earlier.count()).then_some(false).ok_or(Halt::Damaged);
         } else if self.put.is_some() {
             self.put.take_if(|_| *reply == Reply::Stored);
             return Ok(false);

@@ -118,6 +118,7 @@ struct Run {
     mode: Mode,
     /// It may begin with a restore and end with `trust-disk`. Each loses nothing, and leaves a gap in every log.
     new_eras: u64,
+    has_ledger: bool,
     world: World,
     people: Vec<Person>,
     actors: BTreeMap<Who, Actor>,
@@ -169,6 +170,7 @@ impl Run {
         Self {
             mode,
             new_eras: (seed % 8 == 7).into(),
+            has_ledger: std::env::var_os("LEDGER").is_some(),
             world: World::with(rng.random(), setup),
             people: Vec::new(),
             actors: BTreeMap::new(),
@@ -193,6 +195,10 @@ impl Run {
     }
 
     fn play(mut self) -> Checked<Passed> {
+        if self.has_ledger {
+            self.mark("the cluster had a ledger");
+            self.world.use_bucket_ledger();
+        }
         self.watch_wire();
         self.world.check_current(true);
         self.introduce_people();

@@ -20,8 +20,8 @@ use crate::shard::Context;
 
 /// How often an idle shard looks at its claims even if no other has found anything.
 const IDLE_MS: u64 = 60_000;
-/// After this long without a write, the ledger must show that it still has the last record.
-const TRUST_MS: u64 = 1_000;
+/// How often the ledger must show that it still has the latest records.
+const AUDIT_MS: u64 = 1_000;
 /// The pause before a ledger that is damaged or dead is looked at again.
 const TROUBLE_MS: u64 = 2_000;
 /// The longest pause after another claim has come first.
@@ -48,8 +48,10 @@ pub(super) struct Keeper {
     pause_until_ms: u64,
     /// What is wrong with the ledger, and may yet be mended.
     pub trouble: Option<Halt>,
-    /// When the ledger last showed that it has all that was written, and no higher claim.
+    /// When a write or a poll last counted, unless the ledger has been down since.
     checked_ms: Option<u64>,
+    /// When the ledger last showed that it has the latest records, and how many had been applied then.
+    audited: Option<(u64, u64)>,
     alarms: u64,
     has_raised_alarm: bool,
 }
@@ -61,8 +63,8 @@ enum Task {
     Open(Box<Opening>),
     /// The records from this place on, if any, are yet to be installed.
     Replay(Opened, Option<Place>),
-    /// With what is logged once the write counts.
-    Write(Writing, Option<Command>),
+    /// With what is logged once the write counts, and what has been audited then.
+    Write(Writing, Option<Command>, Option<(u64, u64)>),
 }
 
 /// The shard, as of this turn.
@@ -270,16 +272,17 @@ impl Keeper {
                     return Ok(Next::Log(steps.into_iter().map(|step| it.step(step)).collect()));
                 }
             }
-            Task::Write(writing, then) => {
+            Task::Write(writing, then, audited) => {
                 let Some(reply) = self.line.ask(cx, to, || writing.op()) else {
                     return Ok(Next::Wait);
                 };
-                let (counts, then) = (writing.handle(&reply), then.clone());
+                let (counts, then, audited) = (writing.handle(&reply), then.clone(), *audited);
                 if counts != Ok(false) {
                     self.task = Task::None;
                 }
                 if counts? {
-                    (self.checked_ms, self.trouble) = (Some(cx.now_ms), None);
+                    (self.checked_ms, self.audited, self.trouble) =
+                        (Some(cx.now_ms), audited, None);
                     return Ok(then.map_or(Next::GoOn, Next::log));
                 }
             }
@@ -319,7 +322,15 @@ impl Keeper {
             return None;
         };
         self.alarms = alarms;
-        Some(Task::Write(if age_ms < TRUST_MS { writing } else { writing.after(next) }, then))
+        Some(match self.audited {
+            Some((at_ms, _)) if cx.now_ms < at_ms + AUDIT_MS => {
+                Task::Write(writing, then, self.audited)
+            }
+            last => {
+                let first = last.map_or(next.number, |(_, count)| count).saturating_sub(1);
+                Task::Write(writing.after(first..next.number), then, Some((cx.now_ms, next.number)))
+            }
+        })
     }
 }
 
