@@ -70,11 +70,13 @@ pub enum Mode {
     /// Accounts and groups change while the ledger is unreliable. Then all nodes are destroyed or put
     /// back, and the cluster recovers while every honest device is off.
     Disasters,
+    /// The same as `cluster`, with a ledger whose requests are late, repeated and lost.
+    Ledger,
 }
 
 impl Mode {
     fn has_node_faults(self) -> bool {
-        matches!(self, Self::Cluster | Self::Upgrades | Self::Files)
+        matches!(self, Self::Cluster | Self::Upgrades | Self::Files | Self::Ledger)
     }
 }
 
@@ -118,7 +120,6 @@ struct Run {
     mode: Mode,
     /// It may begin with a restore and end with `trust-disk`. Each loses nothing, and leaves a gap in every log.
     new_eras: u64,
-    has_ledger: bool,
     world: World,
     people: Vec<Person>,
     actors: BTreeMap<Who, Actor>,
@@ -141,7 +142,7 @@ impl Run {
     fn new(mode: Mode, seed: u64) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed ^ (mode as u64) << 60);
         let nodes = match mode {
-            Mode::Cluster | Mode::Upgrades | Mode::Files => rng.random_range(3..=5),
+            _ if mode.has_node_faults() => rng.random_range(3..=5),
             Mode::Slow => rng.random_range(3..=9),
             _ => [1, 1, 1, 3][rng.random_range(0..4)],
         };
@@ -170,7 +171,6 @@ impl Run {
         Self {
             mode,
             new_eras: (seed % 8 == 7).into(),
-            has_ledger: std::env::var_os("LEDGER").is_some(),
             world: World::with(rng.random(), setup),
             people: Vec::new(),
             actors: BTreeMap::new(),
@@ -195,8 +195,7 @@ impl Run {
     }
 
     fn play(mut self) -> Checked<Passed> {
-        if self.has_ledger {
-            self.mark("the cluster had a ledger");
+        if self.mode == Mode::Ledger {
             self.world.use_bucket_ledger();
         }
         self.watch_wire();

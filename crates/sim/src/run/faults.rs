@@ -21,6 +21,11 @@ impl Run {
         self.world.weather =
             Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken, torn };
         self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
+        if self.mode == super::Mode::Ledger {
+            let [late, failed, repeated] =
+                [0.3, 0.2, 0.3].map(|most| most * self.pick_of(&[0.0, 0.3, 1.0]));
+            self.world.ledger_weather = crate::LedgerWeather { late, failed, repeated, late_ms };
+        }
         if self.mode.has_node_faults() {
             let id = self.pick_of(&[1, 2, 3]);
             self.fragile = Some((id, self.world.disk(id).copy()));
@@ -267,6 +272,7 @@ impl Run {
     pub(super) fn mend(&mut self) -> u64 {
         self.world.note(format_args!("* all is mended"));
         (self.world.weather, self.world.timeout_ms) = (Weather::default(), 10_000);
+        self.world.ledger_weather = Default::default();
         self.world.heal();
         self.world.end_twins();
         let lost_power = self.marks.keys().any(|mark| mark.ends_with("node lost power"));
