@@ -311,9 +311,11 @@ impl From<&Error> for Outcome {
             | Error::Restricted(_)
             | Error::Quarantined
             | Error::Unavailable(_) => Self::Refused,
-            Error::Unreachable | Error::NotCurrent | Error::Held | Error::Unconfirmed => {
-                Self::Unconfirmed
-            }
+            Error::Unreachable
+            | Error::NotCurrent
+            | Error::Held
+            | Error::Unconfirmed
+            | Error::Unwritten { .. } => Self::Unconfirmed,
             _ => Self::Failed,
         }
     }

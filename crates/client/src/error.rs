@@ -122,6 +122,16 @@ pub enum Error {
         /// Whether that message is known to be saved.
         is_saved: bool,
     },
+    /// The change waits for the cluster's ledger, and may still take effect.
+    #[error("{}", if *has_barred {
+        "barred, not yet confirmed: those whom this removes get no new messages, and the removal waits for the cluster's ledger. This device finishes it once that is back, so keep it connected or sync later, and tell the cluster's operator"
+    } else {
+        "the change waits for the cluster's ledger, and may take effect once that is back; messages still work. Check again later, or tell the cluster's operator"
+    })]
+    Unwritten {
+        /// Whether it removes devices or members, and all of them are barred meanwhile.
+        has_barred: bool,
+    },
 }
 
 impl Error {
@@ -135,6 +145,7 @@ impl Error {
                 | Unreachable
                 | NotCurrent
                 | Unconfirmed
+                | Unwritten { .. }
                 | HomeInUse(_)
                 | Disk { .. }
         )
@@ -144,6 +155,11 @@ impl Error {
     /// device that declines this one's removal.
     pub fn may_end(&self) -> bool {
         self.is_passing() || matches!(self, Self::Restricted(_) | Self::Barred { .. })
+    }
+
+    /// Whether a change may have taken effect, or yet may.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Unconfirmed | Self::Unwritten { .. })
     }
 
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {

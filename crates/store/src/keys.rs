@@ -192,6 +192,10 @@ spaces! {
     Replayed = 206, No;
     /// Group: the members that its prepared changes put out, and that are barred meanwhile.
     Expelled = 207, No;
+    /// Account: an era. It is closed, and no fact is prepared that takes it out of its groups here.
+    Unseating = 208, No;
+    /// Nothing: where the running time began in the last era that opened with a whole ledger.
+    WholeEra = 209, No;
     /// Nothing: which ledger the shard follows, and whether it serves.
     Gate = 220, No;
 }

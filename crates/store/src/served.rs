@@ -129,6 +129,16 @@ impl Served {
         served
     }
 
+    /// Notes that `era` has lost no change, since a whole ledger has been replayed for it.
+    pub fn note_whole_era(era: u64, kv: &mut Kv) {
+        Space::WholeEra.key().put(kv, &lanternpost_wire::restored_ms(era));
+    }
+
+    /// Whether the last restore before `times` may have lost changes, which devices then give back (S8).
+    pub fn may_lack_changes(times: Times, kv: &Kv) -> bool {
+        times.restored_ms != 0 && Space::WholeEra.key().get(kv) != Some(times.restored_ms)
+    }
+
     /// Stores the watch as it has [`advanced`](Watch::advanced).
     pub fn note(old: Watch, cluster: Times, until_ms: u64, rules: Rules, kv: &mut Kv) -> Watch {
         let mut earlier = Self::load(kv).earlier;

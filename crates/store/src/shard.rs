@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, CheckIn, Denial, ERA_SHIFT, LogHash, Version};
+use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed, Stage};
@@ -126,6 +126,11 @@ impl Machine for Shard {
             }
             Command::Gate { step, .. } => {
                 self.take_gate_step(step, kv);
+                Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), self.unseat_closed(kv)))
+            }
+            Command::Close { closures, era, .. } if self.is_closed() => {
+                let closed = Vec::from_iter(closures.iter().filter_map(|it| it.apply(kv)));
+                closed.iter().for_each(|it| self.unseat_later(it.account, era, kv));
                 Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), None))
             }
             command if self.is_closed() => match command.passes_gate() {
@@ -452,6 +457,7 @@ impl Shard {
                     rules,
                     is_vouched_for: false,
                     has_unseen_facts,
+                    may_lack_changes: Served::may_lack_changes(times, kv),
                 };
                 let result = match self.roll_call {
                     Some(call) => {
@@ -666,8 +672,12 @@ impl Shard {
     /// A restore runs this before the shard's index is of the new `era`.
     fn close(&mut self, closures: &[Closure], era: u64, kv: &mut Kv) -> Option<Change> {
         let closed: Vec<_> = closures.iter().filter_map(|it| it.apply(kv)).collect();
+        self.unseat(&closed, era, kv)
+    }
+
+    fn unseat(&mut self, closed: &[Closing], era: u64, kv: &mut Kv) -> Option<Change> {
         let at_ms = closed.iter().map(|it| it.number).max()?;
-        let markers = self.chats.unseat(&closed, self.occasion(era, at_ms), kv);
+        let markers = self.chats.unseat(closed, self.occasion(era, at_ms), kv);
         let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());
         Some(Change::Several(own.map(Change::Closed).chain(markers).collect()))
     }

@@ -37,7 +37,7 @@ pub enum Failure {
     /// It, or a change that it follows, waits for the cluster's ledger, and may yet take effect. Earlier
     /// versions read this as `Unknown`.
     #[error(
-        "the change waits for the cluster's ledger, and takes effect once that is back; check again later, or tell its operator"
+        "the change waits for the cluster's ledger, and may take effect once that is back; check again later, or tell its operator"
     )]
     #[n(200)]
     Unwritten(#[n(0)] Barred),

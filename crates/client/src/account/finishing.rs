@@ -5,16 +5,18 @@ use std::sync::Arc;
 use lanternpost_identity::{Change, Invalid, Proposal};
 use lanternpost_wire::{Act, Ballot, Pending};
 
-use super::change::{all_waiting, is_declining, make};
+use super::change::{all_waiting, is_declining, make, remove};
 use super::code::Note;
-use super::flow::{Env, Flow, after, synced, when_if_soon};
+use super::flow::{Env, Flow, after, after_trying, done, synced, synced_facts, when_if_soon};
 use super::held_ballots::crowded_out;
-use super::{ballots, held_ballots};
-use crate::Ctx;
+use super::{ballots, held_ballots, unwritten};
 use crate::ctx::Kept;
+use crate::{Ctx, Error, Reply};
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
 const RECHECK_MS: u64 = 3_600_000;
+/// How often a removal that waits for the ledger is asked for again.
+const REPEAT_MS: u64 = 2_000;
 
 type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
 
@@ -23,7 +25,45 @@ pub(super) fn finish_all(
     env: &mut Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    finish_untried(env, Vec::new(), Box::new(then))
+    repeat_unwritten(env, Box::new(|env| finish_untried(env, Vec::new(), Box::new(then))))
+}
+
+/// Asks again for the removals that were waiting for the ledger, which a recovery may have dropped.
+fn repeat_unwritten(env: &mut Env<'_>, then: Then) -> Flow {
+    if unwritten::load(env.cx).is_empty() || env.cx.session_state.out {
+        return then(env);
+    }
+    let is_free = |env: &Env<'_>| Arc::strong_count(&env.own.finishing) == 1;
+    if !is_free(env) {
+        return when_if_soon(is_free, |env| repeat_unwritten(env, then));
+    }
+    let (turn, asked) = (env.own.finishing.clone(), unwritten::load(env.cx));
+    let repeat = |_: &mut Env<'_>| {
+        ballots::fetch(|_, pending| {
+            synced_facts(move |env| {
+                let (journal, mut left) = (env.journal()?, Vec::from_iter(unwritten::load(env.cx)));
+                left.retain(|it| {
+                    journal.is_member(*it) && !ballots::has_voted(env, &pending, &[*it])
+                });
+                if left.is_empty() { done(Reply::Done) } else { remove(left) }
+            })
+        })
+    };
+    after_trying(repeat, move |env, error| {
+        drop(turn);
+        if error.as_ref().is_some_and(Error::may_end) {
+            env.own.due.waiting_ms = Some(env.cx.now_ms + REPEAT_MS);
+            return then(env);
+        }
+        if let Some(why) = error {
+            warn(
+                env.cx,
+                format!("a removal that waited for the cluster's ledger has failed: {why}"),
+            );
+        }
+        unwritten::forget(env.cx, asked);
+        then(env)
+    })
 }
 
 fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow {

@@ -8,10 +8,10 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
-use lanternpost_wire::{Act, Answer, Denial, Failure, Request};
+use lanternpost_wire::{Act, Answer, Denial, Failure, Outage, Request};
 
-use super::ChatsState;
 use super::own::{Own, Purpose};
+use super::{ChatsState, unwritten};
 use crate::calls::AccountTag;
 use crate::ctx::{self, backoff_ms};
 use crate::{Ctx, Error, Lost, Reply};
@@ -36,8 +36,8 @@ pub(super) enum Step {
     /// With a patience, it goes on after that long or at its deadline in any case.
     When(Condition, Option<u64>, Then<()>),
     Resolve(String, Then<AccountId>),
-    /// Runs the first flow to its end, drops its result, and goes on with the second.
-    Both(Then<()>, Then<()>),
+    /// Runs the first flow to its end, and goes on with the second. The first does not wait for a ledger.
+    Both(Then<()>, Then<Option<Error>>),
 }
 
 /// What a flow works with.
@@ -59,7 +59,9 @@ pub(super) struct Running {
     pub(super) removes: BTreeSet<DeviceId>,
     wait: Option<Wait>,
     /// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
-    rest: Option<(Then<()>, Result<Reply, Error>)>,
+    rest: Option<(Then<Option<Error>>, Result<Reply, Error>)>,
+    /// Set if the cluster's ledger has held up the call in hand.
+    obstacle: Option<Error>,
 }
 
 enum Wait {
@@ -174,7 +176,15 @@ pub(super) fn after(
     first: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    Ok(Step::Both(plain(first), plain(then)))
+    after_trying(first, |env, _| then(env))
+}
+
+/// As [`after`], and hands on the error with which `first` has ended.
+pub(super) fn after_trying(
+    first: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>, Option<Error>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Both(plain(first), Box::new(then)))
 }
 
 /// The error for an answer of the wrong kind.
@@ -232,6 +242,7 @@ impl Running {
             removes: BTreeSet::new(),
             wait: None,
             rest: None,
+            obstacle: None,
         }
     }
 
@@ -266,7 +277,14 @@ impl Running {
                     self.has_acted = true;
                     self.removes.extend(call.removes().into_iter().filter(|_| self.rest.is_none()));
                 }
-                call.answered(env, answer)
+                let obstacle = call.obstacle(env, &answer);
+                if obstacle.is_some() || !matches!(answer, Err(Lost::Link | Lost::NotSent)) {
+                    self.obstacle.clone_from(&obstacle);
+                }
+                match obstacle.filter(|_| self.rest.is_some()) {
+                    Some(obstacle) => Next::SenderSession(Err(obstacle)),
+                    None => call.answered(env, answer),
+                }
             }
             (Wake::Answer(answer), Some(Wait::Answers(count, mut answers, then))) => {
                 answers.push(answer);
@@ -283,11 +301,12 @@ impl Running {
                     self.rest = Some((then, env.at_deadline.clone()));
                     Next::SenderSession(first(env, ()))
                 }
-                Next::SenderSession(Ok(Step::Done(_)) | Err(_))
+                Next::SenderSession(end @ (Ok(Step::Done(_)) | Err(_)))
                     if let Some((then, at_deadline)) = self.rest.take() =>
                 {
                     (*env.at_deadline, self.has_acted) = (at_deadline, false);
-                    Next::SenderSession(then(env, ()))
+                    self.obstacle = None;
+                    Next::SenderSession(then(env, end.err()))
                 }
                 Next::SenderSession(Err(error)) => return Some(Err(error)),
                 Next::SenderSession(Ok(step)) => match Wait::begin(env, step) {
@@ -319,6 +338,12 @@ impl Running {
             self.removes.extend(call.removes());
         }
         Some(match &*env.at_deadline {
+            Err(Error::Unreachable | Error::Unconfirmed)
+                if let Some(why) = self.obstacle.take() =>
+            {
+                let is_in_doubt = (self.has_acted || is_acting) && !why.is_unconfirmed();
+                Err(if is_in_doubt { Error::Unwritten { has_barred: false } } else { why })
+            }
             Err(Error::Unreachable) if self.has_acted || is_acting => Err(Error::Unconfirmed),
             Err(Error::Unreachable) if env.cx.member().is_none() => {
                 Err(env.cx.shut_out().unwrap_or(Error::Unreachable))
@@ -421,6 +446,19 @@ impl Call {
                 self.failures += 1;
                 Next::Wait(Wait::Call(self))
             }
+        }
+    }
+
+    /// Why the call has to wait, if that is for the ledger. A removal is noted then, to be repeated.
+    fn obstacle(&self, env: &mut Env<'_>, answer: &Result<Answer, Lost>) -> Option<Error> {
+        match answer {
+            Err(Lost::Failed(Failure::Unwritten(barred))) => {
+                Some(unwritten::note(env, self.removes(), &barred.devices))
+            }
+            Err(Lost::Failed(Failure::Unavailable { why: why @ Outage::LedgerDown, .. })) => {
+                Some(Error::Unavailable(why.to_string()))
+            }
+            _ => None,
         }
     }
 

@@ -33,6 +33,7 @@ mod submit;
 mod syncing;
 mod takeover;
 mod unanswered;
+mod unwritten;
 mod upkeep;
 mod v3_votes;
 
@@ -406,6 +407,9 @@ impl Account {
             Purpose::Command(command) => {
                 if matches!(result, Err(Error::Unconfirmed)) && !flow.removes.is_empty() {
                     ballots::note_unanswered(cx, &mut self.own, &flow.removes);
+                }
+                if !flow.removes.is_empty() && !unwritten::load(cx).is_empty() {
+                    self.own.due.waiting_ms = Some(cx.now_ms);
                 }
                 cx.reply(command, result);
             }

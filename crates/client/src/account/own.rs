@@ -103,6 +103,8 @@ pub(super) struct Own {
     pub(super) spared: Vec<DeviceId>,
     /// The approved devices of which the user has been told that they found no place.
     pub(super) crowded_out: BTreeSet<DeviceId>,
+    /// The devices of which the user has been told that they are barred, and not yet out.
+    pub(super) barred_early: BTreeSet<DeviceId>,
     /// Whether the cluster has many facts that are yet to be fetched.
     pub(super) is_far_behind: bool,
     /// Whether the account has declined to add this device.
@@ -162,6 +164,7 @@ impl Own {
             reviews_ballots: false,
             spared: Vec::new(),
             crowded_out: BTreeSet::new(),
+            barred_early: BTreeSet::new(),
             is_far_behind: false,
             declined: false,
             announced: Vec::new(),
@@ -520,6 +523,9 @@ impl Own {
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
         self.due.vote_ms = self.due.vote_ms.and(Some(0));
         self.waiting = may_wait;
+        if !super::unwritten::load(cx).is_empty() {
+            self.due.waiting_ms = Some(0);
+        }
         self.due.refetch = !losses::lacking(cx).is_empty();
         self.note_unfetched(welcome.facts.saturating_sub(cx.fact_cursor(account)));
         Self::take_role(cx, welcome.role);

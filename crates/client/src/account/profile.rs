@@ -152,7 +152,7 @@ impl Profile {
 
     pub(super) fn end_trial(&mut self, cx: &mut Ctx, ended: CommandId, error: Option<&Error>) {
         if let Some(before) = self.fallback.take_if(|_| self.enrolling == Some(ended))
-            && error.is_some_and(|it| *it != Error::Unconfirmed)
+            && error.is_some_and(|it| !it.is_unconfirmed())
         {
             cx.session.hang_up();
             self.set_cluster(cx, before);

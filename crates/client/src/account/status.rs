@@ -27,6 +27,8 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         removed: cx.session_state.out,
         removed_by: env.own.removed_by(cx),
         barred_by: cx.session_state.barred_by,
-        removing: env.own.removals == Removals::Unconfirmed && !cx.session_state.out,
+        removing: (env.own.removals == Removals::Unconfirmed
+            || !super::unwritten::load(cx).is_empty())
+            && !cx.session_state.out,
     })
 }

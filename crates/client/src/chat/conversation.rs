@@ -28,6 +28,7 @@ use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
 use crate::chat::sending::settle::Unsettled;
+use crate::chat::sending::unwritten::Unwritten;
 use crate::chat::sending::{SavedJob, Sender, Wish};
 use crate::chat::shared::{Mail, Shared};
 use crate::chat::wait::Waiter;
@@ -35,7 +36,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 10] = [
+pub const UNFINISHED_WORK: [Table; 11] = [
+    Table::UnwrittenDepartures,
     Table::OwedRecords,
     Table::Upsets,
     Table::LostChanges,
@@ -65,6 +67,7 @@ pub struct Conversation {
     pub outbox: Option<Box<Outbox>>,
     pub additions: Additions,
     pub unsettled: Unsettled,
+    pub unwritten: Unwritten,
     id_search: Option<Box<IdSearch>>,
 
     pub repair: Repair,
@@ -103,6 +106,7 @@ impl Conversation {
             outbox: None,
             additions: Additions::default(),
             unsettled: Unsettled::default(),
+            unwritten: Unwritten::default(),
             id_search: None,
             repair: Repair::load(db, chat),
             alarm: Alarm::default(),
@@ -113,6 +117,7 @@ impl Conversation {
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.holds.resume(&cx.db, self.chat);
         self.unsettled.resume(&cx.db, self.chat);
+        self.unwritten.resume(&cx.db, self.chat);
         self.repair.keys.resume(cx);
         self.members.resume(cx);
         if self.members.exchange.wants_key {
@@ -150,6 +155,7 @@ impl Conversation {
             outbox: self.outbox.get_or_insert_default(),
             additions: &mut self.additions,
             unsettled: &mut self.unsettled,
+            unwritten: &mut self.unwritten,
             id_search: &mut self.id_search,
             log: &mut self.log,
             members: &mut self.members,
@@ -526,6 +532,9 @@ impl Conversation {
         let (me, over) = (cx.me().account, self.members.roster.generation);
         if std::mem::take(&mut self.members.exchange.wants_chain_ends) {
             self.sender(around).repeat_chain_ends(cx);
+        }
+        if self.unwritten.due_ms.is_some_and(|due_ms| self.alarm.is_due(cx, due_ms)) {
+            self.sender(around).repeat_departure(cx);
         }
         if self.members.must_leave_again(&cx.db, &self.log) {
             self.sender(around).add_chore(cx, Task::Change(Wish::Leave));

@@ -23,11 +23,15 @@ pub(crate) enum Lost {
     Failed(Failure),
 }
 
+/// A change that waits for the ledger is asked after this often.
+const UNWRITTEN_RETRY_MS: u64 = 500;
+
 impl Lost {
     /// How long the node asked the device to wait.
     pub(crate) fn retry_ms(&self) -> u64 {
         match self {
             Self::Failed(Failure::Unavailable { retry_ms, .. }) => (*retry_ms).into(),
+            Self::Failed(Failure::Unwritten(_)) => UNWRITTEN_RETRY_MS,
             _ => 0,
         }
     }

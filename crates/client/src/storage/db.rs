@@ -102,6 +102,8 @@ pub(crate) enum Table {
     Votes = 29,
     /// One row or none: the targets of removals that ended as unconfirmed.
     Unanswered = 207,
+    /// One row or none: the targets of removals that wait for the cluster's ledger.
+    UnwrittenRemovals = 225,
     /// One row: the latest ballot of each of the account's devices, with its receipt.
     Ballots = 170,
     /// One row: the words with which links were lately given up.
@@ -132,6 +134,7 @@ impl Table {
                 | Self::Declines
                 | Self::Votes
                 | Self::Unanswered
+                | Self::UnwrittenRemovals
                 | Self::Ballots
                 | Self::GivenUp
                 | Self::Subscribed

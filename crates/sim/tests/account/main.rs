@@ -10,6 +10,7 @@ mod interruptions;
 mod joining;
 mod late_facts;
 mod late_votes;
+mod ledger;
 mod lost_facts;
 mod lost_link_delays;
 mod lost_links;

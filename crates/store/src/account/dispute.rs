@@ -114,6 +114,15 @@ impl Dispute {
         self.await_lost_facts(holders, restored_ms);
     }
 
+    /// A recovery has lost nothing, but no one can tell how much of each wait had passed.
+    pub fn restart_waits(&mut self, restored_ms: u64) {
+        self.restored_ms = restored_ms;
+        self.bars().for_each(|bar| bar.since_ms = restored_ms);
+        if self.until_ms > 0 {
+            self.until_ms = restored_ms + REMOVAL_WAIT_MS;
+        }
+    }
+
     pub fn advance(&mut self, now_ms: u64) {
         self.close_if_over(now_ms);
         // The count goes back if all nodes stop before they have saved it.

@@ -27,12 +27,16 @@ pub(super) struct BarsInForce {
 }
 
 impl EarlyBars {
-    fn load(account: &AccountId, kv: &Kv) -> Self {
+    pub fn load(account: &AccountId, kv: &Kv) -> Self {
         Space::EarlyBars.of(account).get(kv).map(|Tagged(it)| it).unwrap_or_default()
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn has_all_of(&self, devices: &[DeviceId]) -> bool {
+        !devices.is_empty() && devices.iter().all(|it| self.0.contains_key(it))
     }
 
     pub fn merge(all: impl Iterator<Item = Self>) -> Self {

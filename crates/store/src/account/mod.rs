@@ -55,6 +55,8 @@ pub(crate) struct Terms {
     pub is_vouched_for: bool,
     /// Whether some of the account's facts are only prepared.
     pub has_unseen_facts: bool,
+    /// False if the last restore has replayed a whole ledger.
+    pub may_lack_changes: bool,
 }
 
 /// Takes a first fact without its seals, which a sign-up of version 0.2.0 did not keep.

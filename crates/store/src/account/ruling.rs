@@ -26,6 +26,8 @@ pub(super) struct Ruling {
     is_held: bool,
     /// As [`Terms::is_vouched_for`].
     has_checked_in: bool,
+    /// As [`Terms::may_lack_changes`].
+    may_lack_changes: bool,
     /// What to record in place of a batch that is refused as pending.
     pub deferred: Deferred,
 }
@@ -120,7 +122,9 @@ impl Referee for Ruling {
 
 impl Ruling {
     pub fn new(dispute: Dispute, terms: Terms, is_held: bool) -> Self {
-        let Terms { times, origin, rules, is_vouched_for: has_checked_in, .. } = terms;
+        let Terms {
+            times, origin, rules, is_vouched_for: has_checked_in, may_lack_changes, ..
+        } = terms;
         Self {
             dispute,
             times,
@@ -128,6 +132,7 @@ impl Ruling {
             rules,
             is_held,
             has_checked_in,
+            may_lack_changes,
             deferred: Deferred::default(),
         }
     }
@@ -221,7 +226,8 @@ impl Ruling {
     /// after the restore it is by itself good only for a fact that changes no one. It never costs
     /// the account its recovery key.
     fn takes_back(&self, effect: &Effect<'_>) -> bool {
-        let is_soon = self.dispute.awaits_lost_facts() || self.times.is_soon_after_restore();
+        let is_soon = self.dispute.awaits_lost_facts()
+            || self.may_lack_changes && self.times.is_soon_after_restore();
         self.origin.has_receipts()
             && !broken(Rule::S8)
             && (effect.before == effect.after

@@ -36,6 +36,7 @@ impl Accounts {
             rules: Rules::V3,
             is_vouched_for: false,
             has_unseen_facts: false,
+            may_lack_changes: true,
         };
         let (mut dispute, holders) = (Dispute::under(terms, journal, kv), journal.holders_today());
         let scene = Scene { holders: &holders, now_ms: times.now_ms, rules: terms.rules };

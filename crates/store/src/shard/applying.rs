@@ -12,6 +12,7 @@ use super::queue::{Phase, Prepared, Sequel};
 use crate::keys::Space;
 use crate::ledger::LedgerStep;
 use crate::ledger::record::{Part, Row};
+use crate::served::Served;
 use crate::{Change, Written};
 
 impl Shard {
@@ -38,7 +39,13 @@ impl Shard {
             (LedgerStep::Replay { parts, date, .. }, Phase::Replaying) => {
                 changes.extend(self.replay(&parts, date, version, kv));
             }
-            (LedgerStep::Open { copies, date, .. }, Phase::Replaying | Phase::Settling) => {
+            (
+                LedgerStep::Open { copies, date, is_whole, .. },
+                Phase::Replaying | Phase::Settling,
+            ) => {
+                if is_whole {
+                    Served::note_whole_era(date.era, kv);
+                }
                 self.queue.phase = Phase::Settling;
                 if self.settle_replay(date, &mut changes, kv).is_break() {
                     self.queue.phase = Phase::Recording;
@@ -83,8 +90,9 @@ impl Shard {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);
         let mut changes = Vec::new();
-        for (chat, _) in dropped.iter().filter_map(Prepared::group) {
+        for (chat, sequel) in dropped.iter().filter_map(Prepared::group) {
             changes.extend(self.lift_bars(chat, kv));
+            sequel.going.iter().for_each(|it| self.unseat_later(*it, sequel.date.era, kv));
         }
         let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
         changes.extend(barring.filter_map(|account| self.renew_early_bars(&account, kv)));

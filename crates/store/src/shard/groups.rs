@@ -16,6 +16,7 @@ use super::preparing::Ran;
 use super::queue::{GroupSequel, Phase, Prepared, Sequel};
 use crate::account::Accounts;
 use crate::chat::{LostSigners, Stage};
+use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
 use crate::ledger::record::{GroupPart, Part, Row};
 use crate::{Caller, Change, Command, Held, Outcome, Reply, Work, closure};
@@ -157,6 +158,31 @@ impl Shard {
         }
         self.push_for_marker(part, OpeningDate { era, at_ms }, Vec::new(), kv);
         self.hold(&chat.0, None, done, true, kv)
+    }
+
+    /// If `account` is closed, has it put out of its groups once the shard serves again. Until then a
+    /// replay may bring the facts for that, and others would be in no record.
+    pub(super) fn unseat_later(&self, account: AccountId, era: u64, kv: &mut Kv) {
+        if closure::closing(&account, kv).is_some() {
+            Space::Unseating.of(account).put(kv, &era);
+        }
+    }
+
+    /// Does what was left for [later](Self::unseat_later), if the shard serves.
+    pub(super) fn unseat_closed(&mut self, kv: &mut Kv) -> Option<Change> {
+        if self.gate.closed.is_some() {
+            return None;
+        }
+        let mut changes = Vec::new();
+        for (mut rest, era) in Vec::from_iter(Space::Unseating.key().all(kv)) {
+            let (account, era) = (AccountId(rest.take()), decode(&era));
+            Space::Unseating.of(account).delete(kv);
+            changes.extend(match self.queue.is_recording() {
+                true => self.heed_closure(account, era, kv),
+                false => self.unseat(closure::closing(&account, kv).as_slice(), era, kv),
+            });
+        }
+        Change::all(changes)
     }
 
     /// Has a closed account put out of its groups here, once the ledger has those facts too.

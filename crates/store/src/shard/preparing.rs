@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Answer, Barred, Body, CheckIn, Denial, Version};
+use lanternpost_wire::{Act, Answer, Barred, Body, CheckIn, Denial, Version};
 
 use super::queue::{Phase, Prepared, Sequel};
 use super::{Shard, copying};
@@ -105,15 +105,23 @@ impl Shard {
             return Ok((Work::Ready(Ok(Outcome::Lull)), None));
         }
         let rules = Rules::of(version);
+        // A device may have signed afresh what is prepared already, which must not seem refused.
+        let is_repeat = self.queue.is_down
+            && account.is_some_and(|it| EarlyBars::load(&it, kv).has_all_of(&targets(&command)));
         let Verdict { reply, change, bars, dispute_ends_ms } =
             self.rehearse(&subject, account, kv, |shard, seen, kv| {
                 shard.judge((version, command, bytes), account.zip(asker), seen, kv)
             });
         let Some((part, sequel)) = change else {
+            let reply = if is_repeat { Ok(Outcome::LedgerDown) } else { reply };
             return Ok((self.hold(&subject, account, reply, false, kv), None));
         };
         if let Some(refusal) = self.obstacle(&subject, kv).filter(|_| bars.is_empty()) {
-            return Ok((Work::Ready(Ok(refusal)), None));
+            let work = match is_repeat {
+                true => self.hold(&subject, account, Ok(refusal), false, kv),
+                false => Work::Ready(Ok(refusal)),
+            };
+            return Ok((work, None));
         }
         let has_bars = !bars.is_empty();
         let subject = Bytes::copy_from_slice(&subject);
@@ -267,6 +275,18 @@ impl Shard {
     pub(super) fn save_early_bars(&self, account: &AccountId, kv: &mut Kv) {
         let changes = self.queue.changes_of(&account.0, kv).into_iter();
         EarlyBars::merge(changes.map(|(_, change)| change.bars)).save(account, kv);
+    }
+}
+
+/// The devices whose removal `command` asks for.
+fn targets(command: &Command) -> Vec<DeviceId> {
+    match command {
+        Command::Admit { facts, .. } => {
+            let changes = facts.iter().filter_map(|(fact, _)| fact.change());
+            changes.flat_map(|change| change.removed()).copied().collect()
+        }
+        Command::Cast { cast, .. } if let Act::Ask(devices) = &cast.act => devices.clone(),
+        _ => Vec::new(),
     }
 }
 

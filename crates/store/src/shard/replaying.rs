@@ -16,7 +16,7 @@ use crate::account::Before;
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
 use crate::ledger::record::{self, GroupPart, Part};
-use crate::{Change, Origin, chat, closure};
+use crate::{Change, Origin, Times, chat};
 
 /// How many accounts one command settles.
 const PAGE_ACCOUNTS: usize = 256;
@@ -70,10 +70,7 @@ impl Shard {
         let (joiners, change) = self.chats.install(part, (occasion, version), kv);
         for account in joiners {
             chat::await_device_set(&account, kv);
-            // The fact that puts it out again may not have been written.
-            if closure::closing(&account, kv).is_some() {
-                self.settle_later(account, kv);
-            }
+            self.unseat_later(account, date.era, kv);
         }
         change
     }
@@ -91,14 +88,17 @@ impl Shard {
             let (account, Tagged::<Before>(before)) = (AccountId(rest.take()), decode(&row));
             Space::Replayed.of(account).delete(kv);
             // Whether a new device has signed in may have been lost, as with a fact that is given back.
-            let arrival = Some((Origin::Lost, self.watch.seen()));
+            let arrival = Some((
+                Origin::Lost,
+                Times { now_ms: self.watch.seen().now_ms.max(1), restored_ms: 0 },
+            ));
             if let Some(change) =
                 self.accounts.settle(&account, before, arrival, self.account_index(), kv)
             {
                 self.follow(&change, None, 0, kv);
                 changes.push(Change::Account(change));
             }
-            changes.extend(self.heed_closure(account, date.era, kv));
+            self.unseat_later(account, date.era, kv);
         }
         if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }

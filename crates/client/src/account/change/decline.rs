@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{all_waiting, not_waiting};
 use crate::account::flow::{Env, Flow, synced_facts};
 use crate::account::submit::changed;
-use crate::account::{ballots, declined, held_ballots, pending};
+use crate::account::{ballots, declined, held_ballots, pending, unwritten};
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Ctx, Error};
 
@@ -123,6 +123,7 @@ fn cast(
     let Declining { change, is_vote, .. } = declining;
     let spared = if is_vote { change.removed().to_vec() } else { Vec::new() };
     env.own.spared.extend(&spared);
+    unwritten::forget(env.cx, change.removed().iter().copied());
     let seen = held_ballots::all(env.cx);
     let number = seen.signed_round(id).max(seen.open_round(id, &change).saturating_sub(1));
     let edit = move |_: &Env<'_>, ballot: &mut Ballot| match is_vote {

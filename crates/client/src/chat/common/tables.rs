@@ -149,6 +149,8 @@ pub enum Table {
     OwnReceipts = 241,
     /// By chat: when this device said that its user is typing, and the `n` of its last entry then.
     Typing = 242,
+    /// In the vault, by chat: the expulsions and the leaving that wait for the cluster's ledger.
+    UnwrittenDepartures = 226,
 }
 
 impl Table {
@@ -156,7 +158,13 @@ impl Table {
         use Table::*;
         let in_vault = matches!(
             self,
-            Unsettled | Settled | ToldRefused | Unknowable | LastSent | LastSentReaders
+            Unsettled
+                | Settled
+                | ToldRefused
+                | Unknowable
+                | LastSent
+                | LastSentReaders
+                | UnwrittenDepartures
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

@@ -109,6 +109,7 @@ impl Work {
         let is_idle = !is_reading && holds.is_empty() && outbox.is_none();
         if is_idle
             && unsettled.is_empty()
+            && conversation.unwritten.due_ms.is_none()
             && conversation.additions.is_empty()
             && repair.is_idle()
             && members.exchange.is_idle()

@@ -49,6 +49,7 @@ impl Sender<'_> {
             calls::is_absent(&answer) && self.members.disputes_absence(&cx.me().account);
         let job = &mut self.outbox.jobs[index];
         job.flying -= 1;
+        job.obstacle.take_if(|_| !matches!(answer, Err(Lost::Link | Lost::NotSent)));
         match answer {
             Ok(Answer::Saved(saved)) => return self.on_saved(cx, index, &copy, saved),
             Ok(Answer::Stale(stale)) => self.on_stale(cx, index, stale, is_this_round),
@@ -68,6 +69,7 @@ impl Sender<'_> {
                     Ok(_) | Err(Lost::Link) => Some(Failure::Unknown),
                 };
                 job.maybe |= failure.as_ref().is_some_and(Failure::is_uncertain);
+                failure.iter().for_each(|failure| self.heed_ledger(cx, index, failure));
                 self.drop_needless_note(cx, index);
                 if is_this_round {
                     self.outbox.on_failure(cx, failure);
@@ -329,7 +331,10 @@ impl Outbox {
                 self.store.epochs.clear();
                 self.obstacle = refusal(&denial);
             }
-            Some(Failure::Unknown | Failure::Unwritten(_)) | None => {}
+            Some(failure @ Failure::Unwritten(_)) => {
+                self.retry.due_ms = cx.now_ms + Lost::Failed(failure).retry_ms();
+            }
+            Some(Failure::Unknown) | None => {}
         }
     }
 }

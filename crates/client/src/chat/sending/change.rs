@@ -45,7 +45,10 @@ impl Sender<'_> {
             let (chat, parents) = (self.chat, state.heads().to_vec());
             let (era, at_ms) = match wish {
                 Wish::Repeat(_) => (0, 0),
-                _ => (cx.session_state.cluster_era, cx.now_ms),
+                _ => (
+                    cx.session_state.cluster_era,
+                    self.outbox.jobs[index].signed_ms.unwrap_or(cx.now_ms),
+                ),
             };
             let fact =
                 Fact::sign(Draft { chat, parents, era, at_ms, signer, change }, &cx.me().signing);
@@ -69,7 +72,10 @@ impl Sender<'_> {
             Wish::Add(accounts) => self.group_record(cx, &state, accounts)?,
             Wish::Remove(_) | Wish::Rename(_) => self.group_record(cx, &state, &[])?,
         };
-        self.outbox.jobs[index].heads.extend(state.heads());
+        let heads = &mut self.outbox.jobs[index].heads;
+        if !heads.ends_with(state.heads()) {
+            heads.extend(state.heads());
+        }
         Ok(parts)
     }
 
@@ -130,6 +136,7 @@ impl Sender<'_> {
             return self.finish(cx, job, Outcome::Done);
         }
         self.close_note(cx, job.id, false);
+        self.close_departure(cx, &job, &Outcome::Done);
         self.members.fall_behind();
         let (serial, id) = (self.shared.next_serial(), self.shared.next_id(cx));
         let rest = Job::new(serial, id, job.task, None, (cx.now_ms, job.deadline_ms));

@@ -144,6 +144,10 @@ pub struct Job {
     pub denied: Option<Error>,
     /// The attempt number that the vault holds for it.
     pub noted: Option<u32>,
+    /// The date of its facts, once a copy waits for the ledger. Further copies then bring the same ones.
+    pub signed_ms: Option<u64>,
+    /// Set if the ledger has held up its last copy.
+    pub obstacle: Option<Error>,
 }
 
 /// How a job ends.
@@ -180,6 +184,8 @@ impl Job {
             id_taken_at: None,
             denied: None,
             noted: None,
+            signed_ms: None,
+            obstacle: None,
         }
     }
 

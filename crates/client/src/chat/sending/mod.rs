@@ -3,7 +3,8 @@
 //! A `job` waits in the `outbox`, and `pump` sends what it can. `compose` signs a job, with
 //! `change` for a group's facts and `key_record` for a new key. A job ends in `answer`, or in
 //! `settle` if no answer came. `own_ids` keeps a repeated send from being saved twice.
-//! `additions` holds back the answer to an addition until its members lack nothing.
+//! `additions` holds back the answer to an addition until its members lack nothing. A change that
+//! waits for the cluster's ledger is in `unwritten`.
 
 pub mod additions;
 mod answer;
@@ -16,6 +17,7 @@ pub mod outbox;
 pub mod own_ids;
 mod pump;
 pub mod settle;
+pub mod unwritten;
 
 use lanternpost_wire::{ChatId, Limit};
 
@@ -25,6 +27,7 @@ pub use self::job::Wish;
 use self::outbox::Outbox;
 use self::own_ids::IdSearch;
 use self::settle::Unsettled;
+use self::unwritten::Unwritten;
 use crate::chat::chains::Chains;
 use crate::chat::common::timing::Alarm;
 use crate::chat::common::tracked::Tracked;
@@ -43,6 +46,7 @@ pub struct Sender<'a> {
     pub outbox: &'a mut Outbox,
     pub additions: &'a mut Additions,
     pub unsettled: &'a mut Unsettled,
+    pub unwritten: &'a mut Unwritten,
     pub id_search: &'a mut Option<Box<IdSearch>>,
     pub log: &'a mut Tracked<Log>,
     pub members: &'a mut MemberState,

@@ -233,12 +233,16 @@ impl Outbox {
         }
     }
 
-    /// Whether a key request, a repair or a renewal is on its way.
+    /// Whether a key request, a repair, a renewal or the repeat of a departure is on its way.
     pub fn is_repairing(&self) -> bool {
         let first = self.jobs.front().map(|job| &job.task);
         let awaits_answer = self.asking || self.jobs.front().is_some_and(|job| job.flying > 0);
         matches!(first, Some(Task::KeyRepair(_)))
             || matches!(first, Some(Task::Renew { .. })) && awaits_answer
+            || self
+                .jobs
+                .front()
+                .is_some_and(|job| job.signed_ms.is_some() && job.commands.is_empty())
             || self.jobs.back().is_some_and(|job| job.task.is_disclosure())
     }
 }

@@ -22,7 +22,7 @@ use crate::{CommandId, Ctx, Error, Reply};
 /// The most sends that wait in one conversation.
 const MAX_JOBS: usize = 100_000;
 /// How long a device persists with an entry that no one is waiting for.
-const CHORE_MS: u64 = 10_000;
+pub(super) const CHORE_MS: u64 = 10_000;
 
 /// An out device, and the fact that its first chain end named.
 type NamedFact = (DeviceId, GroupFactId);
@@ -132,6 +132,7 @@ impl Sender<'_> {
             let awaited = jobs.filter(|job| job.is_message() || !job.commands.is_empty());
             awaited.for_each(|job| job.denied = Some(why.clone()));
         }
+        self.give_way();
         for job in self.outbox.take_expired(cx.now_ms) {
             let why = || job.denied.clone().unwrap_or_else(|| passing(&self.outbox.obstacle));
             let outcome = job.given_up(why);
@@ -179,6 +180,7 @@ impl Sender<'_> {
             cause = settle::is_unknowable(&cx.db, chat, job.id).then(|| why.clone());
             self.doubt(cx, job.id, &job.task);
         }
+        self.close_departure(cx, &job, &outcome);
         if job.task == Task::Change(Wish::Leave) {
             outcome = self.finish_leaving(cx, outcome);
         }
@@ -205,7 +207,11 @@ impl Sender<'_> {
             (Outcome::Unconfirmed, true) => sent(SendStatus::Unconfirmed),
             (Outcome::Done, false) => Ok(ChatReply::Chat(chat)),
             (Outcome::Refused(why), false) => Err(why),
-            (Outcome::Unconfirmed, false) => Err(Error::Unconfirmed),
+            (Outcome::Unconfirmed, false) => Err(match job.obstacle {
+                Some(why) if why.is_unconfirmed() => why,
+                Some(_) => Error::Unwritten { has_barred: false },
+                None => Error::Unconfirmed,
+            }),
         };
         for command in job.commands {
             cx.reply(command, reply.clone().map(Reply::Chat));

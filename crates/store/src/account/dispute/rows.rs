@@ -35,7 +35,10 @@ impl Dispute {
             if Served::load(kv).has_outlasted((dispute.restored_ms, dispute.until_ms), times) {
                 dispute.close_if_over(dispute.until_ms);
             }
-            dispute.note_restore(times.restored_ms, &journal.holders_today());
+            match Served::may_lack_changes(times, kv) {
+                true => dispute.note_restore(times.restored_ms, &journal.holders_today()),
+                false => dispute.restart_waits(times.restored_ms),
+            }
         }
         dispute.advance(times.now_ms);
         let account = journal.account();

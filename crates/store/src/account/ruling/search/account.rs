@@ -198,6 +198,7 @@ impl Account {
         let effect = Effect::new(signed, Some(&change), fact.follows_removals, both);
         let terms = Terms {
             has_unseen_facts: false,
+            may_lack_changes: true,
             times: self.times(),
             origin: Origin::New,
             rules: self.rules,

@@ -1,0 +1,237 @@
+//! What people see while the ledger is down, and after a recovery from it.
+
+use lanternpost_client::{
+    ChangeStatus, ChatCommand, ChatId, ChatRef, Command, Error, Event, Person, Reply, Warning,
+};
+use lanternpost_sim::{BUCKET, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Answer, Outage, Request};
+
+use crate::{ada_with, assert_agree, change_status, removal};
+
+const BARRED: Error = Error::Unwritten { has_barred: true };
+
+/// Ada has `N` devices, and a group with Bob and Cyd. The cluster has a ledger.
+fn club<const N: usize>(seed: u64) -> (World, [Who; N], [Who; 2], ChatId) {
+    let (mut world, devices, _) = ada_with::<N>(seed);
+    world.follow();
+    world.use_bucket_ledger();
+    let others = ["bob", "cyd"].map(|name| world.sign_up(name).0);
+    let chat = world.create_group(devices[0], "club", &["bob", "cyd"]);
+    devices.iter().chain(&others).for_each(|who| _ = world.say(*who, "club", "before"));
+    (world, devices, others, chat)
+}
+
+fn cut_ledger(world: &mut World) {
+    world.set_ledger_up(BUCKET, false);
+    world.run_for(8_000);
+}
+
+/// Every node loses power, so that the opening drops what the ledger lacks.
+fn drop_prepared(world: &mut World) {
+    world.node_ids().into_iter().for_each(|id| world.cut_power(id));
+    world.run_for(10_000);
+    world.set_ledger_up(BUCKET, true);
+    world.node_ids().into_iter().for_each(|id| world.start_node(id));
+    world.await_whole_ledger();
+}
+
+fn restore(world: &mut World) {
+    let backup = world.stop_following().unwrap();
+    assert!(world.restore_with(&backup, Some(BUCKET)));
+    world.await_whole_ledger();
+}
+
+fn has_read(world: &mut World, who: Who, text: &str) -> bool {
+    world.call(who, Command::Sync).ok();
+    world.shown(who).iter().any(|it| it == text)
+}
+
+fn expel(chat: ChatId, name: &str) -> Command {
+    let (chat, people) = (ChatRef::Id(chat), vec![Person::Name(name.into())]);
+    Command::Chat(ChatCommand::RemoveFromGroup { chat, people })
+}
+
+#[test]
+fn without_the_ledger_changes_are_refused_with_the_cause_and_messages_go_on() {
+    let (mut world, [ada], [bob, _], chat) = club(1);
+    let dee = world.sign_up("dee").0;
+    cut_ledger(&mut world);
+    let (code, people) = (world.offer("ada").1, vec![Person::Name("dee".into())]);
+    let changes = [
+        Command::Rotate,
+        Command::Approve { code },
+        Command::Chat(ChatCommand::CreateGroup { title: "new".into(), people: people.clone() }),
+        Command::Chat(ChatCommand::AddToGroup { chat: chat.into(), people }),
+    ];
+    for change in changes {
+        let ticket = world.start(ada, change);
+        world.run_for(100);
+        let began_ms = world.now_ms();
+        world.say(ada, "club", "meanwhile");
+        assert!(world.now_ms() < began_ms + 1_500, "a message has waited for the ledger");
+        assert_eq!(
+            world.finish(ticket).err(),
+            Some(Error::Unavailable(Outage::LedgerDown.to_string()))
+        );
+    }
+    world.say(dee, "@bob", "a first message");
+    assert!(has_read(&mut world, bob, "a first message"));
+    world.set_ledger_up(BUCKET, true);
+    assert_eq!(world.change(&[ada], Command::Rotate), ChangeStatus::Done);
+}
+
+#[test]
+fn a_thief_is_barred_without_the_ledger_and_is_removed_once_that_is_back() {
+    for (is_dropped, has_noticed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [ada, stolen], [bob, _], _) = club(2);
+        world.set_ledger_up(BUCKET, false);
+        world.run_for(if has_noticed { 8_000 } else { 0 });
+        let remove = removal(&mut world, stolen);
+        for _ in 0..2 {
+            assert_eq!(world.call(ada, remove.clone()).err(), Some(BARRED));
+        }
+        assert!(
+            world
+                .events(ada)
+                .iter()
+                .any(|it| matches!(it, Event::Warning(Warning::Failed(BARRED))))
+        );
+        world.say(bob, "club", "secret");
+        assert!(has_read(&mut world, ada, "secret") && !has_read(&mut world, stolen, "secret"));
+        assert!(world.status(ada).removing);
+
+        [ada, stolen].into_iter().for_each(|who| world.crash(who));
+        match is_dropped {
+            true => drop_prepared(&mut world),
+            false => world.set_ledger_up(BUCKET, true),
+        }
+        world.run_for(5_000);
+        world.restart(ada);
+        world.sync(ada);
+        world.crash(ada);
+        world.restart(stolen);
+        assert!(matches!(world.call(stolen, Command::Sync), Err(Error::Removed { .. })));
+        world.restart(ada);
+        assert_agree(&mut world, &[ada]);
+    }
+}
+
+#[test]
+fn a_removal_bars_an_accomplice_whose_link_no_one_has_seen() {
+    let (mut world, [ada, stolen], [bob, _], _) = club(3);
+    let (accomplice, code) = world.offer("ada");
+    world.set_ledger_up(BUCKET, false);
+    let link = world.call(stolen, Command::Approve { code });
+    assert_eq!(link.err(), Some(Error::Unwritten { has_barred: false }));
+    let remove = removal(&mut world, stolen);
+    assert_eq!(world.call(ada, remove).err(), Some(BARRED));
+    world.say(bob, "club", "secret");
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(20_000);
+    world.say(bob, "club", "secret");
+    for thief in [stolen, accomplice] {
+        assert!(!has_read(&mut world, thief, "secret"));
+    }
+    assert!(has_read(&mut world, ada, "secret"));
+}
+
+#[test]
+fn a_member_is_barred_without_the_ledger_and_is_out_once_that_is_back() {
+    for (is_dropped, is_leaving) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [ada], [bob, cyd], chat) = club(4);
+        cut_ledger(&mut world);
+        let (author, change) = match is_leaving {
+            true => (bob, Command::Chat(ChatCommand::LeaveGroup(chat.into()))),
+            false => (ada, expel(chat, "bob")),
+        };
+        assert_eq!(world.call(author, change).err(), Some(BARRED));
+        [ada, cyd].into_iter().for_each(|who| _ = world.say(who, "club", "secret"));
+        assert!(has_read(&mut world, cyd, "secret") && !has_read(&mut world, bob, "secret"));
+
+        world.crash(author);
+        match is_dropped {
+            true => drop_prepared(&mut world),
+            false => world.set_ledger_up(BUCKET, true),
+        }
+        world.run_for(5_000);
+        world.restart(author);
+        world.sync(author);
+        world.crash(author);
+        world.say(cyd, "club", "later");
+        [ada, bob].into_iter().for_each(|who| world.restart(who));
+        assert!(has_read(&mut world, ada, "later") && !has_read(&mut world, bob, "later"));
+        assert!(is_dropped || !has_read(&mut world, bob, "secret"));
+        assert_ne!(
+            world.send(bob, "club", "still here").status,
+            lanternpost_client::SendStatus::Saved
+        );
+    }
+}
+
+#[test]
+fn an_expulsion_that_has_been_applied_is_not_repeated_against_a_later_seat() {
+    let (mut world, [phone, laptop], [bob, _], chat) = club(5);
+    cut_ledger(&mut world);
+    assert_eq!(world.call(phone, expel(chat, "bob")).err(), Some(BARRED));
+    world.crash(phone);
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(5_000);
+    let people = vec![Person::Name("bob".into())];
+    world.chat(laptop, ChatCommand::AddToGroup { chat: chat.into(), people });
+    world.restart(phone);
+    world.run_for(10_000);
+    world.say(phone, "club", "welcome back");
+    assert!(has_read(&mut world, bob, "welcome back"));
+}
+
+#[test]
+fn a_group_that_is_founded_as_the_ledger_fails_is_never_called_refused_and_comes_to_work() {
+    let (mut world, [ada], [bob, _], _) = club(6);
+    world.set_ledger_up(BUCKET, false);
+    let (title, people) = ("new".into(), vec![Person::Name("bob".into())]);
+    let founding = world.call(ada, Command::Chat(ChatCommand::CreateGroup { title, people }));
+    assert_eq!(founding.err(), Some(Error::Unwritten { has_barred: false }));
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(10_000);
+    let chat = world.say(ada, "new", "it is there").chat;
+    assert!(has_read(&mut world, bob, "it is there"));
+    world.say(bob, &chat.to_string(), "so it is");
+}
+
+#[test]
+fn a_recovery_from_a_whole_ledger_awaits_no_device_and_opens_no_dispute() {
+    let (mut world, [phone, laptop, tablet], [bob, _], _) = club(7);
+    let remove = removal(&mut world, tablet);
+    [laptop, tablet].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world);
+    let (account, keys) = world.keys(phone);
+    assert_eq!(world.attendance(account, &keys), Default::default());
+    let Ok(Answer::Pending(pending)) = world.ask(1, account, &keys, Request::Pending) else {
+        panic!("no answer");
+    };
+    assert_eq!((pending.voters, pending.grants_wait_ms), (Vec::new(), None));
+    world.say(bob, "club", "at once");
+    assert!(has_read(&mut world, phone, "at once"));
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+}
+
+#[test]
+fn a_pending_removal_outlasts_a_recovery_and_its_wait_starts_again() {
+    let (mut world, [phone, lost, stolen], _, _) = club(8);
+    world.remove(&[phone], lost);
+    let remove = removal(&mut world, stolen);
+    assert!(matches!(change_status(world.call(phone, remove)), Ok(ChangeStatus::Pending(_))));
+    [phone, stolen].into_iter().for_each(|who| world.crash(who));
+    world.skip(REMOVAL_WAIT_MS / 2);
+    restore(&mut world);
+    world.restart(stolen);
+    assert!(matches!(world.call(stolen, Command::Sync), Err(Error::Barred { .. })));
+    world.restart(phone);
+    let Ok(Reply::Proposals(listed)) = world.call(phone, Command::Proposals) else {
+        panic!("no proposals");
+    };
+    assert!(
+        listed[0].must_connect.is_empty() && listed[0].wait_ms > Some(REMOVAL_WAIT_MS - 60_000)
+    );
+}
