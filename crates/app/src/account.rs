@@ -98,10 +98,14 @@ impl App {
             removed_by: signers(&status.removed_by),
             barred_by: status.barred_by,
             removing: status.removing,
+            closed: status.closed,
+            suspended: status.suspended,
             encrypted: protection != Protection::None,
             protection,
         };
-        out.finish([Line::Status(Box::new(line))]).await
+        out.emit(Line::Status(Box::new(line))).await?;
+        // A page goes on showing what the device holds.
+        Ok(if status.closed && !out.follows { Outcome::Refused } else { Outcome::Done })
     }
 
     pub(crate) async fn manage_devices(

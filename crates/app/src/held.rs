@@ -23,9 +23,9 @@ impl App {
     ) -> Result<T, Error> {
         let mut pulse = self.device.pulse();
         let withheld = async {
-            while pulse.wait_for(|it| it.is_withheld).await.is_ok() {
+            while pulse.wait_for(|it| it.is_quarantined()).await.is_ok() {
                 sleep(WITHHELD_PATIENCE).await;
-                if pulse.borrow().is_withheld {
+                if pulse.borrow().is_quarantined() {
                     return Some(Error::Quarantined);
                 }
             }
@@ -72,9 +72,4 @@ pub(crate) fn despite_held<T>(synced: Result<T, Error>) -> Result<(), Error> {
         Ok(_) | Err(Error::Held) => Ok(()),
         Err(error) => Err(error),
     }
-}
-
-/// Whether a sync failed since the account is in quarantine. That stands in for `NotCurrent`.
-pub(crate) fn is_quarantine(error: &Error) -> bool {
-    *error == Error::Quarantined
 }

@@ -264,6 +264,8 @@ pub struct Status {
     pub removed_by: Vec<String>,
     pub barred_by: Option<DeviceId>,
     pub removing: bool,
+    pub closed: bool,
+    pub suspended: bool,
     pub encrypted: bool,
     pub protection: Protection,
 }

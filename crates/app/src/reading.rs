@@ -59,7 +59,10 @@ impl App {
             let (began, given) = (Instant::now(), self.try_to_give_back().await);
             // Another process may just have handed the home over, to a device that has yet to connect.
             let is_sudden = given.is_err() && began.elapsed() < self.device.timeout() / 10;
-            if is_sudden && !self.device.pulse().borrow().has_synced && takeovers.next().is_some() {
+            if is_sudden
+                && !self.device.pulse().borrow().state.has_synced()
+                && takeovers.next().is_some()
+            {
                 continue;
             }
             if !or_warn(given, out).await? {

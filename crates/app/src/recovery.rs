@@ -157,9 +157,9 @@ impl App {
         })?;
         self.print_shares(&shares, false, None, out).await?;
         // The warning that these very shares were still to be shown is now out of date.
-        self.warned
-            .commands
-            .take(&self.device.pulse().borrow(), crate::warnings::is_about_unshown_shares);
+        self.warned.commands.take(&self.device.pulse().borrow(), |it| {
+            *it == lanternpost_client::Warning::SharesNotShown
+        });
         if new.printed {
             self.device.call(Ask::SharesShown(shares)).await?;
         }

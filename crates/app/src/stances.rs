@@ -17,7 +17,6 @@ use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Pulse, ask, ask_chat};
-use crate::held::is_quarantine;
 use crate::index::{Row, Settings, Version};
 use crate::{App, ContactStatus};
 
@@ -127,12 +126,13 @@ impl App {
             let mut compared = None;
             loop {
                 sleep(gap).await;
-                let news = |now: &Pulse| (now.chats, now.vault, now.caught_up);
+                let news = |now: &Pulse| (now.chats, now.vault, now.state.is_caught_up());
                 let seen = news(&pulse.borrow_and_update());
                 let seen_titles = pulse.borrow().titles;
                 let told = self.tell_stances().await.and(self.tell_wakeups().await);
                 let told = told.and(self.offer_marks().await);
-                let (is_caught_up, titles) = (pulse.borrow().caught_up, Some(seen_titles));
+                let (is_caught_up, titles) =
+                    (pulse.borrow().state.is_caught_up(), Some(seen_titles));
                 let told = told.and(match compared == titles {
                     true => Ok(()),
                     false => async { self.tell_namesakes(&self.chat_infos().await?).await }.await,
@@ -239,8 +239,8 @@ impl App {
     async fn sync_after_telling(&self) -> Result<(), Error> {
         match self.unless_withheld(self.device.call(Command::Sync)).await {
             // The cluster has been told. That some conversation is out of reach changes nothing.
-            Ok(_) | Err(Error::Held | Error::NotCurrent) => Ok(()),
-            Err(error) if is_quarantine(&error) => Ok(()),
+            Ok(_) | Err(Error::Held | Error::NotCurrent | Error::Quarantined) => Ok(()),
+
             Err(error) => Err(error),
         }
     }

@@ -376,6 +376,10 @@ impl Display for Status {
                 "removed by {by}; to return, run `link` or `recover` in a new home. If you did not remove it, run `device remove` on that device's id, here and on your other devices, within three days"
             );
         }
+        if self.closed || self.suspended {
+            let act = if self.closed { "closed" } else { "suspended" };
+            return write!(f, "the cluster's operator has {act} this account");
+        }
         if let Some(by) = self.barred_by {
             return lanternpost_client::Error::Barred { by }.fmt(f);
         }

@@ -257,7 +257,7 @@ impl App {
         if item.is_some_and(|item| !item.tries.stopped) {
             sleep(RETRY_PAUSE).await;
             let mut pulse = self.device.pulse();
-            timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.has_synced)).await.ok();
+            timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.state.has_synced())).await.ok();
         }
         Ok(())
     }

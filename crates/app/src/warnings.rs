@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use lanternpost_client::{Command as Ask, Error, Warning};
 use lanternpost_platform::timeout;
-use lanternpost_wire::Outage;
 
 use crate::pulse::Pulse;
 use crate::{App, Event, Line, Out, Outcome};
@@ -36,20 +35,16 @@ pub(crate) struct PageWarned {
 
 impl Warned {
     /// The wanted warnings that have not been taken before.
-    pub fn take(&self, pulse: &Pulse, is_wanted: impl Fn(&str) -> bool) -> Vec<String> {
+    pub fn take(&self, pulse: &Pulse, is_wanted: impl Fn(&Warning) -> bool) -> Vec<Warning> {
         let mut given = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         given.retain(|id| pulse.warnings.iter().any(|it| it.0 == *id));
-        let new = pulse.warnings.iter().filter(|(id, text)| is_wanted(text) && given.insert(*id));
-        new.map(|(_, text)| text.clone()).collect()
+        let new = pulse.warnings.iter().filter(|(id, it)| is_wanted(it) && given.insert(*id));
+        new.map(|(_, it)| it.clone()).collect()
     }
 }
 
-pub(crate) fn is_about_unshown_shares(warning: &str) -> bool {
-    warning == Warning::SharesNotShown.to_string()
-}
-
-fn line(message: String) -> Line {
-    Event::Warning { message }.into()
+fn line(warning: Warning) -> Line {
+    Event::Warning { message: warning.to_string() }.into()
 }
 
 impl App {
@@ -77,32 +72,31 @@ impl App {
         out: &Out,
     ) -> Result<(), Error> {
         // The page shows such shares itself.
-        let mut new = page.ever.take(pulse, |it| !is_about_unshown_shares(it));
-        if pulse.is_withheld && !pulse.caught_up {
-            let quarantine = Outage::AccountInQuarantine.to_string();
-            let reasons = page.while_behind.take(pulse, |it| it.ends_with(&quarantine));
+        let mut new = page.ever.take(pulse, |it| *it != Warning::SharesNotShown);
+        if pulse.is_quarantined() {
+            let reasons =
+                page.while_behind.take(pulse, |it| *it == Warning::Failed(Error::Quarantined));
             new.retain(|it| !reasons.contains(it));
             new.extend(reasons);
         }
-        let line = |message| match &pulse.storage_failure {
-            Some((text, cause)) if *text == message => {
-                Event::StorageFailed { cause: cause.clone() }.into()
-            }
-            _ => line(message),
+        let line = |warning| match warning {
+            Warning::Failed(Error::Disk { cause, .. }) => Event::StorageFailed { cause }.into(),
+            warning => line(warning),
         };
         out.finish(new.into_iter().map(line)).await.map(drop)
     }
 
     /// A hidden tab reads its lines too, so a page says this itself.
     pub(crate) async fn note_warning_shown(&self, message: String) -> Result<Outcome, Error> {
-        self.warned.pages.take(&self.device.pulse().borrow(), |it| it == message);
+        self.warned.pages.take(&self.device.pulse().borrow(), |it| it.to_string() == message);
         self.device.call(Ask::WarningsShown(vec![message])).await.map(|_| Outcome::Done)
     }
 
-    async fn deliver_warnings(&self, all: Vec<String>, out: &Out) -> Result<(), Error> {
+    async fn deliver_warnings(&self, all: Vec<Warning>, out: &Out) -> Result<(), Error> {
         let (mut receipts, mut shown) = (Vec::new(), Vec::new());
-        for message in all {
-            receipts.push((out.emit_with_receipt(line(message.clone())).await?, message));
+        for warning in all {
+            receipts
+                .push((out.emit_with_receipt(line(warning.clone())).await?, warning.to_string()));
         }
         let collecting = async {
             for (receipt, message) in receipts {
@@ -120,6 +114,8 @@ impl App {
 
 #[cfg(test)]
 mod tests {
+    use lanternpost_client::{Blocker, SyncState};
+
     use super::*;
 
     #[tokio::test]
@@ -130,8 +126,11 @@ mod tests {
             note.send(all).unwrap();
             Ok(lanternpost_client::Reply::Done)
         });
-        let pulse =
-            Pulse { warnings: vec![(1, "lost".into()), (2, "copied".into())], ..Pulse::fresh() };
+        let warning = |text: &str| Warning::Failed(Error::Refused(text.into()));
+        let pulse = Pulse {
+            warnings: vec![(1, warning("lost")), (2, warning("copied"))],
+            ..Pulse::fresh()
+        };
         for _page in 0..2 {
             let (out, mut lines) = Out::channel();
             let warning = async {
@@ -153,10 +152,10 @@ mod tests {
         let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
         let ((out, mut lines), mut pulse) = (Out::channel(), Pulse::fresh());
         let page = app.old_warnings(&pulse);
-        (pulse.is_withheld, pulse.warnings) =
-            (true, vec![(1, Outage::AccountInQuarantine.to_string())]);
-        for caught_up in [true, true, false, false] {
-            pulse.caught_up = caught_up;
+        pulse.warnings = vec![(1, Warning::Failed(Error::Quarantined))];
+        let behind = SyncState::Blocked(Blocker::Quarantine);
+        for state in [SyncState::Current, SyncState::Current, behind, behind] {
+            pulse.state = state;
             app.warn_page(&page, &pulse, &out).await.unwrap();
         }
         drop(out);

@@ -510,6 +510,10 @@ pub struct Status {
     pub barred_by: Option<DeviceId>,
     /// Whether a removal has yet to reach every conversation.
     pub removing: bool,
+    /// Whether the operator has closed the account.
+    pub closed: bool,
+    /// Whether the operator has suspended it.
+    pub suspended: bool,
 }
 
 /// Another account.

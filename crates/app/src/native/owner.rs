@@ -240,7 +240,7 @@ async fn serve(
         && let Ok(Reply::Warnings(unshown)) =
             viewers.client.call(Command::WarningsShown(Vec::new())).await
     {
-        old_warnings.retain(|(_, text)| !unshown.contains(text));
+        old_warnings.retain(|(_, it)| !unshown.contains(&it.to_string()));
     }
     let (mut replies, mut last, mut viewer) = (FuturesUnordered::new(), 0, None);
     while !(leaving.is_cancelled() && replies.is_empty()) {

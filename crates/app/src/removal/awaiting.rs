@@ -22,7 +22,7 @@ impl App {
         let mut pulse = self.device.pulse();
         let undoing = async {
             loop {
-                let news = |now: &Pulse| (now.account, now.has_synced);
+                let news = |now: &Pulse| (now.account, now.state.has_synced());
                 let seen @ (_, has_synced) = news(&pulse.borrow_and_update());
                 if has_synced {
                     self.review_thefts(true, out).await.ok();

@@ -52,7 +52,7 @@ impl App {
 
     /// For a command that is about to end. It never fails for this.
     pub(crate) async fn offer_receipts(&self) {
-        if self.syncs && self.device.pulse().borrow().is_connected {
+        if self.syncs && self.device.pulse().borrow().state.is_connected() {
             self.within(COMMAND_PATIENCE).send_receipts(true).await.ok();
         }
     }
@@ -62,14 +62,14 @@ impl App {
         let (mut pulse, mut gap, mut next_delivery) =
             (self.device.pulse(), READ_GAP, Instant::now());
         let news = |now: &Pulse| (now.chats, now.vault);
-        while pulse.wait_for(|now| now.is_connected).await.is_ok() {
+        while pulse.wait_for(|now| now.state.is_connected()).await.is_ok() {
             sleep(READING_TIME).await;
             let seen = news(&pulse.borrow_and_update());
             let wait = next_delivery.saturating_duration_since(Instant::now());
             let Ok(has_sent) = self.send_receipts(wait.is_zero()).await else {
                 gap = MAX_GAP.min(2 * gap);
-                let has_synced = pulse.borrow().has_synced;
-                timeout(gap, pulse.wait_for(|now| now.has_synced != has_synced)).await.ok();
+                let has_synced = pulse.borrow().state.has_synced();
+                timeout(gap, pulse.wait_for(|now| now.state.has_synced() != has_synced)).await.ok();
                 continue;
             };
             gap = READ_GAP;

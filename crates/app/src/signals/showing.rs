@@ -49,7 +49,7 @@ impl App {
         loop {
             let now = pulse.borrow_and_update().clone();
             // The home may have passed to another process since the sync.
-            let is_in_reach = self.syncs && (has_synced || now.is_connected);
+            let is_in_reach = self.syncs && (has_synced || now.state.is_connected());
             let all = self.receipts(chat, is_in_reach && shown.is_none()).await?;
             if shown.replace(all.clone()).as_ref() != Some(&all) {
                 out.emit(Line::Receipts(all)).await?;

@@ -194,6 +194,8 @@ fn status_when_removed() -> lanternpost_client::Status {
         removed_by: Vec::new(),
         barred_by: None,
         removing: false,
+        closed: false,
+        suspended: false,
     }
 }
 

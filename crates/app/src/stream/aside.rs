@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternpost_client::{AccountId, ChatId, Error, Message, MessageId};
 use serde::{Deserialize, Serialize};
 
-use super::{BATCH, Reader};
+use super::reader::Reader;
+use super::{BATCH, inbox};
 use crate::cursor::Edition;
 use crate::index::{Index, Row, Walk, encode};
 use crate::note::{MarkKind, Note};
@@ -168,16 +169,16 @@ impl Reader<'_> {
             if all.is_empty() {
                 return Ok(true);
             }
-            if self.told.is_some() && !std::mem::replace(&mut has_renewed, true) {
-                self.confirm_settings().await?;
+            if self.blocks.are_stand_ins() && !std::mem::replace(&mut has_renewed, true) {
+                self.blocks.confirm().await?;
             }
-            let mut index = self.index().await?;
+            let mut index = self.blocks.index().await?;
             let Some((&account, &from)) = all.iter().find(|(it, _)| !index.blocks(it)) else {
                 return Ok(true);
             };
             if !std::mem::replace(&mut is_confirmed, true) {
                 let may_go_on = tokio::select! {
-                    futile = self.confirm_settings() => futile? || !self.has_warned,
+                    futile = self.blocks.confirm() => futile? || !self.blocks.has_failed(),
                     () = out.stopped() => false,
                 };
                 self.is_stuck = !may_go_on;
@@ -187,7 +188,7 @@ impl Reader<'_> {
                 continue;
             }
             let (mut shown, place) = self.place().await?;
-            let last = self.inbox(place.saturating_sub(1), 1).await?.pop();
+            let last = inbox(self.app, place.saturating_sub(1), 1).await?.pop();
             let mut left =
                 self.passed_over(&index, account, from, place).await?.into_iter().peekable();
             while !out.is_stopped() {
@@ -196,7 +197,7 @@ impl Reader<'_> {
                 all.extend(left.peek().map(|&next| (account, Passed { next, ..from })));
                 let (mut line, mut revealed) = (None, None);
                 if let Some((position, last)) = next.zip(last.as_ref()) {
-                    for message in self.inbox(position - 1, 1).await? {
+                    for message in inbox(self.app, position - 1, 1).await? {
                         line = self.line(&mut index, &message, (last, &all)).await?;
                         revealed = shown.is_some().then_some(message);
                     }
@@ -260,7 +261,7 @@ impl Reader<'_> {
         let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
         let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
         while from <= place {
-            let page = self.inbox(from - 1, BATCH).await?;
+            let page = inbox(self.app, from - 1, BATCH).await?;
             let Some(last) = page.last() else { break };
             from = last.position + 1;
             for message in page.iter().filter(|it| it.account == account && it.position <= place) {

@@ -5,32 +5,61 @@
 
 use std::time::Duration;
 
-use lanternpost_client::{Error, Message};
+use lanternpost_client::{AccountId, Error};
 use lanternpost_platform::Instant;
 
-use super::Reader;
-use crate::Event;
 use crate::index::Index;
-use crate::printed::Unprinted;
+use crate::stances::ToldBlocks;
+use crate::{App, Event, Out};
 
 /// How long settings that were out of reach a moment ago get to answer.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
 
-impl Reader<'_> {
+pub(super) struct Blocks<'a> {
+    app: &'a App,
+    out: &'a Out,
+    /// The cluster has confirmed them since the inbox reached this position.
+    confirmed: u64,
+    /// Those that stand in for the settings' own, while these are out of reach.
+    told: Option<ToldBlocks>,
+    /// Whether the last try confirmed none.
+    has_failed: bool,
+}
+
+impl<'a> Blocks<'a> {
+    pub(super) fn new(app: &'a App, out: &'a Out) -> Self {
+        Self { app, out, confirmed: 0, told: None, has_failed: false }
+    }
+
+    pub(super) fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    pub(super) fn are_stand_ins(&self) -> bool {
+        self.told.is_some()
+    }
+
+    /// Whether the account counts as blocked only because its block may be in force.
+    pub(super) fn doubts(&self, account: &AccountId) -> bool {
+        self.told.as_ref().is_some_and(|it| it.doubted.contains(account))
+    }
+
+    pub(super) fn has_doubts(&self) -> bool {
+        self.told.as_ref().is_some_and(|it| !it.doubted.is_empty())
+    }
+
     /// The index, with the blocks that were last confirmed.
     pub(super) async fn index(&self) -> Result<Index, Error> {
         Ok(self.app.index().await?.with_blocks(self.told.as_ref().map(|told| told.all.clone())))
     }
 
-    /// Notes the messages that blocks hide, before the home's place moves past them.
-    pub(super) async fn note_hidden(&self, index: &Index, batch: &[Message]) -> Result<(), Error> {
-        let hidden = batch.iter().filter(|it| self.own.is_none() && index.blocks(&it.account));
-        Unprinted(&self.app.device).add(Vec::from_iter(hidden)).await
-    }
-
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that
     /// would be hidden are set aside, since a gap in one sender's messages must delay no one else's.
-    pub(super) async fn confirm_settings(&mut self) -> Result<bool, Error> {
+    pub(super) async fn confirm(&mut self) -> Result<bool, Error> {
         let read = match self.told.take() {
             Some(_) => {
                 let hurried = self.app.until(Instant::now() + SECOND_CHANCE);
@@ -42,7 +71,7 @@ impl Reader<'_> {
             self.told = self.app.told_blocks().await.ok();
         }
         let is_confirmed = read.is_current || self.told.is_some();
-        let has_warned = std::mem::replace(&mut self.has_warned, !is_confirmed);
+        let has_warned = std::mem::replace(&mut self.has_failed, !is_confirmed);
         if is_confirmed {
             self.confirmed = read.inbox;
             return Ok(false);

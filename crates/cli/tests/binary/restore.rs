@@ -221,10 +221,13 @@ fn a_closing_outlasts_a_restore_and_undoing_it_returns_no_seat() -> Result<()> {
         let said = format!("{:?} {}", ran.lines, ran.stderr);
         assert!(ran.code != 0 && said.contains("operator has closed"), "{said}");
     }
+    let status = alice.run(&["status"])?;
+    assert_eq!((status.code, &status.last()?["closed"]), (3, &true.into()));
     bob.send(&club, "without her")?;
 
     operate("reopen")?;
     alice.send("@bob", "back")?;
+    assert_eq!(alice.run(&["status"])?.done()?.last()?["closed"], false);
     assert_ne!(alice.run(&["send", &club, "refused"])?.code, 0);
     bob.run(&["group", "add", &club, "@alice"])?.done()?;
     alice.send(&club, "after")?;

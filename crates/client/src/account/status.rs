@@ -30,5 +30,11 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         removing: (env.own.removals == Removals::Unconfirmed
             || !super::unwritten::load(cx).is_empty())
             && !cx.session_state.out,
+        closed: cx
+            .session_state
+            .lost
+            .as_ref()
+            .is_some_and(|it| !matches!(it, Error::AccountLost(_))),
+        suspended: cx.catch_up.is_suspended(),
     })
 }

@@ -13,7 +13,8 @@ mod unseen;
 use super::*;
 use crate::note::{Note, Setting};
 use crate::out::Lines;
-use crate::stream::{Batch, print};
+use crate::stream::printing::print;
+use crate::stream::reader::Batch;
 use crate::{App, ContactStatus, Out, Resume};
 
 const ME: AccountId = AccountId([1; 32]);

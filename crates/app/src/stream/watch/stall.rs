@@ -15,10 +15,10 @@ pub(super) async fn stalled<T: PartialEq, F: Future<Output = Option<T>>>(
     let (mut since, mut seen) = (Instant::now(), None);
     while since.elapsed() < OFFLINE_AFTER {
         sleep(OFFLINE_AFTER / 8).await;
-        let Pulse { is_connected, has_synced, chats, account, held, .. } = *pulse.borrow();
-        if is_connected {
+        let Pulse { state, chats, account, held, .. } = *pulse.borrow();
+        if state.is_connected() {
             let now = unread().await.map(|left| (left, chats, account, held));
-            if has_synced || now.is_none() || now != seen {
+            if state.has_synced() || now.is_none() || now != seen {
                 (since, seen) = (Instant::now(), now);
             }
         }
@@ -33,7 +33,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_device_that_is_signed_in_is_offline_two_seconds_after_its_last_progress() {
-        let (_beat, pulse) = watch::channel(Pulse { is_connected: true, ..Pulse::default() });
+        let (_beat, pulse) = watch::channel(Pulse {
+            state: lanternpost_client::SyncState::CatchingUp,
+            ..Pulse::default()
+        });
         let start = Instant::now();
         stalled(pulse, || ready(Some(5u64.saturating_sub(start.elapsed().as_secs())))).await;
         assert_eq!(start.elapsed().as_secs(), 7);

@@ -1,0 +1,70 @@
+//! Printing how unconfirmed sends have ended.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{ChatCommand, Command as Ask, Error, SendStatus, Sent};
+
+use crate::device::ask_chat;
+use crate::turn::Turn;
+use crate::{App, Event, Out};
+
+pub(super) struct Settled<'a> {
+    app: &'a App,
+    out: &'a Out,
+    /// Whether a refusal waits for the end of a command that may yet save that message.
+    pub withholds: bool,
+}
+
+impl<'a> Settled<'a> {
+    pub(super) fn new(app: &'a App, out: &'a Out) -> Self {
+        Self { app, out, withholds: false }
+    }
+
+    /// The device forgets how a send ended only once that is printed. A repeat does no harm.
+    pub(super) async fn tell(&mut self) -> Result<(), Error> {
+        let app = self.app;
+        // Whoever has the turn looks again after it, for what came while others were kept out.
+        while !self.out.is_stopped() && !self.ended().await?.is_empty() {
+            if let Turn::Taken = app.in_turn("settled.lock", self.print()).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn print(&mut self) -> Result<(), Error> {
+        let (mut told, mut printed) = (Vec::new(), Ok(()));
+        for sent in self.ended().await? {
+            let line = Event::Settled(sent.clone().into()).into();
+            printed = self.out.deliver(vec![(line, None)]).await;
+            if printed.is_err() {
+                break;
+            }
+            told.push(sent);
+        }
+        self.app.device.call(Ask::Chat(ChatCommand::ForgetSettled(told))).await?;
+        printed
+    }
+
+    /// How sends have ended, except for refusals that a later try may undo unasked.
+    async fn ended(&mut self) -> Result<Vec<Sent>, Error> {
+        let app = self.app;
+        let all = || ask_chat!(app.device, ChatCommand::Settled => Unsettled);
+        let mut settled = all().await?;
+        self.withholds = false;
+        if settled.iter().any(|sent| sent.status != SendStatus::Saved) {
+            let mut tried = app.home.trying();
+            tried.extend(app.unsent_ids().await?);
+            // A try that has ended meanwhile has taken its refusal back.
+            let still = all().await?.into_iter().map(|sent| ((sent.chat, sent.id), sent.status));
+            let still = BTreeMap::from_iter(still);
+            let is_final =
+                |sent: &Sent| sent.status == SendStatus::Saved || !tried.contains(&sent.id);
+            self.withholds = !settled.iter().all(is_final);
+            settled.retain(|sent| {
+                is_final(sent) && still.get(&(sent.chat, sent.id)) == Some(&sent.status)
+            });
+        }
+        Ok(settled)
+    }
+}
