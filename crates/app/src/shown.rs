@@ -21,7 +21,6 @@ use futures_util::future::BoxFuture;
 use crate::Error;
 use crate::cursor::{Cursor, Edition, Noted};
 use crate::device::Device;
-use crate::home::Home;
 use crate::index::Row;
 
 /// The home's place, as one reader found it.
@@ -64,11 +63,10 @@ pub(crate) struct Claim {
 impl Shown {
     /// `tell` first gets the positions that a kill, or a restart of the computer, has left in doubt.
     pub async fn read<'a>(
-        home: &dyn Home,
+        file: Arc<dyn Cursor>,
         device: &Device,
         tell: impl Fn(Doubt) -> BoxFuture<'a, Result<(), Error>>,
     ) -> Result<Self, Error> {
-        let file = home.cursor()?;
         loop {
             // Before the place is read, which then covers all that their readers took.
             let unfinished = file.unfinished()?;
@@ -187,7 +185,7 @@ mod tests {
             named.lock().unwrap().extend(doubt.positions());
             std::future::ready(Ok(())).boxed()
         };
-        let shown = Shown::read(&*app.home, &app.device, tell).await.unwrap();
+        let shown = Shown::read(app.home.cursor().unwrap(), &app.device, tell).await.unwrap();
         (shown, named.into_inner().unwrap())
     }
 
@@ -205,7 +203,7 @@ mod tests {
         drop((shown, out, lines));
         assert_eq!(app.home.printed(), Ok(1));
         let unheard = |_| std::future::ready(Err(Error::Closed)).boxed();
-        assert!(Shown::read(&*app.home, &app.device, unheard).await.is_err());
+        assert!(Shown::read(app.home.cursor().unwrap(), &app.device, unheard).await.is_err());
         let (next, named) = read(&app).await;
         assert_eq!((next.position, named), (2, vec![2]));
         assert!(read(&app).await.1.is_empty());

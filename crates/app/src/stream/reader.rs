@@ -1,5 +1,6 @@
 //! Reading the inbox from a place, and printing each message that no block hides.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -12,6 +13,7 @@ use super::lines::LineMaker;
 use super::printing::{Lines, print, tell_missed};
 use super::settled::Settled;
 use super::{BATCH, inbox, position};
+use crate::cursor::Cursor;
 use crate::index::Index;
 use crate::news::News;
 use crate::printed::Unprinted;
@@ -35,6 +37,8 @@ pub(super) struct Reader<'a> {
     pub own: Option<u64>,
     /// What belongs to that place.
     pub aside: Aside,
+    /// The home's place. It stays open, so it is that home's even if the folder is moved.
+    cursor: Option<Arc<dyn Cursor>>,
     pub blocks: Blocks<'a>,
     /// Whether the next message waits for the cluster to confirm the blocks.
     pub is_stuck: bool,
@@ -55,11 +59,13 @@ impl<'a> Reader<'a> {
         };
         let (blocks, lines) = (Blocks::new(app, out), LineMaker::new(app));
         let settled = Settled::new(app, out);
+        let cursor = own.is_none().then(|| app.home.cursor()).transpose()?;
         Ok(Self {
             app,
             out,
             own,
             aside,
+            cursor,
             blocks,
             is_stuck: false,
             is_preceded: false,
@@ -127,6 +133,15 @@ impl<'a> Reader<'a> {
     /// Shows all that is new. The home's place moves before a line is printed, so no two processes
     /// print the same message.
     pub(super) async fn drain(&mut self) -> Result<(), Error> {
+        let drained = self.print_batches().await;
+        if drained.is_err() && self.cursor.is_some() {
+            // A line that it has taken and not printed then counts as a dead reader's, and is named.
+            self.cursor = self.app.home.cursor().ok().or(self.cursor.take());
+        }
+        drained
+    }
+
+    async fn print_batches(&mut self) -> Result<(), Error> {
         let (app, out) = (self.app, self.out);
         // The batch that follows a full one is made ready while that is printed.
         let mut ahead = None;
@@ -172,12 +187,10 @@ impl<'a> Reader<'a> {
 
     /// The home's place if this reader shares it, and the position that the reader has reached.
     pub(super) async fn place(&self) -> Result<(Option<Shown>, u64), Error> {
-        if let Some(own) = self.own {
-            return Ok((None, own));
-        }
+        let Some(cursor) = self.cursor.clone() else { return Ok((None, self.own.unwrap_or(0))) };
         let (app, out) = (self.app, self.out);
         let tell = |doubted| tell_missed(app, doubted, out).boxed();
-        let shown = Shown::read(&*app.home, &app.device, tell).await?;
+        let shown = Shown::read(cursor, &app.device, tell).await?;
         let position = shown.position;
         Ok((Some(shown), position))
     }

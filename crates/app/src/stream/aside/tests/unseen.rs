@@ -129,7 +129,7 @@ async fn a_killed_readers_message_is_named_although_its_author_is_blocked_since(
         _ = reader.drain().boxed() => panic!("no one has finished the line"),
         _ = lines.recv() => {}
     }
-    drop(lines);
+    drop((reader, lines));
     it.set_bob(ContactStatus::Blocked);
     assert_eq!(it.sync().await[0]["messages"][0]["seq"], 1);
     it.set_bob(ContactStatus::Stranger);
