@@ -15,6 +15,8 @@ pub(crate) enum Errand {
     Woken(Caller, WakeupChange),
     /// Checks a shard's device sets and claims with the other shards, after a jump.
     Check { shard: ShardId, shards: u16, index_jump: IndexJump },
+    /// Renews a shard's device sets and registrations, after an opening.
+    Renew { shard: ShardId, shards: u16 },
     /// Ends a shard's doubt, once all others have been checked.
     Assure { shard: ShardId, shards: u16, index_jump: IndexJump },
     /// Tells a shard the time.
@@ -30,6 +32,7 @@ pub(crate) enum ErrandId {
     /// Any number of these are, and nothing waits for their ends.
     Wakeups,
     Check(ShardId),
+    Renew(ShardId),
     Assure(ShardId),
     Tick(ShardId),
     Expire(ShardId),
@@ -41,6 +44,7 @@ impl ErrandId {
         match self {
             Self::Carry((shard, _))
             | Self::Check(shard)
+            | Self::Renew(shard)
             | Self::Assure(shard)
             | Self::Tick(shard)
             | Self::Expire(shard) => Some(shard),
@@ -55,6 +59,7 @@ impl Errand {
             Self::Carry { debt, .. } => ErrandId::Carry(debt),
             Self::WhomToWake(..) | Self::Woken(..) => ErrandId::Wakeups,
             Self::Check { shard, .. } => ErrandId::Check(shard),
+            Self::Renew { shard, .. } => ErrandId::Renew(shard),
             Self::Assure { shard, .. } => ErrandId::Assure(shard),
             Self::Tick { shard, .. } => ErrandId::Tick(shard),
             Self::Expire { shard, .. } => ErrandId::Expire(shard),

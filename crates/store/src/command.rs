@@ -312,6 +312,14 @@ pub enum Command {
         #[n(2)]
         at_ms: u64,
     },
+    /// Records what is `left` of a renewal, if that is given. Answered [`Outcome::Renewal`](crate::Outcome::Renewal).
+    #[n(170)]
+    Renew {
+        #[n(0)]
+        shard: ShardId,
+        #[cbor(n(1), with = "cbor::option")]
+        left: Option<crate::Renewal>,
+    },
     /// Shard `at` holds this device set of the account, and is to be told of all later ones.
     #[n(26)]
     Reconcile {
@@ -551,6 +559,7 @@ impl Command {
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
             Self::Ledger { .. } | Self::Gate { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
+            Self::Renew { .. } => 6,
             _ => 4,
         }
     }
@@ -580,6 +589,7 @@ impl Placed for Command {
             Self::Charge { shard, .. }
             | Self::IndexJump { shard, .. }
             | Self::Skip { shard, .. }
+            | Self::Renew { shard, .. }
             | Self::Reconciled { shard, .. }
             | Self::Assured { shard, .. }
             | Self::BeginRollCall { shard, .. }

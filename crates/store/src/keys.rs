@@ -120,6 +120,8 @@ spaces! {
     IndexJump = 60, No;
     /// Nothing: the places that logs skip after power cuts.
     Skips = 67, No;
+    /// Nothing: the shards whose device sets have yet to be renewed.
+    Renewal = 170, No;
     /// Account: the invitation that it was made with.
     Invitation = 61, Row;
     /// A number of commands, divided by 256: part of the running hash after each of those.
@@ -262,7 +264,7 @@ impl Key {
 }
 
 /// What follows a prefix in a key.
-pub(crate) struct Suffix(Bytes);
+pub(crate) struct Suffix(pub Bytes);
 
 impl Suffix {
     /// What follows the space in a whole `key`.

@@ -30,6 +30,7 @@ mod placement;
 mod query;
 mod quota;
 mod reconcile;
+mod renewal;
 mod roll_call;
 mod rules;
 mod sender_sessions;
@@ -60,7 +61,8 @@ pub use outcome::{
 pub use placement::{Claim, Placed};
 pub use query::Query;
 pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
-pub use reconcile::{HeldDeviceSet, IndexJump};
+pub use reconcile::{DEVICE_SETS_PAGE, HeldDeviceSet, IndexJump};
+pub use renewal::{Renewal, Unchecked};
 pub use sent_files::SentFiles;
 pub use served::Watch;
 pub use shard::{Config, Shard};

@@ -47,9 +47,10 @@ impl Mend {
                     .collect(),
             ),
             Command::Told { at, .. } => dropped(behind.contains(&at)),
-            Command::Confirmed { .. } | Command::Reconciled { .. } | Command::Assured { .. } => {
-                dropped(true)
-            }
+            Command::Confirmed { .. }
+            | Command::Renew { .. }
+            | Command::Reconciled { .. }
+            | Command::Assured { .. } => dropped(true),
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
             | Command::Wakeups(..)

@@ -82,7 +82,11 @@ pub enum Outcome {
     /// How far the shard has jumped.
     #[n(13)]
     IndexJump(#[n(0)] IndexJump),
-    /// No one has the claim, but the shard [may have lost it](IndexJump::is_in_doubt). Nothing was changed.
+    /// What the shard has yet to renew.
+    #[n(170)]
+    Renewal(#[n(0)] crate::Renewal),
+    /// The shard [may have lost](IndexJump::is_in_doubt) a claim, or has yet to [renew](crate::Renewal) what
+    /// the answer rests on. Nothing was changed.
     #[n(14)]
     InDoubt,
     /// An operator has changed the account since the asker looked. Nothing was changed.

@@ -206,6 +206,9 @@ pub enum Query {
         shard: ShardId,
         #[n(1)]
         after: Option<AccountId>,
+        /// A shard, and how many there are. The list may end with that one's accounts.
+        #[n(2)]
+        of: Option<(ShardId, u16)>,
     },
     /// Which of these device sets, held at `at`, need a `Reconcile`. Answered likewise.
     #[n(20)]

@@ -10,8 +10,8 @@
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
-use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
-use lanternpost_wire::{ERA_SHIFT, restored_ms};
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, ShardId};
+use lanternpost_wire::{ERA_SHIFT, restored_ms, spread};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,8 @@ const INDEX_JUMP: u64 = 1 << 32;
 const MOST: u64 = 1 << (INDEX_ERA_SHIFT - 1);
 /// Marks a word that names an era. Those of version 0.3.0 are times, and name none.
 const NAMES_ERA: u64 = 1 << 63;
-const PAGE: usize = 1024;
+/// The most device sets in one answer.
+pub const DEVICE_SETS_PAGE: usize = 1024;
 
 /// How far a shard has jumped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -87,9 +88,13 @@ impl IndexJump {
 
     /// Jumps, and also past `ahead`, by which a device set is known to be ahead of the shard's index.
     pub(crate) fn further(&mut self, ahead: u64, kv: &mut Kv) {
-        let by = self.by.max(ahead).saturating_add(INDEX_JUMP).min(MOST);
-        *self =
-            Self { by, is_unreconciled: true, is_in_doubt: true, recovery_id: self.recovery_id };
+        *self = Self { by: self.by.max(ahead), is_unreconciled: true, is_in_doubt: true, ..*self };
+        self.pass_lost_indexes(kv);
+    }
+
+    /// From now on a device set outranks any that the shard has made and lost.
+    pub(crate) fn pass_lost_indexes(&mut self, kv: &mut Kv) {
+        self.by = self.by.saturating_add(INDEX_JUMP).min(MOST);
         Space::IndexJump.key().put(kv, self);
     }
 
@@ -126,9 +131,21 @@ pub(crate) fn digest(device_set: &DeviceSet) -> Hash {
     Hash::of("lanternpost 1 standing digest", &[&content])
 }
 
-/// The next few accounts that have a device set at this shard.
-pub(crate) fn device_sets(after: Option<&AccountId>, kv: &Kv) -> Vec<(AccountId, HeldDeviceSet)> {
-    let page = Space::DeviceSet.key().page(kv, after.map(|it| &it.0[..]), PAGE).into_iter();
+/// The next few accounts that have a device set at this shard, as far as they are `of` one shard.
+pub(crate) fn device_sets(
+    after: Option<&AccountId>,
+    of: Option<(ShardId, u16)>,
+    kv: &Kv,
+) -> Vec<(AccountId, HeldDeviceSet)> {
+    let is_wanted =
+        |(key, _): &(Suffix, Bytes)| of.is_none_or(|(home, shards)| spread(&key.0, shards) == home);
+    // Most shards have few, and each is asked about every other, so a scan begins short.
+    let scan = |limit| {
+        let mut page = Space::DeviceSet.key().page(kv, after.map(|it| &it.0[..]), limit);
+        page.retain(is_wanted);
+        (page.len() < limit || limit == DEVICE_SETS_PAGE).then_some(page)
+    };
+    let page = [4, 64, DEVICE_SETS_PAGE].into_iter().find_map(scan).into_iter().flatten();
     let held = |(mut key, value): (Suffix, Bytes)| {
         let account = AccountId(key.take());
         let is_cut = Space::Uncut.of(account).page(kv, None, 1).is_empty();

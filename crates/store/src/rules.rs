@@ -22,6 +22,11 @@ impl Rules {
         }
     }
 
+    /// Whether each opening of a shard is followed by a [`Renewal`](crate::Renewal).
+    pub fn renews_device_sets(self) -> bool {
+        self >= Self::V6
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

@@ -4,6 +4,7 @@ mod applying;
 mod copying;
 mod gate;
 mod groups;
+mod opening;
 mod preparing;
 mod queue;
 mod replaying;
@@ -21,6 +22,7 @@ use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::ledger::{Gate, LedgerState};
 use crate::log_hash::Trail;
+use crate::renewal::{Opened, Renewal};
 use crate::roll_call::{self, Loss, RollCall};
 use crate::rules::Rules;
 use crate::served::{Served, Watch};
@@ -62,6 +64,8 @@ pub struct Shard {
     gate: Arc<Gate>,
     kept_gate: Arc<Gate>,
     flushed_hash: LogHash,
+    opened: Opened,
+    kept_opened: Opened,
     trail: Trail,
     has_subscribers: bool,
     accounts: Accounts,
@@ -81,6 +85,7 @@ impl Machine for Shard {
         let (index_jump, files, queue) =
             (IndexJump::load(kv), Files::load(kv), queue::Queue::load(kv));
         let watch = Served::load(kv).watch.stopped(queue.state().is_down);
+        let opened = Renewal::load(kv).opened();
         let roll_call = RollCall::load(kv).and_then(|it| it.at(watch.seen()));
         Self {
             id,
@@ -96,6 +101,8 @@ impl Machine for Shard {
             gate: gate.clone(),
             kept_gate: gate,
             flushed_hash: log_hash,
+            opened,
+            kept_opened: opened,
             trail: Trail::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
             accounts: Accounts::open(kv),
@@ -118,6 +125,8 @@ impl Machine for Shard {
         self.log_hash = hash_command(self.log_hash, command);
         self.trail.push(self.moment());
         let (bytes, queue, mut written) = (command.len() as u64, self.queue, None);
+        let rules = Rules::of(Command::version(command));
+        self.note_opening(rules, kv);
         let result = Command::decode(command).and_then(|(version, command)| match command {
             Command::Ledger { step, .. } => {
                 let change;
@@ -140,6 +149,7 @@ impl Machine for Shard {
             command if self.queue.is_recording() => self.prepare(version, command, bytes, kv),
             command => self.run(version, command, bytes, kv),
         });
+        self.note_opening(rules, kv);
         if self.queue != queue {
             self.queue.fix_record(&self.chats, kv);
             self.queue.save(kv);
@@ -156,6 +166,7 @@ impl Machine for Shard {
             (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call);
         self.kept_queue = self.queue;
         self.kept_gate.clone_from(&self.gate);
+        self.kept_opened = self.opened;
         self.accounts.keep();
         self.chats.keep(kv);
     }
@@ -165,6 +176,7 @@ impl Machine for Shard {
             self.kept;
         self.queue = self.kept_queue;
         self.gate.clone_from(&self.kept_gate);
+        self.opened = self.kept_opened;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -349,6 +361,11 @@ impl Shard {
         (bytes, stage): (u64, Stage),
         kv: &mut Kv,
     ) -> Result<(Work, Option<Change>), Denial> {
+        if let Command::Append { append, .. } | Command::ChangeGroup { append, .. } = &command
+            && self.awaits_renewal(&append.entry, kv)
+        {
+            return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
+        }
         let account_index = self.account_index();
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
@@ -558,11 +575,21 @@ impl Shard {
             }
             Command::Skip { term, at_ms, .. } => {
                 let is_due = chats.must_skip(term, index);
+                if is_due && rules.renews_device_sets() {
+                    self.index_jump.pass_lost_indexes(kv);
+                }
                 chats.skip(term, (index, restores), at_ms, kv);
                 if is_due {
                     self.close_for_ledger(false, kv);
                 }
                 (Answer::Done, None)
+            }
+            Command::Renew { left, .. } => {
+                let mut renewal = Renewal::load(kv);
+                if let Some(left) = left {
+                    self.opened = renewal.narrow_to(left, kv);
+                }
+                return Ok((Work::Ready(Ok(Outcome::Renewal(renewal))), None));
             }
             Command::IndexJump { recovery_id, was_serving, .. } => {
                 let is_new = rules >= Rules::V5 && recovery_id > self.index_jump.recovery_id;
@@ -585,10 +612,8 @@ impl Shard {
                 if held.index > account_index {
                     self.index_jump.further(held.index - account_index + self.index_jump.by, kv);
                 }
-                (
-                    Answer::Done,
-                    accounts.reconcile(&account, (at, held), self.index_jump.raise(index), kv),
-                )
+                let now = self.index_jump.raise(index);
+                (Answer::Done, accounts.reconcile(&account, (at, held), now, kv))
             }
             Command::Reconciled { by, .. } => {
                 self.index_jump.reconciled(by, kv);
@@ -728,8 +753,8 @@ impl Shard {
             Query::Find(claim) if self.index_jump.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
             Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
-            Query::DeviceSets { after, .. } => {
-                Outcome::DeviceSets(reconcile::device_sets(after.as_ref(), kv))
+            Query::DeviceSets { after, of, .. } => {
+                Outcome::DeviceSets(reconcile::device_sets(after.as_ref(), *of, kv))
             }
             Query::Astray { at, held, .. } => {
                 let is_astray = |(id, held): &(_, HeldDeviceSet)| {
@@ -761,7 +786,12 @@ impl Shard {
             Query::Pending { caller, times } => {
                 Outcome::Answer(accounts.pending(caller, self.watch.date(*times, Rules::V5), kv)?)
             }
-            Query::Shards { account } => Outcome::Shards(Accounts::shards(account, kv)?),
+            Query::Shards { account } => match Accounts::shards(account, kv)? {
+                shards if !self.opened.is_renewing => Outcome::Shards(shards),
+                some => {
+                    Renewal::load(kv).with_holders(some).map_or(Outcome::InDoubt, Outcome::Shards)
+                }
+            },
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             // A chain end names its device's last fact, and the removal is confirmed only after that.

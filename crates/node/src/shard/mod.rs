@@ -118,6 +118,10 @@ impl Shards {
         if matches!(work, Work::Dated(_, at) if cx.running.has_outlived(at, cx.host.map())) {
             return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
         }
+        let is_query = matches!(work, Work::Query(..) | Work::Page { .. });
+        if is_query && self.reconciling.would_mislead(cx, shard) {
+            return cx.links.answer(asker, Ended::Refused(Refusal::NotLeader(None)));
+        }
         if self.keepers.is_closed(cx, shard) {
             return cx.links.answer(asker, Ended::Refused(Refusal::NotLeader(None)));
         }
@@ -333,7 +337,9 @@ impl Shards {
         let is_owed = watch.may_miss_bars();
         let times = cx.running.times(cx.host.map()).ok().filter(|it| is_owed || watch.is_due(*it));
         let tick = times.map(|times| Errand::Tick { shard, times });
+        let renew = reconcile::is_renewing(cx, shard).then_some(Errand::Renew { shard, shards });
         mend.into_iter()
+            .chain(renew)
             .chain(tick)
             .chain(expire)
             .filter(|it| self.reconciling.begin(it, cx.now_ms))

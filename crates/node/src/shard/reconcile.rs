@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{Context, ledger::Keepers};
 use crate::errand::{Errand, ErrandId};
 
+/// The first version whose shards renew their device sets at each opening.
+const RENEWS: lanternpost_wire::Version = 6;
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
 /// For how long after a `trust-disk` another is taken for its repeat.
@@ -122,6 +124,16 @@ impl Reconciling {
         self.briefing.unfounded.as_deref().unwrap_or_default()
     }
 
+    /// Whether this node's replica has yet to apply what comes first after a loss. Until then it would
+    /// vouch that what it has lost was never saved, and a read barrier does not wait for a proposal.
+    pub fn would_mislead(&self, cx: &mut Context, shard: ShardId) -> bool {
+        let renews = cx.host.active_version() >= RENEWS;
+        let is_due = cx.host.read(shard, |machine, _| {
+            machine.index_jump().recovery_id < self.recovery_id || renews && machine.must_open()
+        });
+        is_due == Some(true) || !self.reuses_places && due_skip(cx, shard).is_some()
+    }
+
     /// Whether the errand may begin now. If so, it counts as under way.
     pub fn begin(&mut self, errand: &Errand, now_ms: u64) -> bool {
         let due_ms = self.due_ms.entry(errand.id()).or_default();
@@ -135,6 +147,11 @@ impl Reconciling {
     pub fn ended(&mut self, errand: ErrandId, now_ms: u64) {
         self.due_ms.insert(errand, now_ms + PAUSE_MS);
     }
+}
+
+pub(super) fn is_renewing(cx: &mut Context, shard: ShardId) -> bool {
+    cx.host.active_version() >= RENEWS
+        && cx.host.read(shard, |machine, _| machine.is_renewing()) == Some(true)
 }
 
 fn due_skip(cx: &mut Context, shard: ShardId) -> Option<Command> {

@@ -677,6 +677,25 @@ fn a_message_has_one_seq_on_devices_from_before_and_after_a_rollback() {
 }
 
 #[test]
+fn a_message_has_one_seq_on_a_device_that_asks_while_slow_disks_are_booted() {
+    for seed in 0..6 {
+        let (mut world, [ada, bob], _) = club(seed);
+        let disks = world.copy_disks();
+        world.say(ada, "club", "lost");
+        world.sync(bob);
+        world.roll_back_and_skip(disks);
+        let slow = lanternpost_sim::Drag { disk_ms: 150, ..Default::default() };
+        world.node_ids().into_iter().for_each(|node| world.set_drag(node, slow));
+        world.run_for(20_000);
+        world.node_ids().into_iter().for_each(|node| world.set_drag(node, Default::default()));
+        world.say(ada, "club", "after");
+        let laptop = world.link(&[bob]);
+        let seqs = [ada, bob].map(|who| world.history(who, "club").pop().map(|it| it.seq));
+        assert_eq!(seqs, [world.history(laptop, "club").pop().map(|it| it.seq); 2]);
+    }
+}
+
+#[test]
 fn a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored() {
     let (mut world, [ada, bob], _) = club(39);
     world.say(ada, "club", "before");

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternpost_sim::{Frame, Setup, Straggler, Verdict, Who, World};
 use lanternpost_store::{Outcome, Placed, Query};
-use lanternpost_wire::{ChatId, FromNode, Notice};
+use lanternpost_wire::{ChatId, FromNode, Notice, VERSION, Version};
 
 const SHARDS: u16 = 8;
 const LATE_MS: u64 = 400;
@@ -22,7 +22,12 @@ struct Apart {
 }
 
 fn apart(replicas: u8) -> Apart {
-    let mut world = World::with(
+    apart_at(VERSION, replicas)
+}
+
+fn apart_at(version: Version, replicas: u8) -> Apart {
+    let mut world = World::founded_by(
+        version,
         1,
         Setup { replicas, shards: SHARDS, cores: 4, threads: true, ..Setup::default() },
     );
@@ -97,7 +102,8 @@ fn answers_precede_pushes_so_a_sender_is_not_pushed_its_own_message() {
 fn cuts_with_an_effect_but_not_its_cause(straggler: Option<Straggler>) -> usize {
     let mut torn = 0;
     for offset_ms in [0, 120, 240, 360] {
-        let Apart { mut world, ada, name, chat, .. } = apart(1);
+        // From version 6 on, a restored shard collects its registrations, which hides a torn cut.
+        let Apart { mut world, ada, name, chat, .. } = apart_at(5, 1);
         let (account, shard) = (world.keys(ada).0, chat.shard(SHARDS));
         world.follow();
         world.delay_backups(world.leader(shard).expect("it has a leader"), 250);

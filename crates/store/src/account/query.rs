@@ -13,7 +13,7 @@ use super::roll::Roll;
 use super::{Account, Accounts, BarsInForce, Dispute, dispute, require_holder, unconnected};
 use crate::keys::{Space, encode};
 use crate::roll_call::RollCall;
-use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
+use crate::{Caller, Progress, Quota, Session, Times, renewal, sender_sessions};
 
 /// How many of an account's latest facts a sign-in checks for their secrets.
 const CHECKED_FACTS: usize = 8;
@@ -154,7 +154,7 @@ impl Accounts {
         let (facts, unsettled) =
             (journal.len() as u64, journal.sending_epoch().is_none() || !is_published);
         let (index, removing, out) = (account.index, account.is_removing(), journal.out_digest());
-        let untold = untold + u32::from(removing && IndexJump::load(kv).is_in_doubt);
+        let untold = untold + u32::from(removing && renewal::may_lack_registrations(kv));
         Ok(Progress { index, facts, out, removing, unsettled, untold, shards: account.shards })
     }
 

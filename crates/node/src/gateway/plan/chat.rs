@@ -37,20 +37,26 @@ pub(super) fn fetch_device_sets(shard: ShardId, accounts: Vec<AccountId>, last: 
     let registrations =
         accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
     all(registrations.collect(), move |outcomes| {
-        let (mut bars, mut sender_sessions) = (Vec::new(), Vec::new());
-        let device_set = |(account, outcome)| match outcome {
-            Outcome::DeviceSet(device_set, its_bars, its_runs) => {
-                bars.extend(its_bars);
-                sender_sessions.extend(its_runs);
-                Ok((account, device_set))
-            }
-            _ => unexpected(),
-        };
-        let device_sets =
-            accounts.into_iter().zip(outcomes).map(device_set).collect::<Result<_, _>>()?;
-        Step::Do(Command::SetDeviceSets { shard, device_sets, bars, sender_sessions })
-            .then(|_| last.last())
+        set_device_sets(shard, accounts.into_iter().zip(outcomes))?.then(|_| last.last())
     })
+}
+
+/// Passes the outcomes of registrations on to `shard`.
+pub(super) fn set_device_sets(
+    shard: ShardId,
+    registered: impl IntoIterator<Item = (AccountId, Outcome)>,
+) -> Result<Step, Failure> {
+    let (mut bars, mut sender_sessions) = (Vec::new(), Vec::new());
+    let device_set = |(account, outcome)| match outcome {
+        Outcome::DeviceSet(device_set, its_bars, its_runs) => {
+            bars.extend(its_bars);
+            sender_sessions.extend(its_runs);
+            Ok((account, device_set))
+        }
+        _ => unexpected(),
+    };
+    let device_sets = registered.into_iter().map(device_set).collect::<Result<_, _>>()?;
+    Ok(Step::Do(Command::SetDeviceSets { shard, device_sets, bars, sender_sessions }))
 }
 
 /// Ends a device's earlier runs at each shard of its account (D9). A shard that registers later is

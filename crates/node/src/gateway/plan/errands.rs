@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Command, IndexJump, Outcome, Placed, Query};
+use lanternpost_store::{Claim, Command, IndexJump, Outcome, Query};
 use lanternpost_wire::{Answer, Failure};
 
+use super::renewal::{Pair, compare, renew};
 use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
 use crate::{Invitation, errand::Errand};
 
@@ -16,8 +17,12 @@ pub(crate) fn errand(errand: Errand) -> Planned {
         Errand::WhomToWake(query, number) => super::wakeups::whom_to_wake(query, number),
         Errand::Woken(who, change) => Step::Do(Command::Wakeups(who, change)).last(),
         Errand::Check { shard, shards, index_jump } => {
-            Check { shard, shards, by: index_jump.by, has_failed: false }.page(None)
+            let pairs = (0..shards).map(|home| Pair { holder: shard, home });
+            compare(pairs, shards, move |failed| {
+                Check { shard, by: index_jump.by, has_failed: !failed.is_empty() }.claims(None)
+            })
         }
+        Errand::Renew { shard, shards } => renew(shard, shards),
         Errand::Assure { shard, shards, index_jump } => assure(shard, index_jump, 0..shards),
         Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
         Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms, None),
@@ -42,37 +47,15 @@ fn assure(shard: ShardId, index_jump: IndexJump, mut others: Range<ShardId>) -> 
     })
 }
 
-/// One pass over a shard's device sets and accounts. It goes on past a shard that is down, and is then repeated.
+/// One pass over a shard's accounts. It goes on past a shard that is down, and is then repeated.
 #[derive(Clone, Copy)]
 struct Check {
     shard: ShardId,
-    shards: u16,
     by: u64,
     has_failed: bool,
 }
 
 impl Check {
-    fn page(self, after: Option<AccountId>) -> Planned {
-        let at = self.shard;
-        Step::current(Query::DeviceSets { shard: at, after }).then(move |outcome| {
-            let Outcome::DeviceSets(held) = outcome else { return unexpected() };
-            let Some(&(last, _)) = held.last() else { return self.claims(None) };
-            let home = |(account, _): &(AccountId, _)| account.shard(self.shards);
-            let asks = held.chunk_by(|a, b| home(a) == home(b)).map(|held| {
-                Step::current(Query::Astray { shard: home(&held[0]), at, held: held.into() })
-            });
-            each(asks.collect(), move |results| {
-                let (check, mut steps) = (self.after(&results), Vec::new());
-                for outcome in results.into_iter().flatten() {
-                    let Outcome::DeviceSets(astray) = outcome else { return unexpected() };
-                    let mend = |(account, held)| Step::Do(Command::Reconcile { account, at, held });
-                    steps.extend(astray.into_iter().map(mend));
-                }
-                each(steps, move |results| check.after(&results).page(Some(last)))
-            })
-        })
-    }
-
     /// Another shard may have lost the claims of this one's accounts to their names, recovery keys
     /// and invitations.
     fn claims(self, after: Option<AccountId>) -> Planned {

@@ -8,6 +8,7 @@ mod chat;
 mod errands;
 pub(crate) mod files;
 pub(crate) mod group;
+mod renewal;
 mod requests;
 pub(crate) mod wakeups;
 

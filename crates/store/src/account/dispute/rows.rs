@@ -9,7 +9,7 @@ use super::{Bar, Dispute};
 use crate::account::{Bars, Terms, given_up, unconnected};
 use crate::keys::Space;
 use crate::served::Served;
-use crate::{Caller, IndexJump, Times, sender_sessions};
+use crate::{Caller, Times, renewal, sender_sessions};
 
 impl Dispute {
     /// As stored. Who is barred does not depend on the time.
@@ -75,7 +75,7 @@ impl Dispute {
 
     pub fn describe(&self, now_ms: u64, journal: &Journal, kv: &Kv) -> Pending {
         let (ballots, holders) = (load_ballots(&journal.account(), kv), journal.holders_today());
-        let is_told = |bar: Bar| bar.is_told && !IndexJump::load(kv).is_in_doubt;
+        let is_told = |bar: Bar| bar.is_told && !renewal::may_lack_registrations(kv);
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
             signed_by: removal.signers.clone(),
