@@ -237,3 +237,48 @@ fn a_videos_title_and_a_voice_memos_position_are_cleaned() {
         assert!(!has(&cleaned(file), b"8584"));
     }
 }
+
+#[test]
+fn a_photo_that_loses_its_place_keeps_its_gain_map_and_its_caption() {
+    let record = |attributes: &str, elements: &str| {
+        format!(
+            "<?xpacket begin='\u{feff}'?><x:xmpmeta><rdf:RDF><rdf:Description hdrgm:Version='1.0' \
+             photoshop:Headline='Relocation party' {attributes}>{elements}<Container:Directory>\
+             <Container:Item Item:Semantic='GainMap'/></Container:Directory></rdf:Description>\
+             </rdf:RDF></x:xmpmeta><?xpacket end='w'?>"
+        )
+    };
+    let containers: [fn(&str) -> Vec<u8>; 3] = [
+        |xmp| tiff(&[(700, xmp.as_bytes())]),
+        |xmp| {
+            let body = [b"http://ns.adobe.com/xap/1.0/\0", xmp.as_bytes()].concat();
+            let length = (body.len() as u16 + 2).to_be_bytes();
+            [b"\xff\xd8\xff\xe1", &length[..], &body, b"\xff\xd9"].concat()
+        },
+        |xmp| {
+            let chunk = [b"iTXtXML:com.adobe.xmp\0\0\0\0\0", xmp.as_bytes()].concat();
+            let numbers = [chunk.len() as u32 - 4, crc32fast::hash(&chunk)].map(u32::to_be_bytes);
+            [b"\x89PNG\r\n\x1a\n", &numbers[0][..], &chunk, &numbers[1]].concat()
+        },
+    ];
+    let blank = |text: &str| " ".repeat(text.len());
+    for contain in containers {
+        let harmless = contain(&record("maker:Mode='night'", ""));
+        assert!(cleaned(harmless.clone()) == harmless);
+        for (attributes, elements) in [
+            ("photoshop:City='Hiddenville'", ""),
+            ("exif:GPSLatitude='48,51N' drone:TargetLat='48,51'", "<!-- Hiddenville -->"),
+            (
+                "",
+                "<Iptc4xmpExt:LocationShown><rdf:li>Hiddenville</rdf:li></Iptc4xmpExt:LocationShown>",
+            ),
+            ("", "<dc:source>GPS 48,51</dc:source>"),
+        ] {
+            let expected = contain(&record(&blank(attributes), &blank(elements)));
+            assert!(
+                cleaned(contain(&record(attributes, elements))) == expected,
+                "{attributes}{elements}"
+            );
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! GIF: frames and extensions, each of which ends in a chain of short blocks.
 
-use super::signs;
+use super::xmp;
 
 const XMP: &[u8] = b"\x21\xff\x0bXMP DataXMP";
 /// As ImageMagick writes it.
@@ -27,7 +27,7 @@ pub(super) fn clean(file: &mut [u8]) -> Option<usize> {
         at += 1;
         if file[start..].starts_with(XMP) {
             let text = start + XMP.len()..at.saturating_sub(RAMP_BYTES);
-            signs::clean_xmp(file.get_mut(text).unwrap_or_default());
+            xmp::clean(file.get_mut(text).unwrap_or_default());
         }
     }
 }

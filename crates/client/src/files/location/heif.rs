@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::box_headers::children;
-use super::{jpeg, number, signs};
+use super::{jpeg, number, xmp};
 
 /// Cleans an image's Exif and XMP. `None` if its tables can't be read.
 pub(super) fn clean(file: &mut [u8]) -> Option<()> {
@@ -59,7 +59,7 @@ fn cleaners(names: &[u8]) -> Option<BTreeMap<usize, Cleaner>> {
         let cleaner: Cleaner = match entry.get(6 + id_width..10 + id_width)? {
             b"Exif" => clean_exif,
             b"mime" if entry.ends_with(b"deflate\0") => |packed| packed.fill(0),
-            b"mime" => signs::clean_xmp,
+            b"mime" => xmp::clean,
             _ => continue,
         };
         cleaners.insert(number(entry, 4, id_width)?, cleaner);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{deeper, number, signs, tiff};
+use super::{deeper, number, signs, tiff, xmp};
 use crate::Error;
 
 const END: u8 = 0xd9;
@@ -22,7 +22,7 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
         match marker {
             END => break at,
             0xe0..=0xef if body.starts_with(b"Exif\0") => clean_exif(body, depth),
-            0xe1 if body.starts_with(XMP) => signs::clean_xmp(&mut body[XMP.len()..]),
+            0xe1 if body.starts_with(XMP) => xmp::clean(&mut body[XMP.len()..]),
             0xe1 if body.starts_with(SPLIT_XMP) => {
                 split_xmp.extend(body.iter().skip(SPLIT_XMP_HEAD_BYTES));
                 parts.push(span);
@@ -35,7 +35,7 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
             _ => {}
         }
     };
-    if signs::xmp_has_place(&split_xmp) {
+    if xmp::has_place(&split_xmp) {
         parts.into_iter().for_each(|part| bytes[part].fill(0));
     }
     Ok(end)

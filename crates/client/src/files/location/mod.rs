@@ -13,6 +13,7 @@ mod signs;
 mod tiff;
 mod tracks;
 mod webp;
+mod xmp;
 
 pub use boxes::{VideoSpan, remove_video_location};
 

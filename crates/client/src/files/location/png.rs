@@ -1,6 +1,9 @@
 //! PNG: chunks with checksums. A text may be compressed, so its keyword decides its fate.
 
-use super::{jpeg, number, signs};
+use super::{jpeg, number, signs, xmp};
+
+/// The keyword, with the flags of a text that is not compressed and has no language.
+const PLAIN_XMP: &[u8] = b"XML:com.adobe.xmp\0\0\0\0\0";
 
 /// Cleans the image that `file` starts with, and gives its length.
 pub(super) fn clean(file: &mut [u8]) -> usize {
@@ -14,6 +17,7 @@ pub(super) fn clean(file: &mut [u8]) -> usize {
         match &*kind {
             b"IEND" => break,
             b"eXIf" | b"exIf" => jpeg::clean_exif(body, 0),
+            b"iTXt" if body.starts_with(PLAIN_XMP) => xmp::clean(&mut body[PLAIN_XMP.len()..]),
             _ if may_hold_place(kind, body) => {
                 // Readers skip a private kind.
                 kind.copy_from_slice(b"blNk");

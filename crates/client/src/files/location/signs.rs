@@ -1,4 +1,4 @@
-//! Judges records whose insides are not walked: XMP, makers' own boxes, and what follows an image's
+//! Judges records whose insides are not walked: XMP that can't be read, makers' own boxes, and what follows an image's
 //! end. Each is kept whole, or is blanked whole if it shows a sign of a place.
 
 use memchr::memmem;
@@ -41,18 +41,12 @@ pub(super) fn has_place(record: &[u8]) -> bool {
         || shows(record, &[b"<rdf:RDF"]) && shows(record, &WORDS_FOR_A_PLACE)
 }
 
-pub(super) fn xmp_has_place(record: &[u8]) -> bool {
+/// The same for a record that is text.
+pub(super) fn may_name_place(record: &[u8]) -> bool {
     has_place(record) || shows(record, &WORDS_FOR_A_PLACE)
 }
 
 fn shows(record: &[u8], signs: &[&[u8]]) -> bool {
     let shows = |bytes: &[u8]| signs.iter().any(|it| memmem::find(bytes, it).is_some());
     shows(record) || shows(&record.iter().copied().filter(|it| *it != 0).collect::<Vec<_>>())
-}
-
-/// Leaves only spaces of an XMP record that names a place.
-pub(super) fn clean_xmp(record: &mut [u8]) {
-    if xmp_has_place(record) {
-        record.fill(b' ');
-    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::{append_digit, signs};
+use super::{append_digit, xmp};
 
 const STRIP: [usize; 2] = [273, 279];
 const SUBDIRECTORIES: usize = 330;
@@ -61,7 +61,7 @@ impl Tiff<'_> {
         for Entry { tag, width, values } in &entries {
             match *tag {
                 IPTC | PHOTOSHOP => self.visit(values.clone())?.fill(0),
-                XMP => signs::clean_xmp(self.visit(values.clone())?),
+                XMP => xmp::clean(self.visit(values.clone())?),
                 GPS if *width >= 4 => self.empty_directory(self.number(values.start, *width)?)?,
                 EXIF | SUBDIRECTORIES if *width >= 4 => {
                     self.visit(values.clone())?;

@@ -1,6 +1,6 @@
 //! WebP: the chunks of a RIFF file.
 
-use super::{jpeg, signs};
+use super::{jpeg, xmp};
 
 /// Cleans the image that `file` starts with, and gives its length.
 pub(super) fn clean(file: &mut [u8]) -> usize {
@@ -10,7 +10,7 @@ pub(super) fn clean(file: &mut [u8]) -> usize {
         match &head[..4] {
             b"VP8 " | b"VP8L" | b"VP8X" | b"ALPH" | b"ANMF" | b"ICCP" => {}
             b"EXIF" => jpeg::clean_exif(body, 0),
-            _ => signs::clean_xmp(body),
+            _ => xmp::clean(body),
         }
         at = next.next_multiple_of(2).min(file.len());
     }
