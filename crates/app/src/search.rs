@@ -55,9 +55,11 @@ impl App {
     }
 }
 
-/// Keyboards differ in the apostrophes and quotation marks that they type.
+/// Keyboards differ in the accents, apostrophes and quotation marks that they type.
 fn fold(text: &str) -> String {
-    crate::unicode::fold(text).replace(['‘', '’', '‚', 'ʼ'], "'").replace(['“', '”', '„'], "\"")
+    crate::unicode::fold_accents(text)
+        .replace(['‘', '’', '‚', 'ʼ'], "'")
+        .replace(['“', '”', '„'], "\"")
 }
 
 /// The part of `text` around the first `word`, which is folded.
