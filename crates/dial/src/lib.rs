@@ -48,7 +48,8 @@ pub async fn connect<T, F>(
 where
     F: Future<Output = io::Result<T>>,
 {
-    let mut directly = pin!(direct(addr, &handshake));
+    let mut directly =
+        pin!(async { direct(addr, &handshake).await.inspect(|_| proxies.note(None)) });
     let Some(proxy) = proxies.leading_to(addr) else { return directly.await };
     let mut proxied = pin!(async {
         race_by(proxy.targets(addr).await?, |target| proxy.tunnel(target), &handshake).await

@@ -3,7 +3,7 @@
 use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex, PoisonError};
 use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
@@ -11,6 +11,7 @@ use http::Uri;
 use hyper_util::client::legacy::connect::proxy::{SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::net::TcpStream;
 use tower_service::Service;
 
@@ -22,29 +23,80 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 const HTTP_PORT: u16 = 80;
 const SOCKS_PORT: u16 = 1080;
 
+/// What a password must have escaped. One that is escaped already stays as it is.
+const UNSAFE_IN_LOGIN: &AsciiSet = &NON_ALPHANUMERIC.remove(b'%').remove(b':');
+
 /// Which proxy leads to which host.
 #[derive(Debug)]
-pub struct Proxies(pub(crate) Matcher);
+pub struct Proxies {
+    matcher: Matcher,
+    /// Why the setting names no proxy.
+    flaw: Option<String>,
+    /// How the proxy has last failed, unless a connection has been made since.
+    failure: Mutex<Option<String>>,
+}
 
-pub(crate) struct Proxy(Intercept);
+pub(crate) struct Proxy<'a>(Intercept, &'a Proxies);
 
 impl Proxies {
     /// Those that `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` name, in upper or lower case.
     pub fn from_env() -> &'static Self {
-        static PROXIES: LazyLock<Proxies> = LazyLock::new(|| Proxies(Matcher::from_env()));
+        static PROXIES: LazyLock<Proxies> = LazyLock::new(|| {
+            let first = |names: &[&str]| {
+                names.iter().flat_map(std::env::var).find(|it| !it.trim().is_empty())
+            };
+            let url = first(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
+            Proxies::new(
+                &url.unwrap_or_default(),
+                &first(&["NO_PROXY", "no_proxy"]).unwrap_or_default(),
+            )
+        });
         &PROXIES
     }
 
+    /// The one at `url`, if that is not empty, for all hosts but the `exempt`.
+    pub(crate) fn new(url: &str, exempt: &str) -> Self {
+        let (scheme, rest) = url.trim().split_once("://").unwrap_or(("http", url.trim()));
+        let escaped = match rest.rsplit_once('@') {
+            Some((login, host)) => {
+                format!("{scheme}://{}@{host}", utf8_percent_encode(login, UNSAFE_IN_LOGIN))
+            }
+            None => format!("{scheme}://{rest}"),
+        };
+        let matcher = |exempt| Matcher::builder().all(escaped.as_str()).no(exempt).build_lossy();
+        let is_usable = matcher("").intercept(&Uri::from_static("https://a.invalid")).is_some();
+        let flaw = "the proxy in HTTPS_PROXY or ALL_PROXY is not a URL such as http://host:3128";
+        let flaw = (!rest.is_empty() && !is_usable).then(|| flaw.to_owned());
+        Self { matcher: matcher(exempt), flaw, failure: Mutex::default() }
+    }
+
+    /// Why the proxy is of no use, if that is so, and no connection has been made since it showed.
+    ///
+    /// The direct way is tried too and is often silent, so a dial may never end with this cause.
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(crate) fn note(&self, failure: Option<String>) {
+        *self.failure.lock().unwrap_or_else(PoisonError::into_inner) = failure;
+    }
+
     /// The proxy for `addr`, if any. None is for this machine.
-    pub(crate) fn leading_to(&self, addr: &str) -> Option<Proxy> {
+    pub(crate) fn leading_to(&self, addr: &str) -> Option<Proxy<'_>> {
         let target: Uri = format!("https://{addr}").parse().ok()?;
-        let is_here = target.host() == Some("localhost")
-            || addr.parse().is_ok_and(|addr: SocketAddr| addr.ip().is_loopback());
-        self.0.intercept(&target).filter(|_| !is_here).map(Proxy)
+        if target.host() == Some("localhost")
+            || addr.parse().is_ok_and(|addr: SocketAddr| addr.ip().is_loopback())
+        {
+            return None;
+        }
+        if self.flaw.is_some() {
+            self.note(self.flaw.clone());
+        }
+        self.matcher.intercept(&target).map(|it| Proxy(it, self))
     }
 }
 
-impl Proxy {
+impl Proxy<'_> {
     /// What to ask it for. A `socks5://` proxy gets addresses, and the others look names up.
     pub(crate) async fn targets(&self, addr: &str) -> io::Result<Vec<String>> {
         if self.0.uri().scheme_str() != Some("socks5") {
@@ -59,6 +111,7 @@ impl Proxy {
         // Its URI holds no password.
         let explain = |cause| io::Error::other(format!("the proxy {}: {cause}", self.0.uri()));
         let opened = open(&self.0, &target).await.map_err(explain);
+        self.1.note(opened.as_ref().err().map(io::Error::to_string));
         opened.inspect_err(|error| tracing::warn!(addr = target, "{error}"))
     }
 }

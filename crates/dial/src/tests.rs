@@ -1,7 +1,6 @@
 //! Listeners on loopback that act out each way in which an address or a proxy can fail.
 #![allow(clippy::unwrap_used)]
 
-use hyper_util::client::proxy::matcher::Matcher;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -73,10 +72,6 @@ fn families_take_turns() {
     );
 }
 
-fn proxies(url: &str, exempt: &str) -> Proxies {
-    Proxies(Matcher::builder().all(url).no(exempt).build_lossy())
-}
-
 #[tokio::test]
 async fn http_and_socks_proxies_are_given_the_name_and_the_password() {
     const CONNECT: &[u8] = b"CONNECT n1.invalid:7400 HTTP/1.1\r\nHost: n1.invalid:7400\r\n\
@@ -90,14 +85,14 @@ async fn http_and_socks_proxies_are_given_the_name_and_the_password() {
     ];
     let socks = serve("127.0.0.1", Vec::leak(socks.to_vec())).await;
     for (scheme, proxy) in [("http", http), ("socks5h", socks)] {
-        let proxies = proxies(&format!("{scheme}://ann:pw@{proxy}"), "");
+        let proxies = Proxies::new(&format!("{scheme}://ann:pw@{proxy}"), "");
         assert_eq!(connect(&proxies, "n1.invalid:7400", handshake).await.unwrap(), proxy);
     }
 }
 
 #[test]
 fn this_machine_and_exempt_hosts_need_no_proxy() {
-    let proxies = proxies("http://127.0.0.1:1", ".inside.invalid");
+    let proxies = Proxies::new("http://127.0.0.1:1", ".inside.invalid");
     for addr in ["localhost:1", "127.0.0.9:1", "[::1]:1", "n1.inside.invalid:1"] {
         assert!(proxies.leading_to(addr).is_none(), "{addr}");
     }
@@ -111,13 +106,34 @@ async fn a_proxy_that_refuses_or_hangs_is_gone_round() {
     let name = format!("127.1:{}", good.port());
     let refusing = serve("127.0.0.1", &[(b"CONNECT", b"HTTP/1.1 403 Forbidden\r\n\r\n")]).await;
     for proxy in [refusing, serve("127.0.0.1", &[]).await] {
-        let proxies = proxies(&format!("http://ann:secret@{proxy}"), "");
+        let proxies = Proxies::new(&format!("http://ann:secret@{proxy}"), "");
         assert!(proxies.leading_to(&name).is_some());
         let won = tokio::time::timeout(PATIENCE, connect(&proxies, &name, handshake)).await;
-        assert_eq!(won.unwrap().unwrap(), good);
+        assert_eq!((won.unwrap().unwrap(), proxies.failure()), (good, None));
     }
-    let (closed, proxies) = (bound(), proxies(&format!("http://ann:secret@{refusing}"), ""));
+    let (closed, proxies) = (bound(), Proxies::new(&format!("http://ann:secret@{refusing}"), ""));
     let name = format!("127.1:{}", closed.local_addr().unwrap().port());
     let error = connect(&proxies, &name, handshake).await.unwrap_err().to_string();
     assert!(error.contains("the proxy") && !error.contains("secret"), "{error}");
+    assert_eq!(proxies.failure(), Some(error));
+}
+
+#[tokio::test]
+async fn a_password_works_whether_or_not_it_is_escaped() {
+    const CONNECT: &[u8] = b"CONNECT n1.invalid:7400 HTTP/1.1\r\nHost: n1.invalid:7400\r\n\
+        Proxy-Authorization: Basic YW5uOj8vIEAj\r\n\r\n";
+    let proxy = serve("127.0.0.1", &[(CONNECT, b"HTTP/1.1 200 OK\r\n\r\n"), (b"?", b"!")]).await;
+    for start in ["http://ann:?/ @#", " ann:%3F%2F%20%40%23"] {
+        let proxies = Proxies::new(&format!("{start}@{proxy}/"), "");
+        assert_eq!(connect(&proxies, "n1.invalid:7400", handshake).await.unwrap(), proxy);
+    }
+}
+
+#[test]
+fn a_setting_that_names_no_proxy_is_blamed() {
+    for (url, is_flawed) in [("ftp://a.invalid", true), ("http://a b", true), ("", false)] {
+        let proxies = Proxies::new(url, "");
+        assert!(proxies.leading_to("n1.invalid:1").is_none());
+        assert_eq!(proxies.failure().is_some(), is_flawed, "{url}");
+    }
 }

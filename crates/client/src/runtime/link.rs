@@ -113,6 +113,10 @@ impl Findings {
         if let Some(why) = &self.front {
             return Some(Error::Unavailable(why.to_string()));
         }
+        #[cfg(not(target_family = "wasm"))]
+        if let Some(why) = lanternpost_dial::Proxies::from_env().failure() {
+            return Some(Error::Unavailable(why));
+        }
         let faults: Option<Vec<_>> = self.certificates.values().map(Option::as_ref).collect();
         let why = faults?.pop()?;
         if *why == CertificateError::Revoked {
