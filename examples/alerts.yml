@@ -59,7 +59,7 @@ groups:
         annotations:
           summary: No backup follows this cluster.
       - alert: LanternpostFilesAtRisk
-        expr: lanternpost_files_short_shards + lanternpost_files_lost_pieces + lanternpost_files_unreadable_pieces + lanternpost_files_refused > 0
+        expr: lanternpost_files_short_shards + lanternpost_files_lost_pieces + lanternpost_files_unreadable_pieces + lanternpost_files_refused + lanternpost_files_bucket_failing > 0
         for: 15m
         labels:
           severity: warning

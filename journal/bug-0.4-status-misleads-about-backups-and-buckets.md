@@ -17,6 +17,5 @@
 We have tried no fix for these.
 
 - In that story the status still says `stopped` rather than `forked`, and advises only `trust-disk`. We have not traced that.
-- A dead bucket shows in the nodes' logs and in refusals, but not at once in the status or the metrics: `known_issue_the_status_tells_that_garage_is_dead`.
 - An interrupted `cluster init` or `copy-backup` can't be repeated until its folder is deleted: `known_issue_a_copy_that_was_interrupted_can_be_repeated`. Both refuse a used folder, so that they overwrite no keys and no backup.
 - After pieces are put back into a bucket, other nodes go on reporting them lost. By reading, that lasts up to a minute.

@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::future::{Either, select, select_all};
-use lanternpost_wire::Piece;
 
+use crate::bucket_health::absent_piece;
 use crate::service::RETRY_MS;
 use crate::{Call, FileService, PieceName, Reply};
 
@@ -37,7 +37,7 @@ impl FileService {
     /// Asks the bucket for an object that it does not have, both from here and through each peer.
     pub(crate) async fn test_bucket_path(self: Arc<Self>) {
         let Some(bucket) = &self.config.bucket else { return };
-        let name = PieceName { shard: 0, upload: 0, hash: Piece::of(b"").hash };
+        let name = absent_piece();
         loop {
             self.until(|state| std::mem::take(&mut state.doubts_bucket_path).then_some(())).await;
             self.state().has_bucket_answered = false;

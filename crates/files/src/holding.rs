@@ -42,6 +42,9 @@ pub struct FileStatus {
     pub is_full: bool,
     /// Whether it keeps pieces in a bucket.
     pub has_bucket: bool,
+    /// How that fails, if it does.
+    #[serde(default)]
+    pub bucket_error: Option<String>,
     /// Whether any shard of which it is a home has had a file.
     pub has_files: bool,
 }
@@ -94,6 +97,7 @@ impl FileService {
             unreadable: state.count(Loss::Unreadable),
             is_full: state.is_full,
             has_bucket: self.config.bucket.is_some(),
+            bucket_error: state.bucket_health.error(),
             has_files: ends.values().any(|end| *end > 0),
         }
     }

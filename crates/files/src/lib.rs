@@ -7,10 +7,11 @@
 //! |---|---|
 //! | `piece`, `call`, `runtime` | Names, what nodes ask each other, and what the service runs on |
 //! | `service` | What a node knows, and its answers to peers |
-//! | `holding`, `bucket_path`, `cut_links` | What a node can vouch for, and what it reaches |
+//! | `holding`, `bucket_health`, `bucket_path`, `cut_links` | What a node can vouch for, and what it reaches |
 //! | `transfer` | Storing, finding and fetching pieces for devices |
 //! | `repair`, `hand_over` | Getting what a home lacks, and giving up what a former home has |
 
+mod bucket_health;
 mod bucket_path;
 mod call;
 mod cut_links;

@@ -10,6 +10,7 @@ use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use crate::bucket_health::BucketHealth;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
@@ -84,6 +85,7 @@ pub(crate) struct State {
     pub has_bucket_answered: bool,
     /// What that test found.
     pub bucket_path_hangs: bool,
+    pub bucket_health: BucketHealth,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
 }
@@ -145,6 +147,7 @@ impl FileService {
         service.runtime.spawn(Box::pin(service.clone().renew_upkeep()));
         service.runtime.spawn(Box::pin(service.clone().hand_over()));
         service.runtime.spawn(Box::pin(service.clone().test_bucket_path()));
+        service.runtime.spawn(Box::pin(service.clone().probe_bucket()));
         service
     }
 

@@ -63,7 +63,8 @@ fn unavailable(why: Outage) -> Failure {
 
 fn bucket_failed(error: io::Error) -> Failure {
     tracing::warn!(%error, "the bucket failed");
-    unavailable(Outage::Bucket)
+    let is_too_large = error.kind() == io::ErrorKind::FileTooLarge;
+    unavailable(if is_too_large { Outage::BucketSizeLimit } else { Outage::Bucket })
 }
 
 fn missing(held: impl IntoIterator<Item = bool>) -> Answer {
@@ -78,7 +79,7 @@ impl FileService {
                 Err(Denial::Malformed("the piece does not have its hash".into()).into())
             }
             (Task::Put(name, bytes), Some(bucket)) => {
-                self.with_bucket(bucket.put(name, bytes)).await.map_err(bucket_failed)?;
+                self.put_in_bucket(&**bucket, name, bytes).await.map_err(bucket_failed)?;
                 Ok(Answer::Done)
             }
             (Task::Put(name, bytes), None) => self.put(name, bytes).await,

@@ -11,6 +11,7 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
         | Outage::TooManyConnections
         | Outage::Other
         | Outage::Bucket
+        | Outage::BucketSizeLimit
         | Outage::LedgerDown
         | Outage::BackupBehind => 1000,
     };

@@ -100,6 +100,12 @@ pub enum Outage {
     #[error("the cluster's store of files is out of reach")]
     #[n(70)]
     Bucket,
+    /// It refuses a piece for its size.
+    #[error(
+        "the cluster's store of files refuses pieces of 1 MiB as too large; ask its operator to raise that size limit"
+    )]
+    #[n(72)]
+    BucketSizeLimit,
     /// A file is whole, but may be sent only once the following backup has it.
     #[error("the cluster's backup has yet to copy the file; try again, or tell its operator")]
     #[n(71)]

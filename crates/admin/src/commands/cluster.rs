@@ -221,6 +221,7 @@ impl ClusterArgs {
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
                     && status.followers.iter().all(|it| it.running)
+                    && !status.has_failing_bucket()
                     && (*give_up_files
                         || !status.has_lost_files() && !status.has_unreadable_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });

@@ -157,6 +157,10 @@ impl NodeStatus {
                 "it takes no files, since its disk is down to the reserve; make room or add nodes"
                     .into(),
             ),
+            (
+                self.bucket_error().is_some().into(),
+                format!("its bucket fails: {}", self.bucket_error().unwrap_or_default()),
+            ),
             (lost, format!("no node has {lost} pieces of its files")),
             (
                 unreadable,
@@ -166,6 +170,10 @@ impl NodeStatus {
             ),
         ];
         all.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| text)
+    }
+
+    fn bucket_error(&self) -> Option<&str> {
+        self.files()?.bucket_error.as_deref()
     }
 
     fn problems(&self) -> Vec<String> {
@@ -355,6 +363,11 @@ impl ClusterStatus {
     /// Whether a node has found a piece that its bucket lists and fails to read.
     pub fn has_unreadable_files(&self) -> bool {
         self.nodes.iter().filter_map(NodeStatus::files).any(|files| files.unreadable > 0)
+    }
+
+    /// Whether a node can't use its bucket.
+    pub fn has_failing_bucket(&self) -> bool {
+        self.nodes.iter().any(|it| it.bucket_error().is_some())
     }
 
     /// Names the nodes that answer the operator, and that `node` doesn't hear.

@@ -190,14 +190,16 @@ fn a_node_is_removed_only_once_its_files_are_in_the_other_nodes_garage() {
 
 #[test]
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
-#[should_panic(expected = "the status is silent")]
-fn known_issue_the_status_tells_that_garage_is_dead() {
+fn the_status_tells_that_garage_is_dead() {
     let (mut garage, mut cluster) = (S3Server::garage(), Cluster::with(1, |it| it.replicas = 1));
     restart_with(&mut cluster, &[0], &garage.s3);
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();
     cluster.wait_settled(PATIENCE).unwrap();
     garage.kill();
+    wait_until("the node notices", || {
+        cluster.operator().status().is_ok_and(|it| it.has_failing_bucket())
+    });
     assert!(blames_bucket(uploader.send(&cluster, 0)));
     let status = format!("cluster --operator {} status", cluster.dir().join("operator").display());
     let said = crate::commands::Shell::new().output(&status).stdout;

@@ -64,7 +64,7 @@ impl Bucket for S3Bucket {
 
     fn put(&self, name: PieceName, bytes: Bytes) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(io::Error::other)
+            self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(name_size_limit)
         })
     }
 
@@ -82,9 +82,9 @@ impl Bucket for S3Bucket {
     fn has(&self, name: PieceName) -> BoxFuture<'_, io::Result<bool>> {
         Box::pin(async move {
             match self.store.head(&self.path(name)).await {
-                // The answer to a HEAD has no body that could say what is missing.
-                Err(Error::NotFound { .. }) => Ok(self.get(name).await?.is_some()),
-                found => found.map(|_| true).map_err(io::Error::other),
+                Ok(_) => Ok(true),
+                // That answer has no body to say what is missing, and a proxy may leave its length out.
+                Err(_) => Ok(self.get(name).await?.is_some()),
             }
         })
     }
@@ -92,6 +92,15 @@ impl Bucket for S3Bucket {
     fn delete(&self, name: PieceName) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move { unless_absent(self.store.delete(&self.path(name)).await).map(drop) })
     }
+}
+
+/// The library has no type for this status, and gives it only in its text.
+fn name_size_limit(error: Error) -> io::Error {
+    let is_too_large = error.to_string().contains("413 Payload Too Large");
+    io::Error::new(
+        if is_too_large { io::ErrorKind::FileTooLarge } else { io::ErrorKind::Other },
+        error,
+    )
 }
 
 #[cfg(test)]
@@ -135,6 +144,18 @@ mod tests {
         let proxy = store(|_| (404, "404 page not found"));
         assert!(proxy.get(NAME).await.is_err() && proxy.has(NAME).await.is_err());
         assert!(proxy.delete(NAME).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_piece_is_found_although_a_head_says_nothing_useful() {
+        let proxy = store(|head| (if head.starts_with("HEAD") { 405 } else { 200 }, "piece"));
+        assert!(proxy.has(NAME).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_limit_on_size_is_told_from_an_outage() {
+        let refusal = store(|_| (413, "")).put(NAME, Bytes::new()).await.unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::FileTooLarge);
     }
 
     #[tokio::test]

@@ -100,6 +100,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("repairs_waiting", "Replicas with a damaged run of history.", status.awaits_repair as u64),
         ("files_short_shards", "Shards of whose files this node lacks some pieces.", report.files.short.len() as u64),
         ("files_lost_pieces", "Pieces of files that no node has.", report.files.lost as u64),
+        ("files_bucket_failing", "1 if the bucket of files does not answer, or refuses pieces for their size.", report.files.bucket_error.is_some() as u64),
         ("files_unreadable_pieces", "Pieces of files that the bucket lists and fails to read.", report.files.unreadable as u64),
         ("files_refused", "Whether the last piece was refused, to keep the disk's reserve.", report.files.is_full.into()),
         ("cache_misses_total", "Reads of state that were left to a reader thread.", status.reads.misses),

@@ -384,6 +384,19 @@ fn a_large_file_is_checked_in_a_bucket_that_refuses_every_second_request() {
 }
 
 #[test]
+fn an_idle_node_reports_that_its_bucket_fails_for_as_long_as_it_does() {
+    let (mut world, _, bucket) = scene_with_a_bucket();
+    let is_failing =
+        |world: &World, node| world.file_status(node).expect("it runs").bucket_error.is_some();
+    bucket.state().is_throttled = true;
+    bucket.state().refused.insert(1);
+    assert!(world.run_until(10_000, |world| is_failing(world, 1)));
+    bucket.state().is_throttled = false;
+    bucket.state().refused.clear();
+    assert!(world.run_until(10_000, |world| (1..=3).all(|node| !is_failing(world, node))));
+}
+
+#[test]
 fn a_loss_in_the_bucket_is_still_counted_after_a_restart() {
     let (mut world, upload, bucket) = scene_with_a_bucket();
     // A new era's positions are far enough from 0 for progress to be saved.
