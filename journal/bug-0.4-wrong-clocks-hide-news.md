@@ -25,3 +25,5 @@ None of those was built.
 **Cost.** By their encodings, a message takes about 11 more bytes on disk and on the wire, and so does a head. We did not time it. On a cluster that has ever had a power cut, a send that is in doubt while all nodes restart is never called refused.
 
 **What is left.** Dates still draw the line before `cluster upgrade`, across a restart of all nodes, and in a group that the account has left. A rollback that skips no places still refuses such a send.
+
+Nothing can order two moments across a restart of all nodes but their dates. So a device that has to go by those warns of it, and names `history`.

@@ -249,6 +249,11 @@ pub enum Warning {
         "this home is an older copy, or another copy of it has been used; it finds what that one sent before it sends more. Use one copy only, and link a new device for the other"
     )]
     HomeCopied,
+    /// Only the nodes' clocks could say which messages came after the device began.
+    #[error(
+        "the cluster restarted while this device was finding its chats, so it went by the nodes' clocks to tell new messages from old ones. If those were wrong, a message may be unannounced or be shown again; `history` has them all"
+    )]
+    NewsByClocks,
 }
 
 /// A request for a new account.

@@ -16,6 +16,15 @@ impl ClusterTime {
         by_uptime.unwrap_or(self.date_ms >= other.date_ms)
     }
 
+    /// Whether wrong clocks could have made [`has_reached`](Self::has_reached) wrong. If the cluster has been
+    /// up from `other` until `now`, a moment of another uptime is earlier, and dates can only be wrong
+    /// by calling it later.
+    pub fn rests_on_dates(self, other: Self, now: Self) -> bool {
+        let compares =
+            |it: Self| it.uptime.zip(other.uptime).and_then(|(a, b)| a.has_reached(b)).is_some();
+        !compares(self) && (!compares(now) || self.uptime.is_some() && self.has_reached(other))
+    }
+
     /// Moved on, if need be, to just after `other`.
     pub fn after(self, other: Self) -> Self {
         let later = |own| other.uptime.filter(|it| it.has_reached(own) == Some(true));

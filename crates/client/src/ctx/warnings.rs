@@ -16,6 +16,7 @@ pub(crate) enum Kept {
     GroupUndone { chat: ChatId, title: String, why: String },
     HomeCopied,
     Refused(String),
+    NewsByClocks,
 }
 
 impl From<Kept> for Warning {
@@ -25,6 +26,7 @@ impl From<Kept> for Warning {
             Kept::StoreRestored => Self::StoreRestored,
             Kept::GroupUndone { chat, title, why } => Self::GroupUndone { chat, title, why },
             Kept::HomeCopied => Self::HomeCopied,
+            Kept::NewsByClocks => Self::NewsByClocks,
             Kept::Refused(why) => Self::Failed(Error::Refused(why)),
         }
     }

@@ -572,6 +572,30 @@ fn a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back() {
 }
 
 #[test]
+fn a_rebuild_warns_only_if_all_nodes_restart_before_it_has_found_a_chat() {
+    for restarts in [false, true] {
+        let (mut world, [ada, bob], club) = club(36);
+        world.say(ada, "club", "old");
+        world.sync(bob);
+        lose_shard(&mut world, vec![bob], club);
+        world.rebuild(bob);
+        world.run_for(3_000);
+        let nodes = if restarts { world.node_ids() } else { Vec::new() };
+        nodes.iter().for_each(|node| world.kill_node(*node));
+        for node in nodes {
+            world.skew_clock(node, -60_000);
+            world.start_node(node);
+        }
+        world.run_for(10_000);
+        world.say(ada, "club", "new");
+        world.release();
+        assert_eq!(world.texts(bob, "club"), ["old", "new"]);
+        let is_warning = |it: &Event| matches!(it, Event::Warning(Warning::NewsByClocks));
+        assert_eq!(world.events(bob).iter().any(is_warning), restarts);
+    }
+}
+
+#[test]
 fn a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart() {
     let (mut world, [ada, bob], club) = club(34);
     let set_clocks = |world: &mut World, skew_ms| {

@@ -19,6 +19,7 @@ use crate::chat::common::watchers::Topic;
 use crate::chat::history_checkpoints;
 use crate::chat::schedule::Scheduler;
 use crate::cluster_time::ClusterTime;
+use crate::ctx::Kept;
 use crate::signal::NotedHead;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
@@ -113,9 +114,14 @@ impl FirstHeads {
         head: &Head,
         began: ClusterTime,
     ) {
-        if ClusterTime::from(head).has_reached(began)
-            && scheduler.get(&cx.db, head.chat).log.boundary.is_none()
-        {
+        if scheduler.get(&cx.db, head.chat).log.boundary.is_some() {
+            return;
+        }
+        let at = ClusterTime::from(head);
+        if at.rests_on_dates(began, cx.session_state.signed_in) {
+            cx.warn(Kept::NewsByClocks);
+        }
+        if at.has_reached(began) {
             self.heads.remove(&head.chat);
             scheduler.update(cx, head.chat, |_, it, _| {
                 (it.log.news_ms, it.log.news_uptime) = (Some(began.date_ms), began.uptime)
