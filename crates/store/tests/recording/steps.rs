@@ -86,6 +86,7 @@ pub fn unwritten(devices: &[DeviceId], members: &[AccountId]) -> Reply {
 /// Asks whose device sets the shard of `chat` would renew.
 pub fn device_sets(chat: lanternpost_wire::ChatId) -> lanternpost_store::Query {
     lanternpost_store::Query::DeviceSets {
+        of: None,
         shard: lanternpost_store::Placed::shard(&chat, SHARDS),
         after: None,
     }
