@@ -545,6 +545,8 @@ pub struct Chat {
     pub display_name: Option<String>,
     pub group: bool,
     pub members: Vec<ChatMember>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub seniors: Vec<AccountId>,
     pub left: bool,
     pub request: bool,
     pub unread: usize,

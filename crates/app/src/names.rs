@@ -393,6 +393,7 @@ mod tests {
 
     fn book(id: u8, answered: bool) -> ChatInfo {
         ChatInfo {
+            seniors: Vec::new(),
             former_titles: Vec::new(),
             chat: ChatId([id; 16]),
             title: "book".into(),

@@ -323,7 +323,7 @@ async fn summarise(
     Unread { count, first, mention }: Unread,
     request: bool,
 ) -> Result<Chat, Error> {
-    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
+    let ChatInfo { chat, mut title, group, mut members, seniors, left, last_at_ms, .. } = info;
     let mut display_name = None;
     for member in &mut members {
         member.name = index.name_of(member.account, &member.name);
@@ -338,6 +338,7 @@ async fn summarise(
         display_name,
         group,
         members,
+        seniors,
         left,
         request,
         unread: count,
@@ -474,6 +475,7 @@ mod tests {
             is_repair: false,
         }));
         let info = move |with| ChatInfo {
+            seniors: Vec::new(),
             former_titles: Vec::new(),
             chat: ChatId::direct(&me, &with),
             title: String::new(),

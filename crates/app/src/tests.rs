@@ -112,6 +112,7 @@ const TEAM: ChatId = ChatId([7; 16]);
 /// The answers of a sound device that holds one group, "team".
 fn with_team(command: Ask) -> Result<Reply, Error> {
     let team = ChatInfo {
+        seniors: Vec::new(),
         former_titles: Vec::new(),
         chat: TEAM,
         title: "team".into(),

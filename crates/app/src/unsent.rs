@@ -420,6 +420,7 @@ mod tests {
                     ChatReply::OwnChat(OwnChatRead { is_current, is_held, early, inbox })
                 }
                 ChatCommand::Info(_) => ChatReply::Info(ChatInfo {
+                    seniors: Vec::new(),
                     former_titles: Vec::new(),
                     chat: ChatId([2; 16]),
                     title: "@bob".into(),

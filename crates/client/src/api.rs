@@ -313,6 +313,8 @@ pub struct SharesInfo {
     pub key: Option<DeviceId>,
     /// The shares, if this device made them and they have yet to be [shown](crate::Config::hold_shares).
     pub unshown: Vec<String>,
+    /// Whether the cluster's version allows new shares to be [reworded](lanternpost_crypto::reworded).
+    pub may_reword: bool,
 }
 
 /// A new account.

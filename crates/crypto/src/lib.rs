@@ -30,6 +30,6 @@ pub use kem::{KemPublic, KemSecret, Seal};
 pub use operator::OperatorKey;
 pub use rand::CryptoRng;
 pub use secret::Secret;
-pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError, ShareHeader};
+pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError, ShareHeader, reworded};
 pub use sign::{BatchVerifier, PublicKey, Signature, SigningKey};
 pub use verifier::Verifier;

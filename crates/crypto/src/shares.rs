@@ -4,7 +4,7 @@
 //!
 //! | Bytes | Field |
 //! |---|---|
-//! | 1 | version |
+//! | 1 | version: 1 or 2, which differ only in the first word that they give |
 //! | 1 | shares needed (high four bits), this share's number (low four) |
 //! | 3 | a digest of the secret, the same in every share of a set |
 //! | 24 | the Shamir share |
@@ -26,6 +26,8 @@ pub const SHARE_WORDS: usize = 24;
 pub const MAX_SHARES: u8 = 15;
 
 const VERSION: u8 = 1;
+/// Version 1 begins most shares with "abuse". This one gives "acoustic" to "actual".
+const REWORDED: u8 = 2;
 const SECRET_BYTES: usize = 24;
 const MAX_TEXT_BYTES: usize = 64 * 1024;
 /// How many choices of shares are tried, in case some are forged.
@@ -77,6 +79,19 @@ pub struct ShareHeader {
 
 /// A share's bytes without its checksum.
 type Share = Zeroizing<[u8; 5 + SECRET_BYTES]>;
+
+fn is_known(share: &Share) -> bool {
+    [VERSION, REWORDED].contains(&share[0])
+}
+
+/// The same shares, with a neutral first word. Programs of protocol version 5 can't read these.
+pub fn reworded(shares: &[String]) -> Vec<String> {
+    let reword = |mut share: Share| {
+        share[0] = REWORDED;
+        words::spell(&share)
+    };
+    shares.iter().flat_map(|text| words::Scan::of(text).shares).map(reword).collect()
+}
 
 impl RecoverySecret {
     /// Draws a fresh secret.
@@ -132,7 +147,7 @@ impl RecoverySecret {
 
     fn combine(shares: &[Share]) -> Result<Self, ShareError> {
         let mut sets: BTreeMap<_, Vec<&Share>> = BTreeMap::new();
-        for share in shares.iter().filter(|share| share[0] == VERSION) {
+        for share in shares.iter().filter(|share| is_known(share)) {
             let set = sets.entry((usize::from(share[1] >> 4).max(1), &share[2..5])).or_default();
             set.extend((!set.contains(&share)).then_some(share));
         }
@@ -143,7 +158,7 @@ impl RecoverySecret {
         found.dedup_by_key(|secret| secret.seed());
         match (&found[..], sets.first_key_value()) {
             ([secret], _) => Ok(secret.clone()),
-            _ if shares.iter().any(|share| share[0] != VERSION) => Err(ShareError::NewerVersion),
+            _ if !shares.iter().all(is_known) => Err(ShareError::NewerVersion),
             (_, None) => Err(ShareError::NoShares),
             (_, Some((&(need, _), set))) => {
                 let have = set.iter().map(|share| share[1]).collect::<BTreeSet<_>>().len();
@@ -223,6 +238,20 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn reworded_shares_begin_neutrally_and_work_beside_the_first_wording() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let secret = RecoverySecret::generate(rng);
+        let old = secret.split(2, 3, rng).unwrap();
+        let new = reworded(&old);
+        assert!(new.len() == 3 && new.iter().all(|it| it.starts_with("acquire ")));
+        let seed = |a, b| RecoverySecret::from_shares(&format!("{a}\n{b}")).map(|it| it.seed());
+        for (a, b) in [(&old[0], &old[1]), (&new[0], &new[2]), (&old[1], &new[2])] {
+            assert_eq!(seed(a, b), Ok(secret.seed()));
+        }
+        assert_eq!(seed(&old[0], &new[0]), Err(ShareError::NotEnough { have: 1, need: 2 }));
+    }
 
     #[test]
     fn a_quorum_is_found_among_forged_shares_and_those_of_other_sets() {

@@ -62,7 +62,9 @@ export interface Chat {
   title: string;
   display_name?: string;
   group: boolean;
-  members: { name: string; admin: boolean }[];
+  members: { account: string; name: string; admin: boolean }[];
+  /** The admins whom the user can't remove or dismiss. */
+  seniors?: string[];
   left: boolean;
   request: boolean;
   unread: number;

@@ -74,7 +74,12 @@ async fn shares_whose_confirmation_was_overtaken_by_a_third_set_can_be_dropped()
         let (key, account_current) = *seen.lock().unwrap();
         match command {
             Ask::CheckShare(_) => Ok(Reply::ShareChecked(true)),
-            Ask::Shares => Ok(Reply::SharesInfo(SharesInfo { quorum: None, key, unshown: vec![] })),
+            Ask::Shares => Ok(Reply::SharesInfo(SharesInfo {
+                may_reword: false,
+                quorum: None,
+                key,
+                unshown: vec![],
+            })),
             Ask::Status => Ok(Reply::Status(model::status(account_current))),
             _ => Err(Error::Unconfirmed),
         }

@@ -273,8 +273,11 @@ fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
         let split = |secret: RecoverySecret| secret.split(quorum.need, quorum.of, &mut env.cx.rng);
         let secret = RecoverySecret::from_shares(&shares.join("\n"));
         shares = secret.and_then(split).map_err(Error::invalid)?;
-        env.cx.db.put(Table::Unshown.key(), &shares);
     }
+    if super::shares::may_reword(env) {
+        shares = lanternpost_crypto::reworded(&shares);
+    }
+    env.cx.db.put(Table::Unshown.key(), &shares);
     signed_up(env, shares)
 }
 

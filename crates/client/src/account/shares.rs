@@ -2,7 +2,7 @@
 
 use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{Change, FullFact, HolderKeys, Keyring};
-use lanternpost_wire::Denial;
+use lanternpost_wire::{Denial, Version};
 
 use super::acting::View;
 use super::change::MAX_REMAKES;
@@ -87,7 +87,13 @@ pub(super) fn describe(env: &Env<'_>) -> Flow {
     let unshown = unshown(env).filter(|it| !env.cx.session_state.out && is_in_force(env, it));
     let unshown = unshown.unwrap_or_default();
     let (quorum, key) = (noted(env)?.quorum, env.journal()?.recovery_key());
-    done(Reply::SharesInfo(SharesInfo { quorum, key, unshown }))
+    done(Reply::SharesInfo(SharesInfo { quorum, key, unshown, may_reword: may_reword(env) }))
+}
+
+/// Until then the user may have to go back to a program that can't read such shares.
+pub(super) fn may_reword(env: &Env<'_>) -> bool {
+    const REWORDED_SHARES: Version = 6;
+    env.cx.session.versions.agreed() >= REWORDED_SHARES
 }
 
 /// Erases the vault's shares if they are these.

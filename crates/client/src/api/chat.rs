@@ -496,6 +496,8 @@ pub struct ChatInfo {
     pub has_quit: bool,
     /// Its members, this account included unless it has left.
     pub members: Vec<ChatMember>,
+    /// If this account is an admin, those who have been for longer. It can't remove or dismiss them.
+    pub seniors: Vec<AccountId>,
     /// Whether this account has left or been removed. Its history stays readable.
     pub left: bool,
     /// Whether any device of this account has sent a message or a reaction there.

@@ -27,6 +27,7 @@ const CYDS_GROUP: ChatId = ChatId([8; 16]);
 
 fn group(chat: ChatId, founder: AccountId) -> ChatReply {
     ChatReply::Info(ChatInfo {
+        seniors: Vec::new(),
         former_titles: Vec::new(),
         chat,
         title: "club".into(),

@@ -27,6 +27,8 @@ pub fn info(
     let (creator, roster) = (creator(members.origin), &conversation.members.roster);
     let added_by = creator.map(|creator| roster.added_by(&cx.db, chat, &me).unwrap_or(creator));
     let has_quit = roster.has_quit(&me);
+    let mut seniors = roster.facts().map(|view| view.state.admins()).unwrap_or_default();
+    seniors.truncate(seniors.iter().position(|it| *it == me).unwrap_or(0));
     let named = |Member { account, admin }| ChatMember {
         account,
         name: facts::name_or_fetch(cx, account),
@@ -53,6 +55,7 @@ pub fn info(
         added_by,
         has_quit,
         members,
+        seniors,
         left,
         answered,
         last_seq,
