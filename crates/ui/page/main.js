@@ -140,6 +140,7 @@ async function shell(root) {
   drawBanner();
   let notified = model.chats;
   let isCurrent = false;
+  let isReturning = inBrowser;
   const refreshChats = coalesce(async () => {
     const wasCurrent = isCurrent;
     await loadChats();
@@ -151,11 +152,11 @@ async function shell(root) {
     ) {
       history.replaceState(history.state, "", link);
     }
-    notify(notified);
+    notify(notified, isReturning);
     notified = model.chats;
     drawHeld(heldBanner, seen?.held ?? []);
     await pane.refresh("chats");
-    if (wasCurrent && isCurrent) model.isCatchingUp = false;
+    if (wasCurrent && isCurrent) model.isCatchingUp = isReturning = false;
   });
   const refreshAccount = coalesce(async () => {
     await loadStatus();
@@ -183,6 +184,7 @@ async function shell(root) {
     if (now.caught_up) obstacle = "";
     isCurrent = now.caught_up;
     model.isCatchingUp ||= !isCurrent;
+    isReturning ||= inBrowser && !isCurrent && document.hidden;
     if (now.chats !== seen?.chats || (isCurrent && model.isCatchingUp)) refreshChats();
     if (now.signals !== seen?.signals) pane.refreshSignals?.();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();

@@ -177,8 +177,9 @@ function show(title, body, tag, link) {
  * Tells of what has come since `before`, and takes back what has been read, edited or deleted.
  * Requests stay silent, so that a stranger can't put words on the screen.
  * @param {Chat[]} before
+ * @param {boolean} isReturning Whether the device is catching up after the app was closed or hidden.
  */
-export function notify(before) {
+export function notify(before, isReturning) {
   /** @type {(chat: Chat) => Chat} Of a muted chat, only a mention counts. */
   const heard = (chat) => (chat.muted ? { ...chat, last: chat.mention ?? null } : chat);
   const earlier = new Map(before.map((chat) => [chat.chat, chat]));
@@ -190,9 +191,9 @@ export function notify(before) {
     close();
     shown.delete(chat);
   }
-  // What came while the app was closed has been told by wake-ups, and the user is now looking at the list.
-  const isOpening = model.isCatchingUp && document.hasFocus();
-  for (const chat of isOn() && !isOpening ? unread : []) {
+  // Wake-ups have told of what came while the app was away, and the user is now looking at it.
+  const isTold = isReturning && document.hasFocus();
+  for (const chat of isOn() && !isTold ? unread : []) {
     const { last, title, group } = chat;
     const link = linkTo(chat.chat);
     const looking = document.hasFocus() && model.open === nameOf(chat);

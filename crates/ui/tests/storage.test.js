@@ -4,7 +4,20 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { choose, entry, fillDialog, message, openDevices, press, say, until } from "./harness.js";
+import {
+  choose,
+  entry,
+  fillDialog,
+  message,
+  openDevices,
+  PHONE,
+  press,
+  readable,
+  say,
+  shot,
+  type,
+  until,
+} from "./harness.js";
 import { Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -60,6 +73,46 @@ test("a browser that can store nothing more shows what it has, and can be erased
   await page.getByText("Create an account").waitFor();
 });
 
+test("a full browser has one banner, covers no message, and can still remove a device", async () => {
+  const { page, tell } = await site.pair("crammed", "cram", PHONE);
+  const link = [
+    "link",
+    "crammed",
+    "--cluster",
+    site.clusterFile,
+    "--device",
+    "stolen",
+    "--no-wait",
+  ];
+  const { code } = JSON.parse(site.run("stolen", link));
+  await page.evaluate(
+    `import("/api.js").then((it) => it.one({ device: { approve: { code: ["${code}"] } } }))`,
+  );
+  const texts = ["one", "two", "three", "four"];
+  for (const text of texts) tell(text);
+  await message(page, "four").waitFor();
+  await leaveRoom(page, 0);
+  const lines = Array.from({ length: 30 }, () => "x".repeat(30_000));
+  site.run("cram", ["send", "@crammed", "--lines"], lines.join("\n"));
+  await readable(page.locator(".banner").getByText("disk is full"));
+  await type(page, "waits");
+  await page.locator(".outgoing:not(.sending)").waitFor();
+  await shot(page, "full");
+  for (const text of texts) {
+    await message(page, text).scrollIntoViewIfNeeded();
+    await readable(message(page, text).locator(".text"));
+  }
+  assert.equal(await page.locator(".toast").count(), 0);
+  assert.doesNotMatch(await page.locator("body").innerText(), /disk holding|the cluster can/);
+  await page.getByLabel("Back to chats").click();
+  await openDevices(page);
+  await press(page, "Remove stolen");
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText("Removal confirmed").waitFor();
+  await leaveRoom(page);
+  await page.locator(".banner").getByText("disk is full").waitFor({ state: "detached" });
+});
+
 test("a device that does not open can still be erased", async () => {
   const { page } = await site.join("stuck");
   await page.evaluate(async () => {
@@ -86,7 +139,7 @@ test("a file that does not fit gives its room back", async () => {
   await leaveRoom(page, 3 << 20);
   await choose(page, { name: "film", mimeType: "", buffer: Buffer.alloc(8 << 20) });
   await press(page.getByRole("dialog"), "Send");
-  await page.locator("dialog .problem").waitFor();
+  await page.getByText("film was not sent").waitFor();
   assert.equal(await waitingFiles(page), 0);
   await press(page, "Close");
   await say(page, "a text still goes");
