@@ -37,6 +37,8 @@ pub enum Line {
         shares: Vec<String>,
         need: u8,
         state: ShareState,
+        /// The recovery key in force.
+        key: Option<DeviceId>,
     },
     Kit {
         kit: String,

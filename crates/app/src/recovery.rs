@@ -290,12 +290,13 @@ impl App {
         self.end_overtaken_doubt().await?;
         let (_, prepared) = Row::read::<Prepared>(&self.device, PREPARED).await?;
         let doubtful = (!prepared.in_doubt.is_empty()).then_some(ShareState::Unknown);
+        let SharesInfo { key, unshown, .. } = self.shares_info().await?;
         let sets = [
             (prepared.shares, doubtful.unwrap_or(ShareState::Prepared)),
-            (self.shares_info().await?.unshown, ShareState::InForce),
+            (unshown, ShareState::InForce),
         ];
         for (shares, state) in sets.into_iter().filter(|(shares, _)| !shares.is_empty()) {
-            out.emit(Line::Unconfirmed { need: need(&shares)?, shares, state }).await?;
+            out.emit(Line::Unconfirmed { need: need(&shares)?, shares, state, key }).await?;
         }
         Ok(Outcome::Done)
     }

@@ -144,7 +144,9 @@ export function groupDetails(group) {
     }));
     const found = named.filter((it) => folded(`${it.name} ${it.displayName}`).includes(wanted));
     found.sort((a, b) => Number(b.admin) - Number(a.admin) || a.name.localeCompare(b.name));
-    const rows = found.slice(0, MOST_ROWS).map((it) => ({ ...it, chat, mayChange: mayChange && !seniors.includes(it.account) }));
+    const rows = found
+      .slice(0, MOST_ROWS)
+      .map((it) => ({ ...it, chat, mayChange: mayChange && !seniors.includes(it.account) }));
     reconcile(list, rows, memberNode);
     const more = found.length - rows.length;
     fill(rest, more > 0 && `And ${more} more. Search to find them.`);

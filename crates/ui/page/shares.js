@@ -139,20 +139,25 @@ export async function showNewShares(made) {
     close = closeDialog;
     return [view];
   });
-  shownNew = { node, first: made.shares[0] };
+  shownNew = { node, made };
 }
 
-/** @type {{node: HTMLDialogElement, first: string | undefined} | undefined} */
+/** @type {{node: HTMLDialogElement, made: Shares} | undefined} */
 let shownNew;
 
 /**
- * Closes the dialog of new shares if the device no longer offers those.
+ * Closes the dialog of new shares if another tab or device has overtaken it.
  * @param {Shares | undefined} offered
  */
 export function closeStaleShares(offered) {
-  if (!shownNew?.node.open || shownNew.first === offered?.shares[0]) return;
-  if (shownNew.node.querySelector("[aria-busy], .problem:not(:empty)")) return;
-  shownNew.node.close();
+  if (!shownNew?.node.open) return;
+  const { node, made } = shownNew;
+  if (made.shares[0] === offered?.shares[0] && made.key === offered?.key) return;
+  // The user has pressed its button, and is told there what came of that.
+  if (node.querySelector("[aria-busy], .problem:not(:empty)")) return;
+  current = "";
+  node.close();
+  notice("Your shares have changed in another tab or on another device.");
 }
 
 export function replaceShares() {

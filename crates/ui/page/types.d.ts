@@ -180,6 +180,8 @@ export interface Shares {
   shares: string[];
   need: number;
   state: "prepared" | "in_force" | "unknown";
+  /** The recovery key in force. */
+  key: string | null;
 }
 
 export type ShareState = "in_force" | "replaced" | "unknown";

@@ -36,16 +36,17 @@ function startChromium(profile) {
     requests?.write(`${JSON.stringify({ id: ++lastId, method, params, sessionId })}\0`);
     return (await once(answers, `${lastId}`))[0];
   };
-  const openTab = async () => {
-    const { targetId } = await call("Target.createTarget", { url: site.url });
+  const openTab = async (url = site.url) => {
+    const { targetId } = await call("Target.createTarget", { url });
     const { sessionId } = await call("Target.attachToTarget", { targetId, flatten: true });
-    const read = { expression: "document.body?.textContent" };
+    const evaluate = async (/** @type {string} */ expression) =>
+      (await call("Runtime.evaluate", { expression }, sessionId))?.result.value;
     return {
+      evaluate,
+      raise: () => call("Target.activateTarget", { targetId }),
       /** @param {string} text */
       shows: (text) =>
-        until(async () =>
-          (await call("Runtime.evaluate", read, sessionId))?.result.value?.includes(text),
-        ),
+        until(async () => (await evaluate("document.body?.textContent"))?.includes(text)),
       /** @param {"frozen" | "active"} state */
       become: (state) => call("Page.setWebLifecycleState", { state }, sessionId),
     };
@@ -77,4 +78,23 @@ test("a frozen tab leaves the device to another, and follows again when it resum
   site.run("cyd", ["send", "@ada", "anyone?"]);
   await first.become("active");
   await first.shows("@cyd");
+});
+
+test("a tab that is really in the background marks nothing as read until it is back", async (context) => {
+  const { page, tell } = await site.pair("cy", "dee");
+  const address = page.url();
+  await page.context().close();
+  const browser = startChromium(site.profile("cy"));
+  context.after(browser.stop);
+  const chat = await browser.openTab(address);
+  await chat.shows("hello");
+  await browser.openTab("about:blank");
+  await until(() => chat.evaluate("document.hidden"));
+  for (const text of ["one unseen", "two unseen"]) {
+    tell(text);
+    await chat.shows(text);
+  }
+  await until(async () => (await chat.evaluate("document.title")) === "(2) Lanternpost");
+  await chat.raise();
+  await until(async () => (await chat.evaluate("document.title")) === "Lanternpost");
 });

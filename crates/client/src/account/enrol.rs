@@ -7,7 +7,7 @@ use lanternpost_wire::{self as wire, Answer, Denial, Facts, GiveUpLink, Request}
 use rand::RngExt;
 
 use super::code::{LinkCode, Note, Offer, checked_label};
-use super::flow::{Env, Flow, call, done, sleep, try_call, unexpected, when};
+use super::flow::{Env, Flow, call, done, sleep, try_call, unexpected, when, when_if_soon};
 use super::losses::whole_key;
 use super::profile::Stage;
 use super::{declined, give_back, given_up};
@@ -75,6 +75,10 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
     request.invitation.iter().for_each(|typed| env.cx.db.put(invitation_key(), typed));
     *env.at_deadline = Err(Error::Unconfirmed);
     send_first_fact(env, full, move |env, created| match created {
+        // The sign-in tells the cluster's version, and with it how a person's shares may be worded.
+        Ok(()) if env.cx.config.hold_shares => {
+            when_if_soon(|env| env.own.is_signed_in(), move |env| hand_out_shares(env, quorum))
+        }
         Ok(()) => hand_out_shares(env, quorum),
         Err(Denial::NameTaken) => Err(Error::NameTaken(name)),
         // The sign-up that took this one's place may have stopped too, so the name may be free.
