@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { box, entry, message, PHONE, press, readable, Stage, shot, until } from "./harness.js";
+import { box, entry, message, PHONE, press, readable, Stage, until } from "./harness.js";
 
 const stage = new Stage();
 before(async () => {
@@ -68,28 +68,6 @@ test("a jump to a found message leaves the unread ones before it unread, and a r
   assert(listed().unread > 170);
   await page.reload();
   await readable(message(page, "line 0").locator(".text"));
-});
-
-test("people who join in silence get their names with no reload", async () => {
-  const { chat } = club("dee");
-  const joiners = Array.from({ length: 12 }, (_, at) => `joiner${at}`);
-  for (const name of joiners) stage.signUp(name);
-  const page = await stage.open("bob", PHONE);
-  await page.locator(`a[href$="${chat}"]`).click();
-  await page.getByRole("heading", { name: "club" }).waitFor();
-  await page.getByLabel("Back to chats").click();
-  stage.run("dee", ["group", "add", chat, ...joiners]);
-  const members = 'import("/model.js").then((it) => it.model.chats.flatMap((it) => it.members))';
-  await until(
-    async () => JSON.stringify(await page.evaluate(members)).match(/joiner/g)?.length === 12,
-  );
-  await page.locator(`a[href$="${chat}"]`).click();
-  await readable(page.getByText("changes to the group"));
-  await press(page, "Details");
-  await page.getByRole("listitem").last().scrollIntoViewIfNeeded();
-  await readable(page.getByRole("dialog").getByText("@joiner9"));
-  await readable(page.getByRole("button", { name: "Close" }));
-  await shot(page, "members");
 });
 
 test("a muted group that a mention has brought back stays, whatever becomes of that message", async () => {

@@ -50,6 +50,9 @@ async function remove(page, label, hours = "") {
   await press(page.getByRole("dialog"), "Remove");
 }
 
+/** @type {(page: Page, command: string) => Promise<any>} */
+const ask = (page, command) =>
+  page.evaluate(`import("/api.js").then((it) => it.one("${command}"))`);
 /** @param {Page} page */
 const progress = (page) => page.getByLabel("Your devices").getByRole("status");
 const isRemoval = (/** @type {any} */ it) => it.device?.remove && !it.device.remove.dry_run;
@@ -81,13 +84,36 @@ test("pressing Create again after a lost answer makes no second group", async (c
     await page.locator("dialog .problem:not(:empty)").waitFor();
     assert.equal(groups(title), 1);
     site.cutOff(false);
-    await until(
-      async () => (await page.evaluate('import("/api.js").then((it) => it.one("status"))')).current,
-    );
+    await until(async () => (await ask(page, "status")).current);
     await press(page, "Create");
     await readable(page.getByRole("heading", { name: title }));
     assert.equal(groups(title), 1);
   }
+});
+
+test("people who join in silence get their names with no reload", async (context) => {
+  const joiners = Array.from({ length: 12 }, (_, at) => `joiner${at}`);
+  for (const name of ["ivy", ...joiners]) site.signUp(name);
+  const { chat } = JSON.parse(site.run("bob", ["group", "create", "club", "ivy"]));
+  const link = ["link", "ivy", "--cluster", site.url, "--no-wait"];
+  site.run("ivy", ["device", "approve", JSON.parse(await site.runBeside("ivy2", link)).code]);
+  const page = await site.open("ivy2", PHONE, []);
+  await entry(page, "club").click();
+  await page.getByText("@bob added @ivy").waitFor();
+  await press(page, "Details");
+  // The names then come well after the page has read the new list.
+  site.delayMs = 300;
+  context.after(() => Object.assign(site, { delayMs: 0 }));
+  await until(async () => (await ask(page, "status")).current);
+  await site.runBeside("bob", ["group", "add", chat, ...joiners]);
+  const rows = page.getByRole("dialog").getByRole("listitem").filter({ hasText: "@joiner" });
+  await until(async () => (await rows.count()) === 12);
+  await rows.last().scrollIntoViewIfNeeded();
+  await readable(page.getByRole("dialog").getByText("@joiner9"));
+  await readable(page.getByRole("button", { name: "Close" }));
+  await shot(page, "members");
+  await press(page, "Close");
+  await readable(page.getByText("changes to the group"));
 });
 
 test("a removal that is finished elsewhere is called done, although another request waits", async () => {
