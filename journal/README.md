@@ -49,6 +49,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Several processes on one home](sharing-a-home.md)
 - [Search, edits and unread counts under encryption at rest](search-and-edits.md)
 - [Keeping the page to its own user](page-access.md)
+- [The page draws what the device reports](the-page-draws-what-the-device-reports.md)
 - [A device in a browser](device-in-a-browser.md)
 - [Waking a sleeping phone](wake-ups.md)
 - [Every replica keeps what devices are owed](wake-ups-on-every-replica.md)

@@ -18,6 +18,13 @@ Each choice below was made by reading and by browser tests. None was timed.
 | A full browser can't remove a stolen device. | 4 MiB are set aside, and given up for that change. | A removal that stores nothing: the device would not know its own fact after a crash. A backlog can still win the race for the freed room. |
 | Shares begin with "abuse". | The first 11 bits are the version and most of the quorum. Version 2 gives "acoustic" to "actual", and both versions combine. New shares get it once the cluster is at protocol 6. | A wording that 0.5.0 reads: there is none, since it checks that byte. |
 
+## A phone that vanishes
+
+A browser was put behind a proxy that stopped passing bytes and kept its own connection to the front open, as a balancer may.
+A message to that phone woke it in none of the next 330 s. The front and the node find a vanished caller only by the kernel's probes,
+which the proxy answers, and a device that seems connected is not woken. The cure belongs at the edge: wake a device that
+has not acknowledged a push within some seconds. That is not built, so the test is not in the suite.
+
 ## Wrong guesses
 
 - The first test of unknown joiners passed on 0.5.0. It added them with a command that blocked the test's own proxy, so the names

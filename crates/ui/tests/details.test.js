@@ -53,7 +53,7 @@ test("a junior admin is offered nothing against a senior, finds names without ac
   assert.deepEqual(await buttons("@bob"), ["Verify", "Make admin", "Remove"]);
   await shot(page, "junior-admin");
   await page.getByLabel("Search members").fill("jose");
-  await readable(page.getByRole("dialog").getByText("José"));
+  await readable(page.getByRole("dialog").locator(".display-name", { hasText: "José" }));
   await press(page, "Rename");
   await page.getByLabel("Group name").press("Enter");
   await page.getByLabel("Rename the group").waitFor({ state: "detached" });

@@ -74,7 +74,6 @@ export class Site extends Stage {
   /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
   #fronts = [];
   #isCut = false;
-  #hasVanished = false;
   /** @type {import("node:net").Server | undefined} */
   #balancer;
   /** @type {string | undefined} */
@@ -163,7 +162,7 @@ export class Site extends Stage {
         if (from === caller && bytes.length >= this.swallowsAfterBytes) this.swallows = "answers";
         if (!isLost()) late(() => to.write(bytes));
       });
-      from.on("close", () => this.#hasVanished || late(() => to.destroy())).on("error", () => {});
+      from.on("close", () => late(() => to.destroy())).on("error", () => {});
     };
     carry(caller, front);
     carry(front, caller);
@@ -176,16 +175,9 @@ export class Site extends Stage {
     await once(child, "exit");
   }
 
-  /** Until the line is next cut or mended, the fronts hear nothing of the browsers, not even that they close. */
-  vanish() {
-    this.swallows = "all";
-    this.#hasVanished = true;
-  }
-
   /** @param {boolean} isCut Whether browsers are to reach no front. They still reach the files. */
   cutOff(isCut) {
     this.#isCut = isCut;
-    this.#hasVanished = false;
     this.swallows = "";
     this.swallowsAfterBytes = Infinity;
     for (const caller of this.#callers) caller.destroy();

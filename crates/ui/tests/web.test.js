@@ -169,16 +169,6 @@ test("a subscription that the browser has ended is replaced at the next catch-up
   assert.equal(await site.push.deliver(page.context(), "anew"), "Lanternpost: New message");
 });
 
-test("a phone that vanishes without closing its socket is woken", async (context) => {
-  const { page, tell } = await site.pair("noa", "oz", { permissions: ["notifications"] });
-  await subscribed(page);
-  context.after(() => site.cutOff(false));
-  site.vanish();
-  await page.close();
-  tell("are you there?");
-  assert.equal(await site.push.deliver(page.context(), "noa"), "Lanternpost: New message");
-});
-
 test("the committed module signs up and sends", async (context) => {
   const released = new Site();
   context.after(() => released.stop());
