@@ -513,6 +513,7 @@ mod tests {
         let (members, left, request, unread, first_unread, last, last_at_ms) = Default::default();
         let group = true;
         let heading = Chat {
+            seniors: Vec::new(),
             flags: Default::default(),
             display_name: None,
             chat,
