@@ -97,6 +97,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 ## Operating and restoring
 - [Certificates, and joining with one token](certificates-and-tokens.md)
 - [The cluster's active version](active-version.md)
+- [Old programs go, and old data stays](old-programs-and-old-data.md)
 - [A backup that shows one instant](backups.md)
 - [A backup that follows](following-backup.md)
 - [The backup as a witness](backup-as-witness.md)
