@@ -42,9 +42,9 @@ mod held;
 mod home;
 mod index;
 mod labels;
+mod legacy;
 mod line;
 mod marking;
-mod migrate;
 #[cfg(test)]
 mod model;
 mod names;

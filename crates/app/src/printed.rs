@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
 use crate::index::{Row, scan};
-use crate::migrate;
+use crate::legacy;
 
 const SCANNED_AT_ONCE: usize = 4096;
 /// A listing that is forgotten leaves its messages unread.
@@ -34,7 +34,7 @@ impl Unprinted<'_> {
 
     /// It has been printed after all.
     pub(crate) async fn remove(&self, message: &Message) -> Result<(), Error> {
-        migrate::unprinted(self.0, message.chat, Self::row).await?;
+        legacy::unprinted(self.0, message.chat, Self::row).await?;
         let batch = vec![(Self::key((message.chat, message.position)), None)];
         self.0.call(Command::AppWrite { expect: None, batch }).await.map(drop)
     }
@@ -51,7 +51,7 @@ impl Unprinted<'_> {
         mut first: u64,
         last: u64,
     ) -> Result<BTreeSet<u64>, Error> {
-        migrate::unprinted(self.0, chat, Self::row).await?;
+        legacy::unprinted(self.0, chat, Self::row).await?;
         let mut all = BTreeSet::new();
         loop {
             let [from, to] = [first, last + 1].map(|position| Self::key((chat, position)));

@@ -19,7 +19,7 @@ use lanternpost_platform::{sleep, timeout};
 use crate::device::ask_chat;
 use crate::files::uploaded;
 use crate::index::Row;
-use crate::migrate;
+use crate::legacy;
 use crate::note::{MarkKind, Note};
 use crate::queued::{Item, Queued, ROW, Tries};
 use crate::sending::RETRY_PAUSE;
@@ -313,7 +313,7 @@ impl App {
     }
 
     pub(crate) async fn unsent(&self) -> Result<Vec<Item>, Error> {
-        migrate::unsent(&self.device).await?;
+        legacy::unsent(&self.device).await?;
         Ok(Row::read(&self.device, ROW).await?.1)
     }
 
@@ -321,7 +321,7 @@ impl App {
         &self,
         change: impl Fn(&mut Vec<Item>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        migrate::unsent(&self.device).await?;
+        legacy::unsent(&self.device).await?;
         Row::update(&self.device, ROW, change).await
     }
 

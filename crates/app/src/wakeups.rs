@@ -13,9 +13,9 @@ use crate::names::{Circle, Welcome};
 use crate::native::push_keys;
 use crate::note::Flag;
 use crate::people::after_acting;
-use crate::{App, Line, Out, Outcome, Progress, PushKeys, WakeupsCommand, invalid, migrate};
+use crate::{App, Line, Out, Outcome, Progress, PushKeys, WakeupsCommand, invalid};
 
-pub(crate) const KEPT: &[u8] = b"vault/subscription";
+const KEPT: &[u8] = b"vault/subscription";
 /// Once wake-ups have been turned off: the era in which the cluster was told, or [`UNTOLD`].
 const ENDED: &[u8] = b"vault/unsubscribed";
 const UNTOLD: u64 = u64::MAX;
@@ -24,7 +24,7 @@ const MAX_PREVIEWED_CHATS: usize = 200;
 
 /// This device's subscription.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Kept {
+struct Kept {
     subscription: Subscription,
     /// Its private key, unless a browser or a UnifiedPush connector has that.
     secret: Option<Secret>,
@@ -121,10 +121,10 @@ impl App {
     /// Tells the cluster of the subscription or its end, if that `is_due` or it was told in another era.
     async fn tell_subscription(&self, mut is_due: bool) -> Result<(), Error> {
         loop {
-            let (row, kept) = self.subscription_row().await?;
+            let (row, kept) = Row::read::<Option<Kept>>(&self.device, KEPT).await?;
             let told = match &kept {
                 Some(kept) => Some(kept.era),
-                // Version 0.4.0 only emptied the row.
+                // An emptied row with no such note is an end that may not have been told.
                 None => Row::read::<Option<u64>>(&self.device, ENDED)
                     .await?
                     .1
@@ -171,18 +171,12 @@ impl App {
     }
 
     async fn keep_subscription(&self, new: Option<Kept>) -> Result<(), Error> {
-        migrate::subscription(&self.device).await?;
         let keep = |kept: &mut Option<Kept>| Ok(std::mem::replace(kept, new.clone()));
         Row::update(&self.device, KEPT, keep).await.map(drop)
     }
 
     async fn kept_subscription(&self) -> Result<Option<Kept>, Error> {
-        Ok(self.subscription_row().await?.1)
-    }
-
-    async fn subscription_row(&self) -> Result<(Row, Option<Kept>), Error> {
-        migrate::subscription(&self.device).await?;
-        Row::read(&self.device, KEPT).await
+        Ok(Row::read(&self.device, KEPT).await?.1)
     }
 }
 
@@ -191,21 +185,6 @@ mod tests {
     use lanternpost_client::ChatReply;
 
     use super::*;
-
-    #[tokio::test]
-    async fn a_subscription_of_0_4_0_comes_to_outlast_the_cache() {
-        let home = tempfile::tempdir().unwrap();
-        let app = crate::model::app(home.path(), |_| Err(Error::Unreachable));
-        let secret = Secret::from_bytes([1; 32]);
-        let subscription = push_keys::subscription("https://push.example/1", &secret);
-        let kept = Some(Kept { subscription, secret: Some(secret), era: 0 });
-        let (mut old, ()) = Row::read(&app.device, b"subscription").await.unwrap();
-        old.replace(&app.device, &kept, Vec::new()).await.unwrap();
-        assert!(app.kept_subscription().await.unwrap() == kept);
-        old.delete(&app.device).await.unwrap();
-        assert!(app.kept_subscription().await.unwrap() == kept);
-        assert!([KEPT, ENDED].iter().all(|it| it.starts_with(Command::VAULT_PREFIX)));
-    }
 
     #[tokio::test]
     async fn the_end_of_a_subscription_under_0_4_0_is_told_once_more() {
@@ -217,8 +196,7 @@ mod tests {
         });
         app.renew_subscription().await.unwrap();
         assert_eq!(told.try_iter().count(), 0);
-        let (mut row, none) =
-            Row::read::<Option<Kept>>(&app.device, b"subscription").await.unwrap();
+        let (mut row, none) = Row::read::<Option<Kept>>(&app.device, KEPT).await.unwrap();
         row.replace(&app.device, &none, Vec::new()).await.unwrap();
         for _ in 0..2 {
             app.renew_subscription().await.unwrap();

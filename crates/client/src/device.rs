@@ -76,7 +76,8 @@ impl Device {
     ) -> Result<Self, Error> {
         let mut cx = Ctx::new(storage, config, seed, now_ms);
         let mut account = Account::open(&mut cx)?;
-        crate::migrate::v2_pins::move_to_vault(&mut cx.db);
+        crate::legacy::v2_pins::move_to_vault(&mut cx.db);
+        crate::legacy::v4_subscription::move_to_vault(&mut cx.db);
         if let Some(cluster) = cluster {
             account.use_cluster(&mut cx, cluster)?;
         }

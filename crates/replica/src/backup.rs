@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::{LogOp, LogStore, Slot, StateWrite};
 use crate::frame::Restored;
 use crate::kv::Pinned;
-use crate::migrate::v2_map;
+use crate::legacy::v2_map;
 use crate::stored::{
     self, ACTIVE_VERSION_KEY, CLUSTER_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
     RESTORING_KEY,

@@ -9,12 +9,13 @@
 //! | Module | Job |
 //! |---|---|
 //! | `ids`, `era`, `patience`, `room` | Numbers |
-//! | `error`, `placement`, `read_watch`, `speed`, `migrate::v1_extents`, `migrate::v2_map` | What needs only those |
+//! | `error`, `placement`, `read_watch`, `speed`, `legacy::v1_extents`, `legacy::v2_map` | What needs only those |
 //! | `map` | The nodes, and where each shard lives |
+//! | `legacy::v1_logs` | Which old logs can be opened |
 //! | `stored` | The records that are kept |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
 //! | `followers` | The backups that shards wait for |
-//! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
+//! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `legacy::v1_disks` | What reads them |
 //! | `frame`, `job`, `log_writer` | What goes to peers, and to the disk |
 //! | `api` | Events, and the trait [`Machine`] |
 //! | `links`, `status`, `backup`, `preload` | Peers, reports, and whole shards in and out |
@@ -41,10 +42,10 @@ mod ids;
 mod incarnation;
 mod job;
 mod kv;
+mod legacy;
 mod links;
 mod log_writer;
 mod map;
-mod migrate;
 mod old_entries;
 mod outside;
 mod patience;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use crate::ids::MAP_GROUP;
 use crate::ids::Slot;
-use crate::migrate::v2_map;
+use crate::legacy::v2_map;
 use crate::{ClusterMap, DiskError, NodeId, ShardId};
 
 /// The first byte of every record, after which it is in the postcard format. A program reads a disk's

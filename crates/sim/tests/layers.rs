@@ -95,7 +95,7 @@ fn upward_uses(src: &Path) -> Vec<String> {
         let within = file.strip_prefix(src).unwrap().to_str().unwrap();
         let module = within.trim_end_matches(".rs").trim_end_matches("/mod").replace('/', "::");
         let is_exempt =
-            ["tests.rs", "fuzzing.rs", "migrate/mod.rs", "lib.rs"].map(|it| within.ends_with(it));
+            ["tests.rs", "fuzzing.rs", "legacy/mod.rs", "lib.rs"].map(|it| within.ends_with(it));
         if is_exempt.contains(&true) || !within.ends_with(".rs") {
             continue;
         }
@@ -176,10 +176,10 @@ impl Crate {
     }
 
     /// The modules that lead back to themselves through their siblings. What a module's children
-    /// import counts as its own, except that each step under `migrate` stands alone.
+    /// import counts as its own, except that each step under `legacy` stands alone.
     fn cycles(&self) -> Vec<String> {
         let alone = |module: &[String]| match module {
-            [first, step @ ..] if first == "migrate" => step.to_vec(),
+            [first, step @ ..] if first == "legacy" => step.to_vec(),
             _ => module.to_vec(),
         };
         let mut edges = BTreeSet::new();

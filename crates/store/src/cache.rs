@@ -8,7 +8,7 @@ use lanternpost_replica::Kv;
 use serde::Serialize;
 
 use crate::keys::Key;
-use crate::migrate::v1_rows::Row;
+use crate::legacy::v1_rows::Row;
 
 /// What a slot takes in the map's index, which is never full, with its hash.
 const INDEX_BYTES: usize = 32;
@@ -99,6 +99,11 @@ impl<T: Cached> Cache<T> {
         }
     }
 
+    /// Those that it holds, some of which may not be stored yet.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = &T::Id> {
+        self.slots.keys()
+    }
+
     pub(crate) fn load(&mut self, id: &T::Id, kv: &Kv) -> Option<&mut Slot<T>> {
         self.clock += 1;
         let at = match self.slots.get_index_of(id) {
@@ -186,7 +191,7 @@ impl<T: Cached> Cache<T> {
 mod tests {
     use super::*;
     use crate::keys::Space;
-    use crate::migrate::v1_rows::Fields;
+    use crate::legacy::v1_rows::Fields;
 
     #[derive(Clone, Serialize)]
     struct Value([u64; 20]);

@@ -6,7 +6,7 @@ use lanternpost_wire::{Denial, Version};
 use minicbor::Decoder;
 
 use crate::command::Command;
-use crate::migrate::v3_commands;
+use crate::legacy::v3_commands;
 
 impl Command {
     /// Puts an encoded command under the rules of the version `active`. Only the commands of version 4

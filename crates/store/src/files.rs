@@ -11,6 +11,7 @@ use lanternpost_wire::{Answer, ChatId, Denial, FileId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Key, Space, decode};
+use crate::rules::Rules;
 use crate::uploads::{Clearance, FileCommand, FileEvent, FileLog, FileStage, Hold, Upload};
 use crate::{Copier, FileCharge, Outcome, Placed, file_quota};
 
@@ -123,7 +124,7 @@ impl File {
     }
 
     pub fn sendable(self, version: Version, kv: &Kv) -> Result<Self, Denial> {
-        if version < 5 {
+        if !Rules::of(version).has_unlimited_sends() {
             Denial::check_limit(
                 "the number of one file's messages",
                 self.seqs.len() + 1,
@@ -316,7 +317,7 @@ impl Files {
         let file: File = Space::File.of(due?.1).get(kv)?;
         let charge = file.charge;
         self.end(file, index, version, kv);
-        if version >= 5 {
+        if Rules::of(version).settles_uploads() {
             Space::FileRefund.key().put(kv, &charge);
         }
         Some(charge)
@@ -327,7 +328,7 @@ impl Files {
         file.forget(kv);
         if file.counts_at(index) {
             self.log(index, &FileEvent::Expired(file.upload), kv);
-        } else if version >= 5 {
+        } else if Rules::of(version).settles_uploads() {
             self.log(index, &FileEvent::Ended(file.upload), kv);
         }
     }

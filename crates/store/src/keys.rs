@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternpost_replica::Kv;
 use serde::Serialize;
 
-use crate::migrate::v1_rows::{Fields, Row};
+use crate::legacy::v1_rows::{Fields, Row};
 
 /// How many pairs a scan holds in memory at once.
 const SCAN_BATCH: usize = 256;

@@ -27,6 +27,31 @@ impl Rules {
         self >= Self::V6
     }
 
+    /// Whether an acceptance is kept apart from a cut device's messages, and so can end.
+    pub fn ends_acceptances(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Whether a chat's writers are looked through where no row says if a cut one has written.
+    pub fn recalls_cut_writers(self) -> bool {
+        self >= Self::V6
+    }
+
+    /// Whether a file can be sent any number of times.
+    pub fn has_unlimited_sends(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Whether an upload's end is logged, and its refund repeated, even after a loss or a new leader.
+    pub fn settles_uploads(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Whether the time in which a shard did not serve counts towards no wait, a bar's included.
+    pub fn discounts_outages(self) -> bool {
+        self >= Self::V5
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

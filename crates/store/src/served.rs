@@ -77,14 +77,14 @@ impl Watch {
     /// As it is at the `cluster`'s time, if a dispute is open until `until_ms` of the shard's.
     pub(crate) fn advanced(self, cluster: Times, until_ms: u64, rules: Rules) -> Self {
         let mut own = self.on_count_of(cluster);
-        if own.is_on() && rules >= Rules::V5 {
+        if own.is_on() && rules.discounts_outages() {
             let latest_ms = own.seen.now_ms + if own.stands_still { 0 } else { MAX_GAP_MS };
             own.behind_ms = own.behind_ms.max(cluster.now_ms.saturating_sub(latest_ms));
         }
-        if rules >= Rules::V5 && self.may_miss_bars() {
+        if rules.discounts_outages() && self.may_miss_bars() {
             own.until_ms = own.until_ms.max(own.seen.now_ms + REMOVAL_WAIT_MS);
         }
-        own.covers_bars |= rules >= Rules::V5;
+        own.covers_bars |= rules.discounts_outages();
         own.seen.now_ms = cluster.now_ms.saturating_sub(own.behind_ms);
         own.until_ms = own.until_ms.max(until_ms);
         own

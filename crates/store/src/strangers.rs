@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::debt::{Debt, Rate};
 use crate::keys::{Key, Space};
-use crate::migrate::v1_rows::{Fields, Row};
+use crate::legacy::v1_rows::{Fields, Row};
 
 const STRANGERS: Rate = Rate::per_day(STRANGERS_GROUPS_PER_DAY);
 const ACQUAINTANCES_IN_A_PAGE: usize = 128;

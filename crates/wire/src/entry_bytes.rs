@@ -11,7 +11,7 @@ use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::cbor::{self, Error, Written};
-use crate::migrate::v1_entries as v1;
+use crate::legacy::v1_entries as v1;
 use crate::{Body, ChatId, ENTRY_VERSION, Entry, MessageId, Version, next};
 
 #[derive(Encode, Decode)]

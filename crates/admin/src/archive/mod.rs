@@ -17,8 +17,8 @@
 mod chunks;
 mod copy;
 mod duplicate;
+mod legacy;
 mod log;
-mod migrate;
 mod needed;
 mod pieces;
 mod writer;
@@ -101,7 +101,7 @@ impl Manifest {
         let (text, damaged) =
             (files::read_text(&path)?, || format!("{} is damaged", path.display()));
         match serde_json::from_str::<Version>(&text).with_context(damaged)?.version {
-            1 => migrate::v1_manifest::read(&text).with_context(damaged),
+            1 => legacy::v1_manifest::read(&text).with_context(damaged),
             version if version <= version_from_env().into() => {
                 let Checked { blake3, manifest, .. } =
                     serde_json::from_str(&text).with_context(damaged)?;

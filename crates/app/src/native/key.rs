@@ -254,7 +254,7 @@ impl KeyFile {
                 let try_form =
                     |form: &Zeroizing<String>| stretch(form, &self.salt).map(open).transpose();
                 let typed = with.ask_passphrase()?;
-                let forms = crate::migrate::passphrase_forms(composed(&typed), typed);
+                let forms = crate::legacy::passphrase_forms(composed(&typed), typed);
                 forms.iter().find_map(try_form).transpose()?
             }
             other => open(with.wrapping_key(other, &self.salt)?),

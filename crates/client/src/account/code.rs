@@ -165,6 +165,10 @@ impl Note {
     ) -> Option<(Vec<NotedHead>, HistoryCheckpoints)> {
         let (note, _, Ends { hashes, history_checkpoints, parts, latest_ms }) =
             Self::decode_whole(note_of(link));
+        // Places with no hashes may have been filled anew, so such a link has no history.
+        if hashes.is_empty() && parts.is_empty() {
+            return note.heads.map(|_| Default::default());
+        }
         let listed = |heads: Vec<_>, hashes: Vec<_>| {
             heads.into_iter().zip(hashes.into_iter().chain(std::iter::repeat(None)))
         };
@@ -233,6 +237,17 @@ mod tests {
         assert_eq!(read(note.encode_at(0)), (Some(0), None));
         let ends = Ends { hashes: vec![None], ..Ends::default() };
         assert_eq!(read(note.encode_with_ends(0, &ends)), (Some(0), None));
+    }
+
+    #[test]
+    fn a_link_whose_note_has_no_hashes_has_no_history() {
+        let note = Note { label: "phone".into(), heads: Some(vec![(ChatId([1; 16]), 9)]) };
+        let heads = |bytes: Bytes| {
+            Note::decode_heads(FactId([0; 32]), |_| Some(bytes.to_vec())).map(|it| it.0.len())
+        };
+        assert_eq!(heads(note.encode()), Some(0));
+        let ends = Ends { hashes: vec![Some(Default::default())], ..Ends::default() };
+        assert_eq!(heads(note.encode_with_ends(0, &ends)), Some(1));
     }
 
     #[test]

@@ -182,7 +182,7 @@ impl Conversation {
         self.send(cx, around);
         self.finish_additions(cx, around);
         if self.log.wants_rewind {
-            self.rewind(cx, around.shared, (u64::MAX, 0), None, false);
+            self.read_again(cx, around.shared);
         }
         self.receiver(around).await_group_facts(cx);
         if cx.online() {
@@ -451,6 +451,11 @@ impl Conversation {
         self.receiver(around).announce_advance();
     }
 
+    /// Begins to read the log from its start, although nothing is lost.
+    pub fn read_again(&mut self, cx: &mut Ctx, shared: &mut Shared) {
+        self.rewind(cx, shared, (u64::MAX, 0), None, false);
+    }
+
     /// Reads the log again from its start. It is the same up to `common` and reaches `head`, and the
     /// store has lost it up to `lost`, which place may be skipped. Messages that are held stay, and their
     /// ids keep them from showing twice.
@@ -522,10 +527,6 @@ impl Conversation {
         let is_read = !self.members.is_behind()
             && !self.holds.contains(Waiter::Roster(self.chat))
             && self.log.has_control(self.log.head.max(self.members.roster.listed_to()));
-        let is_sure = is_read && self.log.head > 0 && self.log.checkpoints.are_sure();
-        for repeat in self.members.due_repeats(cx, is_sure, &mut self.alarm) {
-            self.sender(around).add_repeat(cx, repeat);
-        }
         if !is_read || self.members.roster.facts().is_none() {
             return;
         }

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::atomic::Atomic;
 use super::{Batch, Direction, Space, Storage, scan_through};
-use crate::migrate::v1_rows;
+use crate::legacy::v1_rows;
 use crate::{Error, JournalPool};
 
 /// A place in storage. Keys are not encrypted, so they hold ids and numbers only.

@@ -5,7 +5,7 @@ use rand::RngExt;
 use super::{Context, NodeControl, Order};
 use crate::disk::LogOp;
 use crate::incarnation::{Incarnation, IncarnationTable};
-use crate::migrate::v1_disks;
+use crate::legacy::v1_disks;
 use crate::outside::Count;
 use crate::stored::{
     self, ENDS_KEY, INCARNATIONS_KEY, MISSED_MEETINGS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner,

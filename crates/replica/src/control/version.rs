@@ -5,7 +5,7 @@
 
 use super::{Context, NodeControl};
 use crate::disk::LogOp;
-use crate::migrate::v2_map;
+use crate::legacy::v2_map;
 use crate::stored::{self, ACTIVE_VERSION_KEY, NODE_SLOT};
 use crate::{DiskError, Machine, NodeId, Version};
 

@@ -8,14 +8,21 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use super::{DiskError, has_entries, sync_folder, wal};
+use crate::legacy::v1_logs;
 
 /// In each half: the same random number, with a version before it and a checksum behind.
 const FILE: &str = "pair";
 const VERSION: u8 = 1;
 
-/// Refuses state that is without its own log. It changes nothing.
+/// Refuses state that is without its own log, and a log whose end is unknown. It changes nothing.
 pub(super) fn check(dir: &Path) -> Result<(), DiskError> {
     let (log, state) = (dir.join("log"), dir.join("state"));
+    if !log.join(FILE).try_exists()?
+        && !state.join(FILE).try_exists()?
+        && let Some((files, last)) = wal::last_file(&log)?
+    {
+        v1_logs::check_end(files, &last)?;
+    }
     if !has_entries(&state.join("history"))? && !has_entries(&state.join("tree/tables"))? {
         return Ok(());
     }
@@ -50,7 +57,7 @@ fn encode(number: u64) -> Vec<u8> {
     [&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()
 }
 
-/// `None` for a half that is new, or was written by version 0.2.0, or whose mark is damaged.
+/// `None` for a half that is new, or older than marks, or whose mark is damaged.
 fn read(half: &Path) -> io::Result<Option<u64>> {
     let bytes = match fs::read(half.join(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),

@@ -62,7 +62,7 @@ impl Index {
             let (log, rest) = take_number(key.strip_prefix(&self.prefix[..])?)?;
             let (last, _) = take_number(rest)?;
             let ((segment, offset, length), rest) = postcard::take_from_bytes(value).ok()?;
-            let span = crate::migrate::v1_extents::span(rest).ok()?;
+            let span = crate::legacy::v1_extents::span(rest).ok()?;
             let first = span.and_then(|span| last.checked_sub(span));
             Some(Extent { log, first, last, segment, offset, length })
         };

@@ -241,6 +241,12 @@ pub(super) fn has_files(dir: &Path) -> std::io::Result<bool> {
     Ok(span(dir, LogQueue::Append)?.is_some())
 }
 
+/// The numbers of the first and last file of writes, and the last one's path.
+pub(super) fn last_file(dir: &Path) -> std::io::Result<Option<((u64, u64), PathBuf)>> {
+    let path = |seq| FileId { queue: LogQueue::Append, seq }.build_file_path(dir);
+    Ok(span(dir, LogQueue::Append)?.map(|files| (files, path(files.1))))
+}
+
 /// `raft-engine` panics on a name that it can't slice, and takes a file's copy for that file.
 fn file_named(name: &str) -> Option<FileId> {
     let id = name.is_ascii().then(|| FileId::parse_file_name(name))?;

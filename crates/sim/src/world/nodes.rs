@@ -156,6 +156,18 @@ impl World {
         self.slot(id).version = version;
     }
 
+    /// Gives each node in turn today's program, and then activates its version.
+    pub fn upgrade_all(&mut self) {
+        for node in self.node_ids() {
+            self.kill_node(node);
+            self.install(node, lanternpost_wire::VERSION);
+            self.start_node(node);
+            self.run_for(3_000);
+        }
+        assert!(self.activate(1, lanternpost_wire::VERSION), "it could not be activated");
+        self.run_for(3_000);
+    }
+
     /// The version of a node's program.
     pub fn installed(&self, id: NodeId) -> Version {
         self.nodes[&id].version

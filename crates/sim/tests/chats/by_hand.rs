@@ -260,12 +260,6 @@ impl OldGroup {
         self.change(world, admin, (vec![account], Vec::new()), Some(Self::repeat_of(seq)));
     }
 
-    /// Repeats the lost removal that was at `seq`.
-    pub fn remove_again(self, world: &mut World, admin: Who, who: Who, seq: u64) {
-        let account = world.keys(who).0;
-        self.change(world, admin, (Vec::new(), vec![account]), Some(Self::repeat_of(seq)));
-    }
-
     fn repeat_of(seq: u64) -> MessageId {
         MessageId((u128::from(u32::MAX) << 96 | u128::from(seq)).to_be_bytes())
     }

@@ -763,3 +763,18 @@ fn a_reaction_under_0_4_0_answers_a_chat_on_every_device() {
     });
     assert_eq!(old, new, "her devices disagree");
 }
+
+#[test]
+fn a_subscription_that_0_4_0_cached_outlasts_the_cache_once_the_home_has_been_opened() {
+    use lanternpost_client::{Command, Reply};
+    let (mut world, [ada]) = people(1);
+    let row = bytes::Bytes::from_static(b"its key");
+    let batch = vec![("subscription".into(), Some(row.clone()))];
+    world.call(ada, Command::AppWrite { expect: None, batch }).expect("it is written");
+    world.stop(ada);
+    world.restart(ada);
+    world.rebuild(ada);
+    let (from, to) = ("vault/subscription".into(), "vault/t".into());
+    let read = world.call(ada, Command::AppRead { from, to, backward: false, limit: 1 });
+    assert!(matches!(&read, Ok(Reply::AppRows(rows)) if rows.iter().any(|it| it.1 == row)));
+}

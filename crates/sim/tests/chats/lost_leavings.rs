@@ -182,7 +182,7 @@ fn assert_the_group_carries_on(world: &mut World, who: Who) {
 
 #[test]
 #[should_panic(expected = "the group stays silent")]
-fn known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0() {
+fn limit_a_group_carries_on_although_its_admins_lost_leaving_is_older_than_facts() {
     let (mut world, [ada, bob, _], old @ OldGroup(chat)) = OldGroup::club(8);
     let backup = world.back_up();
     old.leave_as_in_0_2_0(&mut world, ada);

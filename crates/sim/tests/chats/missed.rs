@@ -454,13 +454,20 @@ fn an_addition_waits_for_a_deletion_that_follows_a_backlog_elsewhere() {
 }
 
 #[test]
-#[should_panic = "it waits for the second reading"]
-fn known_issue_an_updated_home_is_current_before_it_has_read_a_group_again() {
+fn an_updated_home_is_current_only_once_it_has_read_a_group_again_even_if_it_is_killed() {
     let (mut world, [_, cyd], chat, _) = after_a_return();
     world.stop(cyd);
     make_cache_0_4_0s(&mut world, cyd, chat);
     stall(&mut world, cyd, chat);
     world.restart(cyd);
-    let synced = world.call(cyd, lanternpost_client::Command::Sync);
-    assert!(synced.is_ok(), "it waits for the second reading");
+    world.crash(cyd);
+    world.restart(cyd);
+    assert!(world.call(cyd, lanternpost_client::Command::Sync).is_err(), "it reads nothing again");
+    world.filter(|_, _| Verdict::Pass);
+    world.release();
+    world.sync(cyd);
+    world.stop(cyd);
+    stall(&mut world, cyd, chat);
+    world.restart(cyd);
+    world.sync(cyd);
 }

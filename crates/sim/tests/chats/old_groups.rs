@@ -79,96 +79,10 @@ fn whoever_saw_an_old_departure_that_a_restore_has_lost_sends_nothing_until_it_i
             world.restart(bob);
         }
         [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
+        world.chat(ada, remove(chat, "cyd"));
         world.say(bob, "club", "after");
         assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
     }
-}
-
-#[test]
-fn old_changes_that_a_restore_has_lost_are_made_again_with_all_that_followed_them() {
-    for (is_imported, has_sleeper_written) in [(false, false), (true, false), (true, true)] {
-        let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(6);
-        let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
-        let backup = world.back_up_as_follower();
-        world.set_online(cyd, false);
-        old.remove(&mut world, ada, cyd);
-        old.add(&mut world, ada, dee);
-        old.leave(&mut world, ada);
-        if is_imported {
-            for change in [add(chat, "eve"), appoint(chat, "dee"), rename(chat, "choir")] {
-                world.chat(bob, change);
-            }
-        }
-        let all = [ada, bob, dee, eve];
-        all.into_iter().for_each(|who| world.sync(who));
-        restore(&mut world, &backup, &all);
-        world.set_online(cyd, true);
-        if has_sleeper_written {
-            world.change(&[cyd], lanternpost_client::Command::Rotate);
-            world.say(cyd, "club", "unaware");
-        }
-        [dee, eve, bob, ada].into_iter().for_each(|who| wake(&mut world, who));
-        world.run_for(10_000);
-        world.say(dee, &chat.to_string(), "after");
-        let expected = match is_imported {
-            true => ["bob dee eve", "bob dee", "choir"],
-            false => ["bob dee", "bob", "club"],
-        };
-        for who in [bob, dee, world.link(&[dee])] {
-            let found = [members(&mut world, who, chat), admins(&mut world, who, chat)];
-            assert_eq!([&found[0], &found[1], &info(&mut world, who, chat).title], expected);
-        }
-        for who in [ada, bob, cyd].into_iter().chain(is_imported.then_some(eve)) {
-            let reads = world.texts(who, &chat.to_string()).contains(&"after".to_owned());
-            assert_eq!(reads, who == bob || who == eve);
-        }
-    }
-}
-
-#[test]
-fn an_old_leaving_is_given_back_for_an_admin_who_stays_away_unless_its_heir_has_been_removed() {
-    for is_heir_removed in [false, true] {
-        let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(9);
-        let backup = world.back_up();
-        let (out, heir) = if is_heir_removed { (bob, cyd) } else { (cyd, bob) };
-        old.remove(&mut world, ada, out);
-        old.leave(&mut world, ada);
-        world.chat(heir, appoint(chat, "dee"));
-        restore(&mut world, &backup, &[ada, out]);
-        if is_heir_removed {
-            assert_ne!(world.send(dee, "club", "early").status, SendStatus::Saved);
-            wake(&mut world, ada);
-        }
-        world.run_for(5_000);
-        world.say(dee, "club", "after");
-        let both = if is_heir_removed { "cyd dee" } else { "bob dee" };
-        let laptop = world.link(&[dee]);
-        assert_eq!(
-            [members(&mut world, laptop, chat), admins(&mut world, laptop, chat)],
-            [both; 2]
-        );
-        wake(&mut world, out);
-        assert!(reads(&mut world, heir, "after") && !reads(&mut world, out, "after"));
-    }
-}
-
-#[test]
-fn a_device_that_missed_an_old_leaving_does_not_undo_it_once_it_is_given_back() {
-    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(10);
-    let laptop = world.link(&[bob]);
-    let backup = world.back_up();
-    world.say(cyd, "club", "lost");
-    world.sync(laptop);
-    world.stop(laptop);
-    old.leave(&mut world, ada);
-    world.sync(bob);
-    restore(&mut world, &backup, &[ada, laptop]);
-    world.run_for(5_000);
-    assert_eq!(members(&mut world, bob, chat), "bob cyd");
-    wake(&mut world, laptop);
-    world.run_for(5_000);
-    let found = [members(&mut world, bob, chat), admins(&mut world, bob, chat)];
-    assert_eq!(found, ["bob cyd", "bob"]);
 }
 
 #[test]
@@ -188,33 +102,6 @@ fn a_made_up_leaving_tells_a_stranger_nothing_of_who_talks_to_whom() {
         world.ask(1, account, &keys, Request::Append(append))
     });
     assert!(answers.iter().all(|it| *it == answers[0]), "{answers:?}");
-}
-
-#[test]
-fn an_old_joining_that_a_sleeper_makes_again_loses_to_the_removal_that_it_missed() {
-    for is_sleeper_first in [false, true] {
-        let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(7);
-        let ([cyd, dee], laptop) =
-            (["cyd", "dee"].map(|it| world.sign_up(it).0), world.link(&[ada]));
-        let backup = world.back_up();
-        [cyd, dee].into_iter().for_each(|who| old.add(&mut world, ada, who));
-        world.sync(laptop);
-        world.stop(laptop);
-        old.remove(&mut world, ada, cyd);
-        world.sync(bob);
-        restore(&mut world, &backup, &[ada, laptop]);
-        let [first, second] = if is_sleeper_first { [laptop, ada] } else { [ada, laptop] };
-        wake(&mut world, first);
-        world.send(bob, "club", "between");
-        wake(&mut world, second);
-        world.run_for(5_000);
-        world.say(bob, "club", "after");
-        assert_eq!(members(&mut world, laptop, chat), "ada bob dee");
-        assert!(!reads(&mut world, cyd, "between") && !reads(&mut world, cyd, "after"));
-        world.chat(ada, add(chat, "cyd"));
-        world.say(bob, "club", "welcome");
-        assert!(reads(&mut world, cyd, "welcome") && reads(&mut world, dee, "welcome"));
-    }
 }
 
 #[test]
@@ -265,28 +152,6 @@ fn an_old_leaving_stays_in_the_log_once_the_group_has_facts() {
     }
 }
 
-/// A store shows ada that her removed phone has added eve, and then goes back to before an old change.
-#[test]
-fn a_removed_devices_addition_is_not_made_again() {
-    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(6);
-    let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
-    let phone = world.link(&[ada]);
-    let thief = Pen::of(&mut world, phone);
-    let backup = world.back_up();
-    old.add(&mut world, ada, dee);
-    world.remove(&[ada], phone);
-    world.chat(ada, rename(chat, "choir"));
-    let mut tale = Tale::begin(&mut world, ada, chat);
-    tale.then(&thief, lanternpost_group::Change::Add(vec![world.keys(eve).0]));
-    assert_eq!(tale.fools(&mut world, ada, eve, false), (true, false));
-    world.crash(ada);
-    world.filter(|_, _| Verdict::Pass);
-    restore(&mut world, &backup, &[]);
-    wake(&mut world, ada);
-    world.run_for(10_000);
-    assert_eq!(members(&mut world, bob, chat), "ada bob dee");
-}
-
 #[test]
 fn a_member_who_returns_after_the_import_writes_to_those_who_came_in_its_absence() {
     let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(11);
@@ -304,7 +169,7 @@ fn a_member_who_returns_after_the_import_writes_to_those_who_came_in_its_absence
 }
 
 #[test]
-fn an_old_removal_that_a_restore_has_lost_is_made_again_although_old_records_have_followed() {
+fn an_old_removal_that_a_restore_has_lost_stops_its_admin_although_old_records_have_followed() {
     let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(12);
     let backup = world.back_up();
     old.remove(&mut world, ada, cyd);
@@ -314,43 +179,11 @@ fn an_old_removal_that_a_restore_has_lost_is_made_again_although_old_records_hav
     old.rekey(&mut world, bob);
     [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
     world.run_for(10_000);
+    super::old_losses::assert_refuses_cyd(&mut world, ada, chat);
+    world.chat(ada, remove(chat, "cyd"));
     assert_eq!(members(&mut world, ada, chat), "ada bob");
     world.say(bob, "club", "after");
     assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
-}
-
-#[test]
-fn someone_whose_old_stay_was_lost_leaves_again_when_its_addition_is_repeated() {
-    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(21);
-    let cyd = world.sign_up("cyd").0;
-    let backup = world.back_up();
-    old.add(&mut world, ada, cyd);
-    [ada, bob, cyd].into_iter().for_each(|who| world.sync(who));
-    [ada, bob].into_iter().for_each(|who| world.set_online(who, false));
-    old.leave(&mut world, cyd);
-    world.sync(cyd);
-    restore(&mut world, &backup, &[cyd]);
-    [ada, bob].into_iter().for_each(|who| world.set_online(who, true));
-    world.run_for(10_000);
-    wake(&mut world, cyd);
-    world.run_for(10_000);
-    assert_eq!(members(&mut world, ada, chat), "ada bob");
-}
-
-#[test]
-fn an_old_return_outlasts_a_restore_and_an_admins_device_that_saw_only_the_removal() {
-    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(22);
-    let tablet = world.link(&[ada]);
-    let backup = world.back_up_as_follower();
-    old.remove(&mut world, ada, cyd);
-    world.sync(tablet);
-    world.crash(tablet);
-    old.add(&mut world, ada, cyd);
-    [ada, bob, cyd].into_iter().for_each(|who| world.sync(who));
-    restore(&mut world, &backup, &[ada, bob, cyd]);
-    [tablet, ada, bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
-    world.run_for(10_000);
-    assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
 }
 
 #[test]

@@ -396,14 +396,24 @@ fn a_former_contact_is_a_stranger_again_unless_it_has_been_written_to() {
 
 #[test]
 fn a_new_device_gets_a_removed_ones_messages_to_someone_who_has_been_blocked_twice() {
-    let mut world = World::new(15, 3);
+    block_twice(World::new(15, 3), |_| ());
+}
+
+#[test]
+fn a_block_and_an_unblock_under_version_4_keep_no_such_messages_back_either() {
+    block_twice(World::founded_by(4, 15, Default::default()), World::upgrade_all);
+}
+
+fn block_twice(mut world: World, before_second: fn(&mut World)) {
     let (ada, (lost, shares)) = (world.sign_up("ada").0, world.sign_up("bob"));
     world.say(lost, "@ada", "mine");
     world.crash(lost);
     let bob = world.recover(&shares);
-    for stance in [Stance::Blocked, Stance::Stranger, Stance::Blocked] {
+    for stance in [Stance::Blocked, Stance::Stranger] {
         set_stance(&mut world, bob, ada, stance);
     }
+    before_second(&mut world);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
     let laptop = world.link(&[bob]);
     world.sync(laptop);
     let all = world.chat(laptop, ChatCommand::Recorded { after: 0, limit: 10, only: None });

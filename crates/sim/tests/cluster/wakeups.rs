@@ -682,6 +682,22 @@ fn a_former_contact_wakes_only_someone_who_has_written_to_it() {
 }
 
 #[test]
+fn a_contact_from_version_4_stops_waking_once_it_is_removed() {
+    let mut world = World::founded_by(4, 20, Setup::default());
+    let [phone, cy] = ["ada", "cy"].map(|name| world.sign_up(name).0);
+    let account = world.keys(cy).0;
+    let set = |stance| Command::SetStance { account, stance, turn: u64::MAX };
+    world.say(cy, "@ada", "a request");
+    world.call(phone, set(Stance::Known)).unwrap();
+    world.upgrade_all();
+    world.subscribe(phone);
+    world.call(phone, set(Stance::Stranger)).unwrap();
+    sleep(&mut world, phone);
+    world.say(cy, "@ada", "again");
+    assert!(woken(&mut world, phone, 3_000).is_empty());
+}
+
+#[test]
 fn renewing_a_subscription_is_not_billed_as_storage() {
     let (mut world, phone, _) = friends(21);
     let account = world.keys(phone).0;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Accounts, BarsInForce, Dispute, require_holder};
 use crate::keys::Space;
-use crate::migrate::v1_rows::{Fields, Row};
+use crate::legacy::v1_rows::{Fields, Row};
 use crate::wakeups::{Cause, Subscriber, WakeupChange, WakeupList};
 use crate::{AccountChange, Caller, Change, Quota, closure, strangers};
 

@@ -23,7 +23,7 @@ use super::skips::Skips;
 use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
-use super::{migrate, pace};
+use super::{legacy, pace};
 use crate::cursor::Commit;
 use crate::files::File;
 use crate::keys::Space;
@@ -85,7 +85,7 @@ impl Chats {
         }
         // Anyone else is refused below, and must not learn who is in.
         if circle.is_some_and(|it| it.holds(&who.account)) {
-            migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
+            legacy::check_given_back(&proposed, &before, &self.bars, kv)?;
         }
 
         let scene = AdmissionContext {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{History, HistoryError, Kv};
+use lanternpost_wire::legacy::v1_entries;
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
-use lanternpost_wire::migrate::v1_entries;
 use lanternpost_wire::{
     Body, ChatId, End, Entry, Filter, Head, LogHash, MessageId, Page, Read, Saved, Stored, Tip,
     hints_for, to_bytes,

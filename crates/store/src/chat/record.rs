@@ -6,8 +6,8 @@ use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
+use lanternpost_wire::legacy::v1_entries;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::migrate::v1_entries;
 use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use super::shelf::{Author, Shelf};
 use super::state::Writer;
 use crate::SavedEntry;
 use crate::keys::encode;
-use crate::migrate::v1_rows::{Fields, Row, is_default};
+use crate::legacy::v1_rows::{Fields, Row, is_default};
 
 /// Room in the log of seals for each entry.
 const SEALS_PER_ENTRY: u64 = 1024;

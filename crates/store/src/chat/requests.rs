@@ -23,6 +23,7 @@ use crate::Change;
 use crate::command::Consent;
 use crate::cursor::Commit;
 use crate::debt::{Debt, Rate};
+use crate::rules::Rules;
 
 const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 
@@ -84,7 +85,7 @@ pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, version: Version, 
     let key = Access::key(account, chat);
     let mut access: Access = key.get(kv).unwrap_or_default();
     access.later.wishes.is_accepted = true;
-    if version >= 5 {
+    if Rules::of(version).ends_acceptances() {
         access.later.cut_writer = CutWriter::Known;
     }
     key.put(kv, &access);
@@ -151,21 +152,27 @@ impl Chats {
         (index, version): (u64, Version),
         kv: &mut Kv,
     ) -> Option<Change> {
-        let mut ends_contact = false;
+        let (rules, mut ends_contact) = (Rules::of(version), false);
         if let Consent::Stance(Taken { other, stance, turn }) = consent {
             let key = stance_key(account, chat, &other);
             let (former, former_turn): (Stance, u64) = key.get(kv).unwrap_or_default();
             if former_turn > turn {
                 return None;
             }
-            ends_contact =
-                version >= 5 && is_direct && (former, stance) == (Stance::Known, Stance::Stranger);
+            ends_contact = rules.ends_acceptances()
+                && is_direct
+                && (former, stance) == (Stance::Known, Stance::Stranger);
             key.put(kv, &(stance, turn));
         }
         let key = Access::key(account, chat);
         let mut access = key.get::<Access>(kv).or(is_direct.then(Access::default))?;
         let (before, is_answered) = (access.later.wishes, self.is_answered(chat, account, kv));
-        let may_have_written = is_answered || access.later.cut_writer == CutWriter::Possible;
+        let is_block = matches!(consent, Consent::Stance(Taken { stance: Stance::Blocked, .. }));
+        if rules.recalls_cut_writers() && is_direct && (is_block || ends_contact) {
+            self.recall_cut_writer(&mut access.later.cut_writer, (chat, account), ends_contact, kv);
+        }
+        let may_have_written = is_answered
+            || matches!(access.later.cut_writer, CutWriter::Possible | CutWriter::Known);
         let log_index = self.logs.peek(chat, kv).map_or(0, |log| log.index);
         access.later.wishes = match consent {
             Consent::Stance(it)
@@ -195,11 +202,14 @@ impl Chats {
         if access.later.wishes == before {
             return None;
         }
-        if version >= 5 && is_direct && (before.is_accepted || before.muted_at > Some(0)) {
+        if rules.ends_acceptances()
+            && is_direct
+            && (before.is_accepted || before.muted_at > Some(0))
+        {
             access.later.cut_writer = access.later.cut_writer.max(CutWriter::Possible);
         }
         if let Consent::Stance(Taken { other, stance: Stance::Known, .. }) = consent
-            && (version >= 5 && is_direct && !is_answered)
+            && (rules.ends_acceptances() && is_direct && !is_answered)
             && self.circles.load(chat, kv).is_none_or(|it| it.screen.is_alone(&other))
         {
             access.later.cut_writer = CutWriter::Never;

@@ -15,7 +15,7 @@ use super::skips::Skips;
 use super::window::Window;
 use crate::cache::Cached;
 use crate::keys::{Key, Space};
-use crate::migrate::v1_rows::{Fields, Row, is_default};
+use crate::legacy::v1_rows::{Fields, Row, is_default};
 
 /// The most conversations that a [`Listing`] names.
 const FEW_CHATS: usize = 32;

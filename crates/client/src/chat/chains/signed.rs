@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn rows_of_0_2_0_open() {
-        use crate::migrate::v1_rows::assert_opens;
+        use crate::legacy::v1_rows::assert_opens;
         let entry = (
             1u8,
             CHAT,

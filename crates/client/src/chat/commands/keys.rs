@@ -7,7 +7,7 @@ use lanternpost_wire::{ChatId, MessageId};
 
 use crate::Ctx;
 use crate::api::chat::SendKeys;
-pub use crate::migrate::v3_send_keys::former_id;
+pub use crate::legacy::v3_send_keys::former_id;
 
 impl SendKeys {
     pub(super) fn of(cx: &Ctx, chat: ChatId) -> Self {

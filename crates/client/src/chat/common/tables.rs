@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::storage::{Db, Key, Space};
 
 /// A table. The numbers are part of the stored format. A home may have rows under 54, 56, 57, 61, 64,
-/// 65, 112, 132, 171, 172 and 208, which nothing reads.
+/// 65, 111, 112, 132, 171, 172, 208, 222 and 223, which nothing reads.
 #[derive(Clone, Copy)]
 pub enum Table {
     /// One row: the catch-up cursor and the store's era.
@@ -66,7 +66,7 @@ pub enum Table {
     Overtaken = 58,
     /// By chat and device: the generation in which its live chain began, if that was in the middle.
     Beginnings = 59,
-    /// By chat and account: its latest joining or departure, in a group that is older than facts.
+    /// By chat and account: its latest joining or leaving, in a group that is older than facts.
     Ledger = 60,
     /// By chat, if it has no facts: its members before a rewind.
     LastMembers = 62,
@@ -87,8 +87,6 @@ pub enum Table {
     Moves = 90,
     /// By chat, device and id: a message's `seq`. A row under the chat alone says that all are listed.
     Places = 97,
-    /// By chat and account: the place of its latest leaving from before facts, and that as it was signed.
-    Leavings = 111,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
     HistoryCheckpoints = 131,
     /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
@@ -99,9 +97,9 @@ pub enum Table {
     OwedSince = 201,
     /// By chat: the date of the first key record that this device has read.
     Begun = 202,
-    /// By chat: present once `Missed` is known to lack nothing that an earlier version read.
+    /// One row: the amendments that absent members missed are all kept. It used to be by chat.
     MissedChecked = 247,
-    /// By chat: the same mark of version 0.4.0, which left reactions out.
+    /// By chat: an earlier form of that mark, which left reactions out.
     MissedEditsChecked = 203,
     /// By chat and chat: a group that the account has taken up under the first one's title.
     Namesakes = 204,
@@ -133,10 +131,6 @@ pub enum Table {
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's chain end.
     Unproved = 221,
-    /// By chat, device, and fact or entry hash: the lost place as of which a repeat speaks.
-    Repeats = 222,
-    /// By chat and account: the `seq` of an old entry that repeats a departure from before its return.
-    UndoneReturns = 223,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
     /// By chat: the changes to a group that have been undone, until the user is warned of them.

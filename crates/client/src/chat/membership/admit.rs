@@ -103,7 +103,9 @@ impl MemberState {
         let group = grown.as_ref().or_else(|| Some(&self.held(&cx.db)?.0.group));
         let root = group.and_then(|it| it.facts().next()).expect("a fact was listed").clone();
         if self.view_mut().root != Some(root.id()) {
-            self.keep_acquaintances(&mut cx.db);
+            // Two first facts differ only if the store has lost what came before them.
+            let common = self.view_mut().root.map_or(u64::MAX, |_| 0);
+            self.keep_acquaintances(&mut cx.db, common);
             (self.view_mut().root, self.held) = (Some(root.id()), None);
         }
         self.held(&cx.db);

@@ -4,7 +4,7 @@
 //! with their signers' `credentials`, `admit` checks them, `held` keeps them, and `view` is what follows from them. Key records say who
 //! has been given each key: `verify` checks those against the facts and moves the `roster` on.
 //! `older` defers those of a long history, `ratify` deals with the changes of stolen devices, and
-//! `migrate` with groups that are older than facts.
+//! `legacy` with groups that are older than facts.
 
 mod admit;
 mod credentials;
@@ -12,7 +12,7 @@ mod events;
 mod evidence;
 mod exchange;
 mod held;
-mod migrate;
+mod legacy;
 mod older;
 mod ratify;
 pub mod roster;
@@ -31,8 +31,7 @@ use lanternpost_wire::{ChatId, Members};
 pub use self::evidence::Evidence;
 use self::exchange::Exchange;
 use self::held::HeldFacts;
-pub use self::migrate::Repeat;
-use self::migrate::{Repeating, Succession};
+use self::legacy::Succession;
 pub use self::ratify::Warrant;
 use self::roster::Roster;
 use self::view::{GroupView, Listing};
@@ -60,7 +59,6 @@ pub struct MemberState {
     succession: Option<Box<Succession>>,
     /// The `seq` of an import that waits for that line.
     import_seq: Option<u64>,
-    repeating: Repeating,
 }
 
 /// What has happened to a group that others have yet to hear of.
@@ -87,7 +85,6 @@ impl MemberState {
             held: None,
             succession: None,
             import_seq: None,
-            repeating: Repeating::default(),
         }
     }
 
@@ -95,8 +92,7 @@ impl MemberState {
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.resume_upsets(&mut cx.db);
         self.resume_exchange(cx);
-        self.take_over_ledger(&mut cx.db);
-        self.resume_repeating(cx);
+        self.take_over_losses(&mut cx.db);
     }
 
     pub fn save(&mut self, db: &mut Db) {
@@ -111,12 +107,11 @@ impl MemberState {
 
     /// Forgets all that was read of the log, which is the same up to `common`. The facts stay.
     pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains, common: u64) {
-        self.keep_known(cx, chains, common);
         self.keep_verdicts(cx, chains);
         if self.roster.facts().is_none()
             && let Some(members) = self.roster.members()
         {
-            self.keep_acquaintances(&mut cx.db);
+            self.keep_acquaintances(&mut cx.db, common);
             cx.db.put(Table::LastMembers.of(self.chat), &members);
         }
         if broken(Rule::D7) {
@@ -164,9 +159,8 @@ impl MemberState {
         let acquaintances = self.acquaintances(db);
         let members = self.roster.facts().map(|view| view.state.members().collect::<BTreeSet<_>>());
         let sets = [acquaintances, members];
-        let gone = self.known_to_be_gone(db);
         let is_unknown = |it: &AccountId| sets.iter().flatten().any(|set| !set.contains(it));
-        accounts.filter(|it| gone.contains(it) || is_unknown(it)).collect()
+        accounts.filter(is_unknown).collect()
     }
 
     /// Whether `fact` is no earlier than the joining by which this account reads the entry at `seq`.

@@ -70,7 +70,6 @@ fn carrier_at(db: &Db, chat: ChatId, seq: u64) -> Option<Carrier> {
 
 impl MemberState {
     pub fn note_carrier(&self, db: &mut Db, signed: &Signed, is_chained: bool) {
-        self.note_repeat(db, signed);
         let (entry, seq, tip) = (&signed.stored.entry, signed.stored.seq, signed.tip());
         if let &[head] = entry.body.heads()
             && (is_chained || carrier_at(db, self.chat, seq).is_none_or(|it| it.tip != tip))

@@ -80,6 +80,29 @@ pub struct Leaving {
     pub checked: bool,
 }
 
+/// An account's latest joining or leaving. Earlier releases added further fields.
+#[derive(Serialize, Deserialize)]
+pub struct Latest {
+    pub seq: u64,
+    pub is_out: bool,
+    _rank: usize,
+    pub account: AccountId,
+}
+
+impl Latest {
+    pub fn load(db: &Db, chat: ChatId, account: &AccountId) -> Option<Self> {
+        db.get(&Table::Ledger.of(chat).bytes(&account.0))
+    }
+
+    /// Takes a verified joining or leaving, unless a later one is known.
+    pub fn note(db: &mut Db, Position { chat, seq }: Position, account: AccountId, is_out: bool) {
+        if Self::load(db, chat, &account).is_none_or(|it| it.seq < seq) {
+            let latest = Self { seq, is_out, _rank: 0, account };
+            db.put(Table::Ledger.of(chat).bytes(&account.0), &latest);
+        }
+    }
+}
+
 /// One device's latest change of members.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct UnratifiedChange {
@@ -191,12 +214,6 @@ impl Roster {
         self.accounts.iter().chain(self.former.keys()).copied()
     }
 
-    /// The last generation that seated `account`.
-    pub(super) fn last_seated(&self, account: &AccountId) -> Option<u64> {
-        let past = || Some(self.former.get(account)?.last()?.1);
-        self.is_seated(account).then_some(self.generation).or_else(past)
-    }
-
     /// Whether `account` is in the roster of `generation`, which has been verified.
     pub fn had_seat(&self, account: &AccountId, generation: u64) -> bool {
         let it = self.of(generation);
@@ -282,6 +299,7 @@ impl Roster {
                 account == *me || first > self.first && self.joined_by(row.seq) != Some(row.seq)
             };
             let came = Generation::load(db, Channel { chat, generation: first });
+            let came_seq = came.as_ref().map_or(0, |row| row.seq);
             let import = self.listing().map(|it| it.first_seq);
             let gone_by = import.filter(|seq| {
                 came.as_ref().is_some_and(|row| row.seq < *seq) && !imported.contains(&account)
@@ -292,7 +310,13 @@ impl Roster {
                 Some(last) => Generation::after(db, chat, last).map(|(_, row)| row.seq),
                 None => self.left_at(&account),
             };
-            let went = went.into_iter().chain(gone_by.map(|seq| seq - 1)).min();
+            // The store may have skipped the places before the first fact.
+            let left = || Latest::load(db, chat, &account).filter(|it| it.is_out).map(|it| it.seq);
+            let gone_at = gone_by.map(|by| {
+                let is_last_stay = last.is_none() || went == Some(by);
+                left().filter(|seq| is_last_stay && (came_seq..by).contains(seq)).unwrap_or(by - 1)
+            });
+            let went = went.into_iter().chain(gone_at).min();
             changes.extend(went.map(|seq| (seq, account, None)));
         }
         changes.retain(|(seq, ..)| self.listing().is_none_or(|it| *seq < it.first_seq));
@@ -369,15 +393,6 @@ impl Roster {
     /// The `seq` of the leaving of `account` that is among the `leavings`.
     pub fn old_leaving(&self, account: &AccountId) -> Option<u64> {
         self.old_leavers(u64::MAX).find(|(_, leaver)| leaver == account).map(|(seq, _)| seq)
-    }
-
-    /// Whether the entry at `seq` has been read, and is a key record or a leaving from before facts.
-    /// Of other accounts' leavings, only those since the latest record are known.
-    pub(super) fn has_old_change(&self, db: &Db, at @ Position { chat, seq }: Position) -> bool {
-        let generation = self.generation_at(db, at);
-        self.leavings.contains_key(&seq)
-            || self.spans.iter().any(|&(_, left)| left == seq)
-            || Generation::after(db, chat, generation).is_some_and(|(_, row)| row.seq == seq)
     }
 
     /// Whether this account, `me`, is out by its own act.

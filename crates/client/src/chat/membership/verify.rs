@@ -7,7 +7,7 @@ use lanternpost_wire::{Body, Members, Origin, RosterEntry};
 
 use super::MemberState;
 use super::evidence::{Candidate, Evidence};
-use super::migrate::ratify;
+use super::legacy::ratify;
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::facts::{self, AuthorStatus, Safety};

@@ -350,7 +350,7 @@ mod tests {
 
     #[test]
     fn rows_of_0_2_0_open() {
-        use crate::migrate::v1_rows::assert_opens;
+        use crate::legacy::v1_rows::assert_opens;
         assert_opens::<MissingKey>(Table::MissingKeys as u8, (ChatId([1; 16]), [2u64, 3, 4]));
     }
 }

@@ -73,8 +73,6 @@ pub struct Missed {
     judged: u64,
     /// While a member lacks something: the earliest time for this device's next try.
     next_try_ms: Option<u64>,
-    /// Whether this process has looked for what an earlier version read.
-    pub is_checked: bool,
 }
 
 impl Disclosure {
@@ -89,7 +87,7 @@ impl Disclosure {
 
 impl Missed {
     pub fn new(chat: ChatId) -> Self {
-        Self { chat, compared: 0, judged: 0, next_try_ms: None, is_checked: false }
+        Self { chat, compared: 0, judged: 0, next_try_ms: None }
     }
 
     pub fn is_idle(&self) -> bool {

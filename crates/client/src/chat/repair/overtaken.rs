@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn rows_of_0_2_0_open() {
-        use crate::migrate::v1_rows::assert_opens;
+        use crate::legacy::v1_rows::assert_opens;
         let none = BTreeMap::<u64, Hash>::new();
         assert_opens::<Before>(Table::Overtaken as u8, (ChatId([1; 16]), 2u64, true, &none, &none));
         assert_opens::<Beginning>(Table::Beginnings as u8, 7u64);

@@ -6,7 +6,7 @@
 
 pub mod agenda;
 mod directory;
-mod migrate;
+mod legacy;
 pub mod namesakes;
 pub mod titles;
 
@@ -61,6 +61,7 @@ impl Scheduler {
             titles: None,
         };
         let logs = Table::Logs.all::<Log>(&cx.db);
+        scheduler.convert_groups(cx, &logs);
         scheduler.unlisted.extend(logs.iter().filter(|it| it.is_unlisted()).map(|it| it.chat));
         for log in logs.iter().filter(|log| !log.is_caught_up() || !log.checkpoints.are_sure()) {
             scheduler.update(cx, log.chat, |_, _, _| ());
@@ -68,9 +69,6 @@ impl Scheduler {
         let unfinished = UNFINISHED_WORK.iter().flat_map(|table| table.chats(&cx.db));
         for chat in unfinished.collect::<BTreeSet<_>>() {
             scheduler.update(cx, chat, |cx, conversation, _| conversation.resume(cx));
-        }
-        for chat in Table::MissedEditsChecked.chats(&cx.db) {
-            scheduler.update(cx, chat, |_, _, _| ());
         }
         for (chat, places) in crate::chat::history::skipped::take_due(cx) {
             scheduler
@@ -258,12 +256,7 @@ impl Scheduler {
 
     fn step(&mut self, cx: &mut Ctx, chat: ChatId, most_probes: usize) {
         let probe_room = most_probes.saturating_sub(self.load().probes);
-        self.turn(cx, chat, |cx, it, around| {
-            if it.repair.missed.must_read_again(cx, &it.members.roster) {
-                it.log.wants_rewind = true;
-            }
-            it.step(cx, around, probe_room)
-        });
+        self.turn(cx, chat, |cx, it, around| it.step(cx, around, probe_room));
     }
 
     /// Lets `work` loose on one conversation, and files that again.

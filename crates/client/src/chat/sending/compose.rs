@@ -22,7 +22,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
-use crate::chat::membership::{Repeat, Warrant};
+use crate::chat::membership::Warrant;
 use crate::chat::receiving::fetch::newest;
 use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
 use crate::chat::shared::Mail;
@@ -120,10 +120,6 @@ impl Sender<'_> {
             }
             Task::ChainEnd { device, tip, last_fact } => {
                 (Body::ChainEnd { device, tip, last_fact }, Vec::new())
-            }
-            Task::GiveBack(leaving) => {
-                self.check_repeat(cx, &Repeat::Leaving(leaving.clone()))?;
-                (Body::GivenBack { generation, leaving }, Vec::new())
             }
             Task::Rekey { over } | Task::Renew { over }
                 if self.members.roster.generation > over =>

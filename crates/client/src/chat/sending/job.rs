@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_group::{Change, Fact, FactId, Title};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Append, FileId, MessageId, SignedLeaving, Tip};
+use lanternpost_wire::{Append, FileId, MessageId, Tip};
 
 use crate::api::content::{DISCLOSURE, NAMESAKE};
 use crate::chat::history::last_sent::Coverage;
@@ -45,8 +45,6 @@ pub enum Task {
     Change(Wish),
     /// A key record that seats these members although they are in doubt (D2).
     Vouch(Vec<AccountId>),
-    /// Returns an admin's leaving that the store has lost, in a group that has no facts yet.
-    GiveBack(Box<SignedLeaving>),
     /// As `Rekey`, but only if the store says that the generation is stale.
     Renew {
         over: u64,
@@ -207,11 +205,7 @@ impl Job {
 /// What a user wants done to a group.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Wish {
-    Create {
-        nonce: [u8; 16],
-        title: Title,
-        others: Vec<AccountId>,
-    },
+    Create { nonce: [u8; 16], title: Title, others: Vec<AccountId> },
     Add(Vec<AccountId>),
     Remove(Vec<AccountId>),
     Leave,
@@ -219,8 +213,6 @@ pub enum Wish {
     Demote(Vec<AccountId>),
     HandOver(AccountId),
     Rename(Title),
-    /// What the store has lost, and can't be given back.
-    Repeat(Change),
 }
 
 impl Wish {
@@ -235,7 +227,6 @@ impl Wish {
                 vec![Change::Add(accounts)]
             }
             Self::Remove(accounts) => vec![Change::Remove(accounts)],
-            Self::Repeat(change) => vec![change],
             Self::Leave => vec![Change::Leave],
             Self::Appoint(accounts) => accounts.into_iter().map(Change::Appoint).collect(),
             Self::Demote(mut accounts) => {

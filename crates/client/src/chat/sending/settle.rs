@@ -468,7 +468,7 @@ mod tests {
 
     #[test]
     fn rows_of_0_2_0_open() {
-        use crate::migrate::v1_rows::assert_opens;
+        use crate::legacy::v1_rows::assert_opens;
         assert_opens::<Note>(
             Table::Unsettled as u8,
             (ChatId([1; 16]), MessageId([2; 16]), 3u32, 4u64),

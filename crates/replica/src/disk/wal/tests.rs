@@ -223,7 +223,7 @@ fn a_read_that_races_a_purge_gets_its_entries() {
 }
 
 /// The last vote after a restart, when a file is reused in which a command looks like a second one.
-fn vote_beside_a_planted_one(is_wiped: bool, is_killed: bool) -> u8 {
+fn vote_beside_a_planted_one(is_wiped: bool, is_killed: bool) -> Result<u8, DiskError> {
     let dirs = [(); 4].map(|()| tempfile::tempdir().unwrap());
     let [forger, trial, live, crashed] = [0, 1, 2, 3].map(|nth| dirs[nth].path());
     // A command fills the first file, which is then reused as the third.
@@ -251,26 +251,34 @@ fn vote_beside_a_planted_one(is_wiped: bool, is_killed: bool) -> u8 {
         fs::write(file(live, LogQueue::Append, 3), reused).unwrap();
     }
     let _running = is_killed.then_some(running);
+    fs::create_dir(crashed.join("log")).unwrap();
     for file in fs::read_dir(live).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), crashed.join(file.file_name())).unwrap();
+        fs::copy(file.path(), crashed.join("log").join(file.file_name())).unwrap();
     }
-    Wal::open(crashed).unwrap().get(1, 0).unwrap()[0]
+    if is_wiped {
+        // Every release that wipes its files marks its folder too.
+        fs::write(crashed.join("log/pair"), []).unwrap();
+    }
+    Ok(crate::Disk::open(crashed)?.log.get(1, 0).unwrap()[0])
 }
 
 #[test]
 fn no_command_in_a_reused_file_is_taken_for_a_write() {
-    assert_eq!(vote_beside_a_planted_one(true, true), 1);
+    assert_eq!(vote_beside_a_planted_one(true, true), Ok(1));
 }
 
 #[test]
 fn a_clean_stop_cuts_off_the_old_bytes_of_a_file_that_was_not_wiped() {
-    assert_eq!(vote_beside_a_planted_one(false, false), 1);
+    assert_eq!(vote_beside_a_planted_one(false, false), Ok(1));
 }
 
 #[test]
-#[should_panic(expected = "a command was taken for a vote")]
-fn limit_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write() {
-    assert_eq!(vote_beside_a_planted_one(false, true), 1, "a command was taken for a vote");
+fn a_reused_file_that_0_2_0_was_writing_when_it_crashed_is_refused() {
+    let opened = vote_beside_a_planted_one(false, true);
+    assert!(
+        matches!(&opened, Err(DiskError::Failed(why)) if why.contains("cleanly")),
+        "{opened:?}"
+    );
 }
 
 #[test]

@@ -3,11 +3,9 @@
 #[cfg(not(target_family = "wasm"))]
 mod v1_passphrases;
 mod v1_unsent;
-mod v4_wakeups;
 mod v5_unprinted;
 
 #[cfg(not(target_family = "wasm"))]
 pub(crate) use v1_passphrases::passphrase_forms;
 pub(crate) use v1_unsent::unsent;
-pub(crate) use v4_wakeups::subscription;
 pub(crate) use v5_unprinted::unprinted;

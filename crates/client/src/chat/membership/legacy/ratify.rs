@@ -9,7 +9,7 @@ use crate::Ctx;
 use crate::chat::chains::{Chains, proof};
 use crate::chat::common::facts::{Author, AuthorStatus};
 use crate::chat::keys::generation::Generation;
-use crate::chat::membership::roster::{Roster, UnratifiedChange};
+use crate::chat::membership::roster::{Latest, Roster, UnratifiedChange};
 use crate::chat::membership::{MemberState, Warrant};
 use crate::storage::Db;
 
@@ -52,7 +52,7 @@ impl MemberState {
         let (roster, first_seq) = (&self.roster, self.record(db, self.roster.first)?.seq);
         let has_stayed = |it: &AccountId| {
             (roster.first..=roster.generation).all(|generation| roster.had_seat(it, generation))
-                && self.latest(db, it).is_some_and(|latest| latest.first_seq <= first_seq)
+                && Latest::load(db, self.chat, it).is_some_and(|latest| latest.seq <= first_seq)
         };
         let added = roster.unratified.iter().flat_map(|change| &change.added).copied();
         let added = added.filter(|it| !has_stayed(it));

@@ -1,20 +1,16 @@
 //! Leavings that are entries of the log, as they were before groups had facts.
 
-use lanternpost_identity::AccountId;
-use lanternpost_wire::SignedLeaving;
+use lanternpost_wire::{Position, SignedLeaving};
 
-use super::lost_changes::OldChange;
 use super::succession::is_well_formed;
 use crate::Ctx;
 use crate::calls::Lane;
 use crate::chat::chains::Chains;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
-use crate::chat::common::tables::Table;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::roster::Leaving;
+use crate::chat::membership::roster::{Latest, Leaving};
 use crate::chat::wait::Wait;
-use crate::storage::Db;
 
 impl MemberState {
     /// Keeps a leaving until its turn to be verified.
@@ -64,38 +60,14 @@ impl MemberState {
             }
             if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
                 self.roster.leavings.insert(seq, Leaving { checked: true, ..leaving });
-                if let Some(given) = given {
-                    self.see_given_back(&mut cx.db, given.account);
-                } else {
-                    let (came, went) = (Vec::new(), vec![author.account]);
-                    let first_seq =
-                        self.repeated_at(&cx.db, author.device, &leaving.hash.0).unwrap_or(seq);
-                    self.see_old_change(cx, OldChange { seq, first_seq, came, went });
-                    self.keep_leaving(&mut cx.db, seq, signed);
-                }
+                let leaver = given.map_or(author.account, |it| it.account);
+                Latest::note(&mut cx.db, Position { chat: self.chat, seq }, leaver, true);
             } else {
                 self.roster.leavings.remove(&seq);
                 self.roster.signed.remove(&seq);
             }
         }
         Ok(())
-    }
-
-    /// The latest leaving of `account` that this device could give back.
-    pub(super) fn signed_leaving(
-        &self,
-        db: &Db,
-        account: &AccountId,
-    ) -> Option<(u64, SignedLeaving)> {
-        db.get(&Table::Leavings.of(self.chat).bytes(&account.0))
-    }
-
-    fn keep_leaving(&self, db: &mut Db, seq: u64, leaving: Option<SignedLeaving>) {
-        if let Some(it) = leaving
-            && self.signed_leaving(db, &it.account).is_none_or(|(kept, _)| kept < seq)
-        {
-            db.put(Table::Leavings.of(self.chat).bytes(&it.account.0), &(seq, it));
-        }
     }
 
     /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no

@@ -4,16 +4,16 @@
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Body, Denial, ERA_SHIFT, Entry, Members, StaleReason};
 
-use super::bars::Bars;
-use super::device_set::held;
-use super::group::admission::{AdmissionContext, Objection, require};
-use super::group::has_facts;
-use super::state::{Access, Log};
-use super::{Asker, Proposed};
+use crate::chat::bars::Bars;
+use crate::chat::device_set::held;
+use crate::chat::group::admission::{AdmissionContext, Objection, require};
+use crate::chat::group::has_facts;
+use crate::chat::state::{Access, Log};
+use crate::chat::{Asker, Proposed};
 
 impl AdmissionContext<'_> {
     /// The members after a leaving.
-    pub(super) fn admit_old_leaving(
+    pub(in crate::chat) fn admit_old_leaving(
         &self,
         entry: &Entry,
         before: &Members,
@@ -37,7 +37,7 @@ impl AdmissionContext<'_> {
 }
 
 /// Refuses another account's leaving if a barred device signed it, or the account may have returned since.
-pub(super) fn check_given_back(
+pub(in crate::chat) fn check_given_back(
     proposed: &Proposed,
     log: &Log,
     bars: &Bars,

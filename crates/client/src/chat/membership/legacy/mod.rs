@@ -2,28 +2,24 @@
 //!
 //! A member follows them in order, with `leavings`. A device that joined late has to start
 //! somewhere: `joining` and `succession` say what it may believe. The group's next key or change
-//! turns its members into a first fact, which `import` checks. If the store loses such changes,
-//! `acquaintances` keeps the device safe, and `lost_changes` makes them again, in the order that `returns` knows.
+//! turns its members into a first fact, which `import` checks. Nothing brings such changes back
+//! if the store loses them, but `acquaintances` keeps the device safe.
 
 mod acquaintances;
 mod import;
 mod joining;
 mod leavings;
-mod lost_changes;
 mod ratify;
-mod returns;
 mod succession;
 
-use lanternpost_wire::{Members, Origin};
+use lanternpost_wire::{Members, Origin, Position};
 
-use self::lost_changes::OldChange;
-pub use self::lost_changes::{Repeat, Repeating};
 pub use self::ratify::ratify;
-use self::returns::repeated_seq;
 pub use self::succession::Succession;
 use crate::Ctx;
 use crate::chat::membership::MemberState;
 use crate::chat::membership::evidence::{Candidate, Evidence};
+use crate::chat::membership::roster::Latest;
 use crate::chat::wait::Wait;
 
 impl MemberState {
@@ -47,13 +43,8 @@ impl MemberState {
         } else if !is_next {
             return Err(Wait::Record);
         }
-        let is_kept = |it: &_| record.roster.iter().any(|seat| seat.account == *it);
-        let is_removed = |it: &_| !is_kept(it) && !self.roster.is_absent_before(it, row.seq);
-        let went = self.roster.accounts.iter().copied().filter(is_removed).collect();
-        let entry = evidence.keys.unverified(&cx.db, record.generation);
-        let first_seq = entry.and_then(|it| repeated_seq(it.id)).unwrap_or(row.seq);
-        let came = record.added.clone();
-        self.see_old_change(cx, OldChange { seq: row.seq, first_seq, came, went });
+        let at = Position { chat: self.chat, seq: row.seq };
+        record.added.iter().for_each(|it| Latest::note(&mut cx.db, at, *it, false));
         self.introduce(&mut cx.db, candidate, joins);
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! Versions 0.2.0 and 0.3.0 kept no signed entries, so what they read must be read again to be passed on.
 //! Version 0.4.0 neither kept reactions for that, nor took those that were passed to it.
 
-use lanternpost_wire::{ChatId, Position};
+use lanternpost_wire::Position;
 
+use super::Scheduler;
 use crate::Ctx;
 use crate::api::chat::Message;
 use crate::api::content::Amendment;
@@ -10,35 +11,42 @@ use crate::chat::common::tables::Table;
 use crate::chat::history;
 use crate::chat::log::Log;
 use crate::chat::membership::roster::Roster;
-use crate::chat::repair::missed::{Missed, absentees};
+use crate::chat::repair::missed::absentees;
 
 const PAGE: usize = 512;
 
-impl Missed {
-    /// Whether a member has missed an amendment that an earlier version read. Each group is looked at once.
-    pub fn must_read_again(&mut self, cx: &mut Ctx, roster: &Roster) -> bool {
-        roster.is_group()
-            && !std::mem::replace(&mut self.is_checked, true)
-            && check(cx, roster, self.chat)
+impl Scheduler {
+    /// Begins that second reading for each group that needs it, when a cache is first opened.
+    pub(super) fn convert_groups(&mut self, cx: &mut Ctx, logs: &[Log]) {
+        let is_converted = Table::MissedChecked.key();
+        if cx.db.get::<()>(&is_converted).is_some() {
+            return;
+        }
+        for log in logs {
+            let roster = Roster::load(&cx.db, log.chat);
+            if roster.is_group() && must_read_again(cx, &roster, log) {
+                self.update(cx, log.chat, |cx, it, around| it.read_again(cx, around.shared));
+            }
+            cx.db.delete(Table::MissedChecked.of(log.chat));
+            cx.db.delete(Table::MissedEditsChecked.of(log.chat));
+        }
+        self.save(&mut cx.db);
+        cx.db.put(is_converted, &());
     }
 }
 
-fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
-    let key = Table::MissedChecked.of(chat);
-    if cx.db.get::<()>(&key).is_some() {
+/// Whether a member has missed an amendment that an earlier release read.
+fn must_read_again(cx: &mut Ctx, roster: &Roster, log: &Log) -> bool {
+    let (chat, last) = (log.chat, log.last_message);
+    if cx.db.get::<()>(&Table::MissedChecked.of(chat)).is_some() {
         return false;
     }
-    cx.db.put(key, &());
-    let former = Table::MissedEditsChecked.of(chat);
-    if cx.db.get::<()>(&former).is_some() {
-        cx.db.delete(former);
+    if cx.db.get::<()>(&Table::MissedEditsChecked.of(chat)).is_some() {
         let me = cx.me().account;
         if roster.is_member(&me) && roster.has_ever_left(&me) {
             return true;
         }
     }
-    // What this batch has read is not saved yet.
-    let last = cx.db.get(&Table::Logs.of(chat)).map_or(0, |log: Log| log.last_message);
     let mut after = 0;
     while roster.cohort > roster.first && after < last {
         let page = history::after(cx, chat, after, PAGE);
