@@ -16,6 +16,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Shares as words, found in any text](shares-as-words.md)
 - [Leaving a share with a friend](entrusted-shares.md)
 - [One device is not the account](one-device-is-not-the-account.md)
+- [Undoing a theft](undoing-a-theft.md)
+- [An admin's resignation waits](resignations-wait.md)
 - [One ballot for each device](ballots.md)
 
 ## Sending and reading

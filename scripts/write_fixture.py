@@ -41,7 +41,10 @@ class Story:
 
     def change(self, home: str, verb: str, title: str, *people: str) -> None:
         self.rig.home(home).run("sync")
-        self.rig.home(home).run("group", verb, self.groups[title], *people)
+        args = ("group", verb, self.groups[title], *people)
+        if self.rig.home(home).run(*args, codes=(0, 5))[-1].get("status") == "pending":
+            self.rig.home(home).run("shares", "use", stdin="\n".join(self.shares[home][:2]))
+            self.rig.home(home).run(*args)
 
     def link(self, name: str, label: str, *signers: str) -> None:
         code = self.rig.join(label, "link", name, "--no-wait")["code"]

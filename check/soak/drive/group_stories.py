@@ -28,9 +28,9 @@ def crossed_admins(world: World, dice: random.Random) -> None:
         partial(groups.act, cy.homes[0], "rename", group.id, cy.name),
     ]
     each(lambda act: act(), at_once)
-    groups.insist(ada, "hand-over", group, cy.name, dice)
+    groups.resign(ada, "hand-over", group, cy.name)
     groups.act(ada.homes[0], "add", group.id, bo.name, forbidden=True)
-    succeed(lambda: groups.act(cy.homes[0], "leave", group.id, cy.name, heir=ada.name))
+    groups.resign(cy, "leave", group, cy.name, heir=ada.name)
     groups.insist(ada, "add", group, di.name, dice)
     each(lambda person: person.homes[0].send(group.id, world.text()), [ada, bo, cy, di, ed])
 

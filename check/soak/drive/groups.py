@@ -27,6 +27,19 @@ def insist(by: Person, verb: str, group: Group, name: str, dice: random.Random) 
     succeed(lambda: act(dice.choice(by.homes), verb, group.id, name), PATIENCE)
 
 
+def resign(by: Person, verb: str, group: Group, name: str, **more: object) -> None:
+    """The senior admin's only device gives up its post at once, which takes the shares."""
+    home, shares = by.homes[0], "\n".join(by.shares[:2])
+
+    def attempt() -> Ran:
+        ran = act(home, verb, group.id, name, **more)
+        if ran.code == 5:
+            home.run("shares", "use", stdin=shares)
+        return ran
+
+    succeed(attempt, PATIENCE)
+
+
 def senior_to(world: World, group: Group, name: str, dice: random.Random) -> Person:
     """An admin who may do anything to this account."""
     admins = [group.admin, *group.juniors, name]

@@ -1,12 +1,15 @@
 //! Joining an account, and changing its devices.
 
-use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
+use lanternpost_client::{
+    ChangeInfo, ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp,
+};
 use lanternpost_identity::ProposalId;
 use lanternpost_platform::{Instant, timeout};
 use lanternpost_wire::{ClusterFile, JoinLink};
 
 use crate::device::ask;
 use crate::index::Row;
+use crate::removal::Undoings;
 use crate::{
     App, DeviceCommand, Event, Joining, Line, Link, Out, Outcome, Progress, ProposalCommand,
     Protection, Signup, Status, by_part, signers,
@@ -168,10 +171,11 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
+        let undoings = Undoings { app: self, out };
         let (id, act): (_, fn(ProposalId) -> Ask) = match command {
             ProposalCommand::List => {
                 let all = self.proposals().await?;
-                self.forget_spared(out).await;
+                undoings.forget_spared().await;
                 self.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
                 return out.finish(all.into_iter().map(|it| Line::Proposal(it.into()))).await;
             }
@@ -191,17 +195,31 @@ impl App {
             let note = |last: &mut Option<ProposalId>| Ok(last.replace(id));
             Row::update(&self.device, DECLINING, note).await?;
         } else {
-            self.forget_spared(out).await;
+            undoings.forget_spared().await;
         }
-        let mut outcome = self.change(act(id), out).await;
+        let hurried = self.device.with_timeout(self.device.timeout() / 4);
+        let listed = match declines {
+            true => Vec::new(),
+            false => ask!(hurried, Ask::Proposals, Reply::Proposals(all) => all)
+                .await
+                .unwrap_or_default(),
+        };
+        let outcome = async {
+            let (line, outcome) = self.ask_for_change(act(id)).await?;
+            let signed = listed.into_iter().find(|it| it.proposal == id).map(|it| it.change);
+            if let Some(ChangeInfo::Remove(devices)) = signed {
+                self.list_acts(&devices, out).await;
+            } else if declines {
+                timeout(MUTES_WAIT, Box::pin(undoings.withdraw_declined())).await.ok();
+            }
+            self.conclude_change(line, outcome, out).await.map(|()| outcome)
+        };
+        let mut outcome = outcome.await;
         if declines
             && matches!(outcome, Err(Error::Refused(_)))
             && self.dismiss(id).await == Ok(true)
         {
             outcome = out.finish([Line::Change { status: Progress::Done, proposal: None }]).await;
-        }
-        if declines && outcome.is_ok() {
-            self.forget_spared(out).await;
         }
         // Even a call with no answer may have ended it.
         self.note_ended_proposals(|ended| *ended == id).await.ok();
@@ -211,6 +229,16 @@ impl App {
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {
         let may_remove =
             !matches!(change, Ask::Approve { .. } | Ask::Rotate | Ask::SetPolicy { .. });
+        let (line, outcome) = self.ask_for_change(change).await?;
+        match may_remove {
+            true => self.conclude_change(line, outcome, out).await?,
+            false => out.emit(line).await?,
+        }
+        Ok(outcome)
+    }
+
+    /// Makes a change to the account, and returns the line that says how it stands.
+    pub(crate) async fn ask_for_change(&self, change: Ask) -> Result<(Line, Outcome), Error> {
         let reply = self.device.change(change).await?;
         let Reply::Change(status) = reply.value else { unreachable!("it is a change") };
         // A removal's status speaks of the backup itself.
@@ -224,8 +252,18 @@ impl App {
                 line = Line::Waiting { status, proposal, waiting: info.into() };
             }
         }
-        out.emit(line.backed_up(reply.backed_up || !is_unsaid)).await?;
-        if may_remove && outcome == Outcome::Done {
+        Ok((line.backed_up(reply.backed_up || !is_unsaid), outcome))
+    }
+
+    /// Ends a change that may have removed a device.
+    pub(crate) async fn conclude_change(
+        &self,
+        line: Line,
+        outcome: Outcome,
+        out: &Out,
+    ) -> Result<(), Error> {
+        out.emit(line).await?;
+        if outcome == Outcome::Done {
             // The cluster forgets the mutes that a removed device told it. If this fails, the next sync tells them.
             let tell = async {
                 self.read_settings().await?;
@@ -233,7 +271,7 @@ impl App {
             };
             timeout(MUTES_WAIT, Box::pin(tell)).await.ok();
         }
-        Ok(outcome)
+        Ok(())
     }
 
     /// Waits until a following backup has the account's settings, and what the cluster was told of

@@ -479,6 +479,11 @@ pub enum GroupCommand {
         #[serde(default)]
         after: u64,
     },
+    /// Call off this device's waiting request to leave or step down
+    Stay {
+        /// The group's name or id
+        chat: String,
+    },
     /// Leave. You keep the history up to here
     Leave {
         /// The group's name or id
@@ -571,7 +576,7 @@ pub enum DeviceCommand {
         #[arg(long)]
         #[serde(default)]
         dry_run: bool,
-        /// After a theft: also undo the mutes, blocks and other settings that it made in the last N hours
+        /// After a theft: also undo its settings, read marks and changes to groups of the last N hours
         #[arg(long, value_name = "N")]
         #[serde(default)]
         undo_hours: Option<u32>,

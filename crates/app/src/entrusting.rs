@@ -12,7 +12,7 @@ use lanternpost_identity::AccountId;
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::held::despite_held;
-use crate::index::settings_in;
+use crate::index::statements_in;
 use crate::index::{HeldShare, Index};
 use crate::note::{Note, Origin, Setting};
 use crate::{App, ContactStatus, Entrusted, Event, Line, Out, Outcome, ShareState, invalid};
@@ -95,7 +95,7 @@ impl App {
             let messages = ask_chat!(self.device, read => Messages).await?;
             after = messages.last().ok_or(Error::NotCurrent)?.seq;
             let first =
-                messages.iter().flat_map(settings_in).find_map(|(_, setting)| match setting {
+                messages.iter().flat_map(statements_in).find_map(|said| match said.setting {
                     Setting::Entrusting { keeper: to, origin: it }
                         if (to, it.key) == (keeper, origin.key) =>
                     {

@@ -82,7 +82,7 @@ impl App {
 
     /// A thief can mute with no setting to show for it, so the list is told again after each removal.
     pub(crate) async fn tell_mutes(&self) -> Result<(), Error> {
-        let has_muted = self.settings().await?.flagged(Flag::Muted).next().is_some();
+        let has_muted = self.settings().await?.unfiltered().flagged(Flag::Muted).next().is_some();
         if !has_muted && !self.is_subscribed().await? {
             return Ok(());
         }

@@ -13,6 +13,7 @@ use lanternpost_platform::{Instant, sleep};
 use crate::account::{bare, progress};
 use crate::device::{ask, ask_chat};
 use crate::names::{Purpose, plain};
+use crate::resignations::Resignations;
 use crate::unicode::fold;
 use crate::{
     AdminCommand, App, Event, GroupChange, GroupCommand, Line, MemberOrEvent, Out, Outcome,
@@ -67,13 +68,22 @@ impl App {
             GroupCommand::Log { chat, all, after } => {
                 return self.group_log(&chat, (!all).then_some(after), out).await;
             }
+            GroupCommand::Stay { chat } => {
+                let chat = self.chat_info(&chat).await?.chat;
+                return Resignations { app: self, out }.call_off(chat).await;
+            }
             GroupCommand::Leave { chat } => {
                 ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Leave).await?)
             }
         };
         let takes_away =
             matches!(command, ChatCommand::RemoveFromGroup { .. } | ChatCommand::LeaveGroup(_));
-        let reply = self.device.change(Ask::Chat(command)).await?;
+        let reply = match self.device.change(Ask::Chat(command.clone())).await {
+            Err(Error::ResignsLater { wait_ms }) => {
+                return Box::pin(Resignations { app: self, out }.defer(command, wait_ms)).await;
+            }
+            reply => reply?,
+        };
         let Reply::Chat(ChatReply::Chat(chat)) = reply.value else {
             unreachable!("a change of members is answered with its group")
         };

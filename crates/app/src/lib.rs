@@ -31,6 +31,7 @@ mod dismissed;
 mod display_name;
 mod drafts;
 mod entrusting;
+mod errands;
 mod files;
 mod flags;
 mod forward_keys;
@@ -65,6 +66,7 @@ mod queued;
 mod reading;
 mod recovery;
 mod removal;
+mod resignations;
 mod restore;
 mod search;
 mod sending;
@@ -99,6 +101,7 @@ use tokio::sync::OnceCell;
 pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
+use crate::errands::Errands;
 pub use crate::files::{FileOrder, Spool, Spooling};
 use crate::home::Home;
 use crate::index::Folded;
@@ -198,6 +201,7 @@ impl App {
     }
 
     async fn execute(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
+        let errands = Errands { app: self, out };
         match command {
             Command::Signup(signup) => self.sign_up(signup, out).await,
             Command::Link(link) => self.link(link, out).await,
@@ -235,13 +239,12 @@ impl App {
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::ForwardKey { copy, key } => self.keep_forward_key(&copy, key, out).await,
             Command::Drafts => self.list_drafts(out).await,
-            Command::Sync(from) => for_scripts(|| self.sync_and_undo(from, out)).await,
+            Command::Sync(from) => for_scripts(|| errands.sync(from)).await,
             Command::Watch(from) => {
-                for_scripts(|| self.undoing_thefts(Box::pin(self.join_and_watch(from, out)), out))
-                    .await
+                for_scripts(|| errands.during(Box::pin(self.join_and_watch(from, out)))).await
             }
             Command::WarningShown { message } => self.note_warning_shown(message).await,
-            Command::Follow => self.undoing_thefts(Box::pin(self.follow(out)), out).await,
+            Command::Follow => errands.during(Box::pin(self.follow(out))).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
             }
@@ -310,6 +313,7 @@ impl From<&Error> for Outcome {
             | Error::KeyUsed { .. }
             | Error::Restricted(_)
             | Error::Quarantined
+            | Error::ResignsLater { .. }
             | Error::Unavailable(_) => Self::Refused,
             Error::Unreachable
             | Error::NotCurrent

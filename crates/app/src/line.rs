@@ -115,6 +115,14 @@ pub enum Line {
         #[serde(flatten)]
         status: Option<Progress>,
     },
+    /// An admin's leaving or stepping down that has to wait.
+    Resigning {
+        chat: ChatId,
+        #[serde(flatten)]
+        status: Progress,
+        wait_ms: u64,
+        advice: String,
+    },
     Person {
         name: String,
         account: AccountId,
@@ -204,6 +212,16 @@ pub enum Event {
     Removed {
         by: Vec<String>,
     },
+    /// What a device that is being removed has done since a time.
+    Acts {
+        device: DeviceId,
+        since_ms: u64,
+        acts: Vec<Act>,
+        /// How many are left out.
+        more: usize,
+        /// False if this device could not catch up first.
+        complete: bool,
+    },
     Changed {
         chats: String,
         account: String,
@@ -280,6 +298,19 @@ pub struct Profile {
     pub display_name: Option<String>,
     /// It changes whenever the picture does.
     pub picture: Option<Hash>,
+}
+
+/// A change that a device has made to the account's settings or to a group.
+#[derive(Clone, Serialize)]
+pub struct Act {
+    pub at_ms: u64,
+    pub chat: Option<ChatId>,
+    pub text: String,
+    #[serde(skip)]
+    pub is_of_group: bool,
+    pub undone: bool,
+    /// Why the group refused to have it reversed.
+    pub obstacle: Option<String>,
 }
 
 /// A line of a group's log.

@@ -12,7 +12,7 @@ use crate::ContactStatus;
 use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
-/// An empty [`Note::Kept`]. Some stored settings follow one.
+/// An empty [`Note::Kept`]. A version that does not know the note which follows it reads only this.
 const NOTHING: [u8; 2] = [4, 0];
 /// Room for the longest emoji sequences.
 pub(crate) const MAX_EMOJI_BYTES: usize = 64;
@@ -194,6 +194,42 @@ pub(crate) enum Setting {
         after: u64,
         up_to: u64,
     },
+    /// A thief has had this device since then, in Unix milliseconds. `None` withdraws that.
+    Theft {
+        device: DeviceId,
+        since_ms: Option<u64>,
+    },
+}
+
+/// What a setting is about. Of two with one subject, the later replaces the earlier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Subject {
+    Read(ChatId),
+    Accept(ChatId),
+    Person(AccountId),
+    Label(DeviceId),
+    Entrusting(AccountId),
+    Namesake(Title, ChatId),
+    Flag(Flag, ChatId),
+    DisplayName,
+    Picture,
+    Theft(DeviceId),
+}
+
+/// The device that has sent a message, and the cluster's date of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Author {
+    pub device: DeviceId,
+    pub at_ms: u64,
+}
+
+/// It follows a note of settings. A version that does not know it reads the note alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Tail {
+    /// Who first made each setting of a [`Note::Kept`], where that is known.
+    Authors(Vec<Option<Author>>),
+    /// The note only reverses a thief's setting, for devices that can't skip that.
+    Restated,
 }
 
 /// Something that the user turns on or off for one conversation.
@@ -218,6 +254,23 @@ impl Title {
 }
 
 impl Setting {
+    pub(crate) fn subject(&self) -> Subject {
+        match *self {
+            Self::Read { chat, .. } | Self::Seen { chat, .. } | Self::SeenSince { chat, .. } => {
+                Subject::Read(chat)
+            }
+            Self::Accept(chat) => Subject::Accept(chat),
+            Self::Person { account, .. } => Subject::Person(account),
+            Self::Label { device, .. } => Subject::Label(device),
+            Self::Entrusting { keeper, .. } => Subject::Entrusting(keeper),
+            Self::Namesake { title, chat } => Subject::Namesake(title, chat),
+            Self::Flag { flag, chat, .. } => Subject::Flag(flag, chat),
+            Self::DisplayName(_) => Subject::DisplayName,
+            Self::Picture(_) => Subject::Picture,
+            Self::Theft { device, .. } => Subject::Theft(device),
+        }
+    }
+
     /// A device renames only itself, or a thief could swap labels and have the wrong one removed.
     pub(crate) fn may_come_from(&self, author: DeviceId) -> bool {
         !matches!(self, Self::Label { device, .. } if *device != author)
@@ -226,11 +279,32 @@ impl Setting {
 
 impl Note {
     pub(crate) fn parse(content: &Content) -> Option<Self> {
+        Self::parse_with_tail(content).map(|(note, _)| note)
+    }
+
+    pub(crate) fn parse_with_tail(content: &Content) -> Option<(Self, Option<Tail>)> {
         let Content::App { kind: KIND, bytes } = content else { return None };
-        let hidden = bytes.strip_prefix(&NOTHING).and_then(|it| postcard::from_bytes(it).ok());
-        hidden
-            .filter(|it| matches!(it, Self::Set { .. }))
-            .or_else(|| postcard::from_bytes(bytes).ok())
+        let take = |bytes| postcard::take_from_bytes::<Self>(bytes).ok();
+        let hidden = bytes.strip_prefix(&NOTHING).and_then(take);
+        let (note, rest) = hidden
+            .filter(|(it, _)| matches!(it, Self::Set { .. } | Self::Kept(_)))
+            .or_else(|| take(bytes))?;
+        Some((note, postcard::from_bytes(rest).ok()))
+    }
+
+    /// A note of settings, in a form that a version which does not know it passes over, with no placeholder.
+    pub(crate) fn skippable(&self) -> Content {
+        let bytes = [&NOTHING[..], &lanternpost_wire::to_bytes(self)].concat();
+        Content::App { kind: KIND, bytes }
+    }
+
+    pub(crate) fn with_tail(&self, tail: &Tail) -> Content {
+        Content::App { kind: KIND, bytes: lanternpost_wire::to_bytes(&(self, tail)).into() }
+    }
+
+    pub(crate) fn skippable_with_tail(&self, tail: &Tail) -> Content {
+        let bytes = [&NOTHING[..], &lanternpost_wire::to_bytes(&(self, tail))].concat();
+        Content::App { kind: KIND, bytes }
     }
 }
 

@@ -42,8 +42,19 @@ fn exclude(info: &ProposalInfo) -> String {
         1 => "it was",
         _ => "they were",
     };
+    let until = match (info.bars, info.non_voters_wait_ms) {
+        (true, _) => "until this removal has ended".into(),
+        (false, Some(wait_ms @ 1..)) => {
+            format!("for {} more, and while any device is barred", in_hours(wait_ms))
+        }
+        (false, _) => "for three days from then, and while any device is barred".into(),
+    };
+    let remedy = match &short_ids(&info.may_sign)[..] {
+        [] => "No device whose signature counts is left to sign.".into(),
+        others => format!("Sign on {}.", others.join(" or ")),
+    };
     format!(
-        " For now a signature by {} does not count, because {was} not in the account when a restore or a removal began the present wait. Sign on your other devices.",
+        " A signature by {} does not count, because {was} not in the account when a restore or a removal began the present wait. That holds {until}. {remedy}",
         ids.join(" or ")
     )
 }
@@ -83,6 +94,10 @@ fn explain(info: &ProposalInfo) -> String {
         (true, Some(0)) => {
             format!("{barred} The removal is final once a device that signed it syncs.")
         }
+        (true, Some(wait_ms)) if info.may_sign.is_empty() => format!(
+            "{barred} The removal is final in {}. To finish it now, {shares}.",
+            in_hours(wait_ms)
+        ),
         (true, Some(wait_ms)) => format!(
             "{barred} The removal is final once another of your devices signs it, or in {}. To finish it now, {shares}.",
             in_hours(wait_ms)
@@ -97,7 +112,7 @@ fn short_ids(devices: &[DeviceId]) -> Vec<String> {
     devices.iter().map(|device| format!("{device:.8}")).collect()
 }
 
-fn in_hours(ms: u64) -> String {
+pub(crate) fn in_hours(ms: u64) -> String {
     match ms.div_ceil(HOUR_MS) {
         1 => "an hour".into(),
         hours => format!("{hours} hours"),
@@ -122,6 +137,8 @@ mod tests {
             bars: true,
             wait_ms: Some(72 * HOUR_MS),
             non_voters: Vec::new(),
+            non_voters_wait_ms: None,
+            may_sign: Vec::new(),
             must_connect: vec![first],
             removed_signers: Vec::new(),
             barred_signers: Vec::new(),
@@ -146,6 +163,8 @@ mod tests {
                 bars: false,
                 wait_ms: None,
                 non_voters,
+                non_voters_wait_ms: Some(5 * HOUR_MS),
+                may_sign: vec![DeviceId([0xef; 32])],
                 must_connect: Vec::new(),
                 removed_signers: Vec::new(),
                 barred_signers: Vec::new(),
@@ -155,5 +174,9 @@ mod tests {
         assert!(!advice(Vec::new()).contains("does not count"));
         let advice = advice(vec![DeviceId([0xab; 32]), DeviceId([0xcd; 32])]);
         assert!(advice.contains("by abababab or cdcdcdcd does not count"), "{advice}");
+        assert!(
+            advice.contains("for 5 hours more") && advice.ends_with("on efefefef."),
+            "{advice}"
+        );
     }
 }

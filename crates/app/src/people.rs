@@ -5,9 +5,9 @@ use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
-use crate::index::{Index, Settings, settings_in};
+use crate::index::{Index, Settings, statements_in};
 use crate::names::{not_the_saved_one, plain};
-use crate::note::{Kept, Note, Setting};
+use crate::note::{Author, Kept, Note, Setting, Tail};
 use crate::{App, ContactCommand, ContactStatus, Line, Out, Outcome, Progress};
 
 const BATCH: usize = 1024;
@@ -118,11 +118,10 @@ impl App {
         let Some(block) = before.people.get(&account) else { return Ok(()) };
         let (name, standing) = (block.name.clone(), ContactStatus::Stranger);
         let setting = Setting::Person { account, name, standing };
-        self.note_to_self(Note::Kept(vec![Kept::Versioned {
-            version: block.version.shared(),
-            setting,
-        }]))
-        .await
+        let note = Note::Kept(vec![Kept::Versioned { version: block.version.shared(), setting }]);
+        let at_ms = lanternpost_platform::unix_time().as_millis() as u64;
+        let author = Author { device: self.me().await?.device, at_ms };
+        self.tell_self(note.with_tail(&Tail::Authors(vec![Some(author)]))).await
     }
 
     pub(crate) async fn safety(
@@ -228,12 +227,15 @@ impl App {
         let (me, mut settings, mut after) = (self.me().await?.account, Settings::default(), 0);
         // Settings that wait for their turn count too, and are not in history yet.
         let mut messages = self.read_settings().await?.early;
+        let thefts = self.settings().await?.thefts.clone();
         loop {
-            for (version, setting) in
-                messages.iter().filter(|it| it.account == me).flat_map(settings_in)
-            {
-                if !matches!(setting, Setting::Person { standing: ContactStatus::Blocked, .. }) {
-                    settings.apply((version, 0), setting);
+            for said in messages.iter().filter(|it| it.account == me).flat_map(statements_in) {
+                let is_block = matches!(
+                    said.setting,
+                    Setting::Person { standing: ContactStatus::Blocked, .. }
+                );
+                if !is_block && !thefts.void(&said) {
+                    settings.apply((said.version, 0), said.setting);
                 }
             }
             let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };

@@ -16,6 +16,7 @@ use tempfile::NamedTempFile;
 use crate::account::progress;
 use crate::device::ask;
 use crate::index::Row;
+use crate::resignations::Resignations;
 use crate::{
     App, Event, Line, NewShares, Out, Outcome, Progress, Recover, ShareState, SharesCommand,
     disk_error, invalid,
@@ -108,13 +109,18 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         match command {
-            SharesCommand::Use { shares } => match self.take_over(shares, String::new(), out).await
-            {
-                Err(Error::HasAccount) => Err(Error::Invalid(
-                    "those shares are another account's; use this account's".into(),
-                )),
-                outcome => outcome,
-            },
+            SharesCommand::Use { shares } => {
+                match self.take_over(shares.clone(), String::new(), out).await {
+                    Err(Error::HasAccount) => Err(Error::Invalid(
+                        "those shares are another account's; use this account's".into(),
+                    )),
+                    Ok(Outcome::Done) => {
+                        let backed = Resignations { app: self, out }.back_with(shares).await;
+                        backed.map(|()| Outcome::Done).map_err(crate::people::after_acting)
+                    }
+                    outcome => outcome,
+                }
+            }
             SharesCommand::Replace { new, shares } => self.replace(shares, &new, out).await,
             SharesCommand::Entrust { name, share } => self.entrust(&name, share, out).await,
             SharesCommand::Entrusted => self.list_entrusted(out).await,

@@ -1,7 +1,7 @@
 //! Removing devices, by id or by label.
 
-mod awaiting;
-mod thefts;
+mod acts;
+mod orders;
 mod undoing;
 
 use std::collections::BTreeMap;
@@ -9,9 +9,13 @@ use std::time::{Duration, SystemTime};
 
 use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
-use lanternpost_platform::{Instant, system_time, timeout};
+use lanternpost_platform::{Instant, system_time, timeout, unix_time};
 
+use self::acts::{Acts, Obstacles};
+use self::orders::Stage;
+pub(crate) use self::undoing::Undoings;
 use crate::device::ask;
+use crate::held::despite_held;
 use crate::index::Row;
 use crate::unicode::fold;
 use crate::{App, Event, Line, Named, Out, Outcome, by_part};
@@ -20,6 +24,8 @@ use crate::{App, Event, Line, Named, Out, Outcome, by_part};
 const RESUMABLE_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 /// Someone with a stolen device can't wait long for the latest labels, which the thief can hold back.
 const LABELS_WAIT: Duration = Duration::from_secs(3);
+/// How far back a removal that undoes nothing lists what the device did.
+const RECENT_MS: u64 = 7 * 24 * 3_600_000;
 const ROW: &[u8] = b"removing";
 
 /// The removals that this home began by label and has not yet called confirmed: each device's
@@ -48,32 +54,65 @@ impl App {
         let labelled =
             found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
+        let undoings = Undoings { app: self, out };
         match undo_hours {
-            Some(hours) => self.note_theft(&ids, hours).await?,
-            None => self.forget_spared(out).await,
+            Some(hours) => undoings.order(&ids, hours).await?,
+            None => undoings.forget_spared().await,
         }
-        let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
-        if undo_hours.is_some() {
-            let undone = match outcome {
-                Outcome::Done => Box::pin(self.undo_settings(&ids, out)).await.map(|()| outcome),
-                _ => Ok(outcome),
+        let asked = self.ask_for_change(Ask::Remove(ids.clone())).await;
+        let (line, outcome) = match (asked, undo_hours) {
+            (Err(error), Some(_)) => {
+                let may_happen = Outcome::from(&error) == Outcome::Unconfirmed;
+                undoings
+                    .set_stage(&ids, if may_happen { Stage::Asked } else { Stage::Over })
+                    .await?;
+                return Err(error);
+            }
+            (asked, _) => asked?,
+        };
+        let mut undone = Ok(outcome);
+        if undo_hours.is_some() && outcome == Outcome::Done {
+            let finish = async {
+                undoings.report(&ids).await?;
+                undoings.finish(&ids).await
             };
-            self.set_awaited(&ids, undone != Ok(Outcome::Done)).await?;
-            if undone != Ok(Outcome::Done) {
-                let message = "the device's settings are not undone yet; once its removal is confirmed, `sync` here does that, as does this command on any of your devices".into();
-                out.emit(Event::Warning { message }).await?;
-                return undone;
+            undone = Box::pin(finish).await.map(|()| outcome);
+        } else {
+            if undo_hours.is_some() {
+                undoings.set_stage(&ids, Stage::Asked).await?;
+                // A device that is barred or out can't, and its next sync tries again.
+                timeout(LABELS_WAIT, Box::pin(undoings.report(&ids))).await.ok();
             }
+            self.list_acts(&ids, out).await;
         }
-        if outcome == Outcome::Done {
+        self.conclude_change(line, outcome, out).await?;
+        if undo_hours.is_some() && undone != Ok(Outcome::Done) {
+            if undone.is_err() {
+                undoings.set_stage(&ids, Stage::Asked).await?;
+            }
+            let message = "what the device did is not undone yet; once its removal is confirmed, `sync` here does that, as does this command on any of your devices".into();
+            out.emit(Event::Warning { message }).await?;
+        } else if outcome == Outcome::Done {
             self.change_begun(|begun| begun.retain(|id, _| !ids.contains(id))).await?;
-            if undo_hours.is_none()
-                && let Ok(Ok(Some(message))) = timeout(LABELS_WAIT, self.name_mutes(&ids)).await
-            {
-                out.emit(Event::Warning { message }).await?;
-            }
         }
-        Ok(outcome)
+        undone
+    }
+
+    /// Lists what `removed` have lately done, as far as a short wait shows. The removal stands whatever
+    /// comes of that.
+    pub(crate) async fn list_acts(&self, removed: &[DeviceId], out: &Out) {
+        let listing = async {
+            let me = self.me().await?.device;
+            let since_ms = now_ms().saturating_sub(RECENT_MS);
+            let others = removed.iter().filter(|it| **it != me).map(|it| (*it, since_ms));
+            let acts = Acts { app: self, stolen: others.collect() };
+            if acts.stolen.is_empty() {
+                return Ok(());
+            }
+            let synced = self.device.with_timeout(LABELS_WAIT).call(Ask::Sync).await;
+            acts.list(&Obstacles::new(), despite_held(synced.map(drop)).is_ok(), out).await
+        };
+        Box::pin(listing).await.ok();
     }
 
     async fn begun(&self) -> Result<(Row, Begun), Error> {
@@ -164,6 +203,10 @@ impl App {
             .map(|devices| devices.into_iter().map(named).collect());
         out.finish([Line::RemovalPreview { removes, approved, voided }]).await
     }
+}
+
+fn now_ms() -> u64 {
+    unix_time().as_millis() as u64
 }
 
 #[cfg(test)]

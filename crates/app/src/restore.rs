@@ -5,8 +5,8 @@ use lanternpost_client::{ChatCommand, Error};
 use lanternpost_wire::limits::MAX_TEXT_BYTES;
 
 use crate::device::ask_chat;
-use crate::index::Row;
-use crate::note::{Kept, Note};
+use crate::index::{Authors, Row, replay};
+use crate::note::{Author, Kept, Note, Tail};
 use crate::{App, Event, Out};
 
 impl App {
@@ -34,14 +34,28 @@ impl App {
         if era == 0 {
             return Ok(());
         }
-        let (mut row, done_in_era) = Row::read::<u64>(&self.device, b"given back").await?;
-        if done_in_era != era {
-            for part in in_parts(self.index().await?.kept().await?) {
-                self.note_to_self(Note::Kept(part)).await?;
-            }
-            row.replace(&self.device, &era, Vec::new()).await?;
+        // An undoing brings out settings that the thief's had covered, and those may be lost too.
+        let thefts = self.settings().await?.thefts.all().fold(0, |all, (_, ms)| all ^ ms ^ 1 << 63);
+        let (mut row, done) = Row::read::<u64>(&self.device, b"given back").await?;
+        if done == era ^ thefts {
+            return Ok(());
         }
-        Ok(())
+        let index = self.index().await?;
+        let (settings, kept) = (index.settings(), index.kept().await?);
+        for (note, tail) in in_parts(settings.reports.kept(&settings.thefts)) {
+            self.tell_self(note.skippable_with_tail(&tail)).await?;
+        }
+        let mut authors = Authors::of(&kept);
+        let read = |said| {
+            if !settings.thefts.void(&said) {
+                authors.read(&said);
+            }
+        };
+        replay(&self.device, self.me().await?.account, read).await?;
+        for (note, tail) in in_parts(kept.into_iter().map(|it| authors.name(it)).collect()) {
+            self.tell_self(note.with_tail(&tail)).await?;
+        }
+        row.replace(&self.device, &(era ^ thefts), Vec::new()).await.map(drop)
     }
 }
 
@@ -52,8 +66,8 @@ pub(crate) async fn or_warn(given: Result<bool, Error>, out: &Out) -> Result<boo
 }
 
 /// Each part fits in a message. Only a stranger's oversized share fits in none, and is left out.
-fn in_parts(all: Vec<Kept>) -> Vec<Vec<Kept>> {
-    let (mut parts, mut room_bytes) = (Vec::<Vec<Kept>>::new(), 0);
+fn in_parts(all: Vec<(Kept, Option<Author>)>) -> Vec<(Note, Tail)> {
+    let (mut parts, mut room_bytes) = (Vec::<Vec<_>>::new(), 0);
     for kept in all {
         let bytes = postcard::to_stdvec(&kept).map_or(usize::MAX, |encoded| encoded.len());
         match parts.last_mut() {
@@ -66,5 +80,6 @@ fn in_parts(all: Vec<Kept>) -> Vec<Vec<Kept>> {
         }
         room_bytes -= bytes;
     }
-    parts
+    let parts = parts.into_iter().map(|part| part.into_iter().unzip());
+    parts.map(|(kept, authors)| (Note::Kept(kept), Tail::Authors(authors))).collect()
 }

@@ -57,8 +57,9 @@ struct Checked {
 
 impl Told {
     fn all(era: u64, me: AccountId, settings: &Settings) -> Self {
-        let others = settings.people.iter().filter(|(account, _)| **account != me);
-        let stances = others.map(|(account, it)| (*account, (stance(it.standing), it.version)));
+        let known = settings.unfiltered().people.iter().chain(&settings.people);
+        let others = known.filter(|(account, _)| **account != me);
+        let stances = others.map(|(who, it)| (*who, (stance(settings.standing(who)), it.version)));
         Self {
             era,
             stances: stances.collect(),

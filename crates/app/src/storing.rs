@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatRef};
+use lanternpost_client::{ChatCommand, ChatRef, Content};
 use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::ask_chat;
@@ -97,11 +97,11 @@ impl App {
     }
 
     pub(crate) async fn store(&self, setting: Setting) -> Result<(), Error> {
-        self.note_to_self(self.versioned(setting).await?).await
+        self.tell_self(self.versioned(setting).await?.into()).await
     }
 
-    pub(crate) async fn note_to_self(&self, note: Note) -> Result<(), Error> {
-        self.send_to_self(note).await?.into_result()
+    pub(crate) async fn tell_self(&self, content: Content) -> Result<(), Error> {
+        self.submit(self.me().await?.account.into(), content).await?.into_result()
     }
 
     /// The note that makes `setting` replace whatever this device knows.

@@ -190,6 +190,7 @@ impl Display for Line {
                 status: Some(status @ Progress::ConfirmedWithoutBackup { .. }), ..
             } => status.fmt(f),
             Self::Group { chat, .. } => write!(f, "Done. The group's id is {chat}."),
+            Self::Resigning { advice, .. } => f.write_str(advice),
             Self::Person { name, standing, safety_number, .. } => {
                 write!(f, "@{}: {standing}", Safe(name))?;
                 safety_number.iter().try_for_each(|number| {
@@ -292,6 +293,29 @@ impl Display for Event {
             }
             Self::Proposal(proposal) => write!(f, "waiting for a signature: {proposal}"),
             Self::Removed { by } => write!(f, "this device was removed by {}", short(by)),
+            Self::Acts { device, since_ms, acts, more, complete } => {
+                write!(f, "what device {device:.8} has done since {}:", Time(*since_ms))?;
+                for it in acts {
+                    let state = if it.undone { "undone" } else { "stays " };
+                    write!(f, "\n    {}  {state}  {}", Time(it.at_ms), Safe(&it.text))?;
+                    it.obstacle.iter().try_for_each(|why| write!(f, " ({})", Safe(why)))?;
+                }
+                if *more > 0 {
+                    write!(f, "\n    and {more} more")?;
+                }
+                if !complete {
+                    f.write_str("\n    This device could not catch up, so there may be more. Repeat the command to see.")?;
+                }
+                if acts.iter().any(|it| it.obstacle.is_some()) {
+                    f.write_str("\n    Ask an admin of each such group to mend what stays.")?;
+                } else if acts.iter().any(|it| !it.undone) {
+                    write!(
+                        f,
+                        "\n    If a thief did this, run `lanternpost device remove {device:.8} --undo-hours N`."
+                    )?;
+                }
+                Ok(())
+            }
             Self::Held(it) => {
                 write!(f, "messages in {} are held back, {}", it.chat, Safe(&it.reason))
             }

@@ -7,6 +7,7 @@ pub(crate) mod content;
 pub(crate) mod group_event;
 mod outgoing;
 pub(crate) mod state;
+pub(crate) mod undoing;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -129,6 +130,9 @@ pub enum Command {
     /// The user has been shown the warnings with these texts. See
     /// [`Config::hold_warnings`](crate::Config::hold_warnings).
     WarningsShown(Vec<String>),
+    /// The devices that are out, by the facts held. Of two, the one that went later has the higher number.
+    Departures,
+    ShowShares(Vec<String>),
 }
 
 /// The answer to a [`Command`].
@@ -160,6 +164,7 @@ pub enum Reply {
     /// The reply to a change that the backup may lack. A [`Client`](crate::Client) unwraps it.
     WithoutBackup(Box<Self>),
     MissingPieces(Vec<u32>),
+    Departures(BTreeMap<DeviceId, u64>),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.
@@ -439,6 +444,10 @@ pub struct ProposalInfo {
     /// Members whose signatures don't count for it. They were not in the account when a restore, or
     /// a removal by a single device, began the present wait.
     pub non_voters: Vec<DeviceId>,
+    /// How long that lasts at the least, if the cluster says. It also lasts while any device is barred.
+    pub non_voters_wait_ms: Option<u64>,
+    /// The members whose signatures would count, and are still missing.
+    pub may_sign: Vec<DeviceId>,
     /// Those that signed a removal before the cluster lost data. Their signatures bar its targets, but
     /// help to make it final only once they have connected again.
     pub must_connect: Vec<DeviceId>,

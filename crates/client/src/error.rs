@@ -132,6 +132,12 @@ pub enum Error {
         /// Whether it removes devices or members, and all of them are barred meanwhile.
         has_barred: bool,
     },
+    /// An admin's resignation has been noted, and has to be repeated. Nothing was changed.
+    #[error("{}", Denial::ResignsLater { wait_ms: *wait_ms })]
+    ResignsLater {
+        /// How long until this device can do so alone.
+        wait_ms: u64,
+    },
 }
 
 impl Error {
@@ -204,6 +210,7 @@ pub fn refusal(denial: &Denial) -> Error {
             Error::Unavailable("the cluster does not have all of the file; send it again".into())
         }
         Denial::Limit(limit) => Error::Restricted(*limit),
+        &Denial::ResignsLater { wait_ms } => Error::ResignsLater { wait_ms },
         _ => Error::refused(denial),
     }
 }

@@ -17,6 +17,7 @@ mod reduce;
 mod state;
 mod title;
 mod trust;
+mod undoing;
 
 pub use change::Change;
 pub use error::Invalid;
@@ -27,3 +28,4 @@ pub use lanternpost_wire::{Closing, GroupFactId as FactId};
 pub use log::{Effect, Event, Kind};
 pub use state::State;
 pub use title::Title;
+pub use undoing::Undoing;

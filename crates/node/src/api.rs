@@ -31,6 +31,9 @@ pub struct Config {
     pub wakeups: crate::WakeupConfig,
     /// Bounds on load.
     pub limits: Limits,
+    /// Whether an admin's resignation waits (G9). Only the simulator turns it off, for stories that are
+    /// about what follows a resignation. See `journal/resignations-wait.md`.
+    pub holds_resignations: bool,
 }
 
 /// Bounds on load. A call past one is refused with a time to retry.

@@ -71,6 +71,10 @@ pub struct Setup {
     pub invitations: bool,
     /// Where the nodes keep pieces, if not on their disks.
     pub bucket: Option<SharedBucket>,
+    // It is off because most stories need an admin to leave at one exact moment, such as just after a
+    // backup. Turn it on for stories of thieves. See journal/resignations-wait.md.
+    /// Whether an admin's resignation waits (G9), as it does on every real node.
+    pub holds_resignations: bool,
 }
 
 impl Default for Setup {
@@ -90,6 +94,7 @@ impl Default for Setup {
             miss_rate: 0.0,
             invitations: false,
             bucket: None,
+            holds_resignations: false,
         }
     }
 }
@@ -269,7 +274,8 @@ impl World {
         self.last_number
     }
 
-    fn unix_ms(&self) -> u64 {
+    /// What a wall clock reads that is right.
+    pub fn unix_ms(&self) -> u64 {
         START_UNIX_MS + self.skipped_ms + self.now_ms
     }
 

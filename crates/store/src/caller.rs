@@ -27,6 +27,13 @@ pub struct Times {
     pub restored_ms: u64,
 }
 
+impl Times {
+    /// How long something has waited that began at `then_ms`. A restore starts every wait again.
+    pub(crate) fn waited_ms(self, then_ms: u64) -> u64 {
+        self.now_ms.saturating_sub(then_ms.max(self.restored_ms))
+    }
+}
+
 /// Where facts come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Origin {

@@ -650,6 +650,9 @@ pub struct NewFacts {
     /// A limit that the author has reached. It may still leave, and remove members.
     #[cbor(n(2), with = "cbor::option")]
     pub limit: Option<Limit>,
+    /// What a resignation is judged by (G9). Without it, one that has to wait is refused and not noted.
+    #[n(3)]
+    pub resigner: Option<crate::Resigner>,
 }
 
 /// The most closures in one command.

@@ -140,6 +140,10 @@ spaces! {
     GroupTurns = 82, No;
     /// Group: who has lately joined it.
     Newcomers = 161, No;
+    /// Group, account: the devices that have asked for its resignation as an admin.
+    Resignations = 171, No;
+    /// Account: when its newer devices joined, and when its shares were last used.
+    Tenure = 172, Row;
     /// Account: the operator's latest closing or opening of it.
     Closure = 83, Row;
     /// Account: the recovery key that has stopped its devices' facts, and when.

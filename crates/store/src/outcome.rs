@@ -162,6 +162,9 @@ pub enum Outcome {
     /// The change, or one that it follows, is prepared, and takes effect once the ledger has it.
     #[n(201)]
     Unwritten(#[n(0)] lanternpost_wire::Barred),
+    /// What a device's word is worth in a resignation.
+    #[n(171)]
+    Say(#[n(0)] crate::Say),
 }
 
 /// Those with whom one account exchanges signals. For a stranger there are none.

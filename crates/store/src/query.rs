@@ -40,6 +40,14 @@ pub enum Query {
         #[n(1)]
         device: DeviceId,
     },
+    /// Answered [`Outcome::Say`](crate::Outcome::Say).
+    #[n(171)]
+    Say {
+        #[n(0)]
+        caller: Caller,
+        #[n(1)]
+        times: Times,
+    },
     /// Answered [`Outcome::HeldFacts`](crate::Outcome::HeldFacts).
     #[n(2)]
     HeldFacts {
@@ -417,6 +425,7 @@ impl Placed for Query {
             | Self::Facts { account, .. }
             | Self::Secrets { account, .. }
             | Self::Pending { caller: Caller { account, .. }, .. }
+            | Self::Say { caller: Caller { account, .. }, .. }
             | Self::Proposals { account }
             | Self::Acquaintances { account, .. }
             | Self::Shards { account }

@@ -55,4 +55,9 @@ impl Rules {
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }
+
+    /// Whether an admin's resignation waits (G9). Before that, only a newcomer's succession did.
+    pub fn holds_resignations(self) -> bool {
+        self >= Self::V6
+    }
 }

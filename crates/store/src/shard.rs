@@ -733,6 +733,9 @@ impl Shard {
             Query::EverMember { account, device } => {
                 Outcome::Answer(accounts.ever_member(account, *device, kv)?)
             }
+            Query::Say { caller, times } => {
+                Outcome::Say(crate::account::tenure::Tenure::say(caller, *times, kv))
+            }
             Query::HeldFacts { account, ids } => {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }

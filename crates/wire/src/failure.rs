@@ -283,6 +283,17 @@ pub enum Denial {
     #[error("the subscription is refused: {0}")]
     #[n(120)]
     Endpoint(#[n(0)] String),
+    /// An admin's resignation has been noted, and has to be repeated (G9).
+    #[error(
+        "one device can't give up your post as this group's admin at once; repeat this in {} hours, or now on another of your devices if both were linked over three days ago, or with your recovery shares",
+        wait_ms.div_ceil(3_600_000)
+    )]
+    #[n(43)]
+    ResignsLater {
+        /// How long until one device is enough.
+        #[n(0)]
+        wait_ms: u64,
+    },
 }
 
 impl Denial {

@@ -29,6 +29,10 @@ pub struct HeldFact {
     /// account that the store has lost, and come with only one of the signer's facts in a call.
     #[n(3)]
     pub credentials: Vec<Fact>,
+    /// When the cluster admitted it, in Unix milliseconds, unless that was before version 6 or a loss.
+    /// The fact's own time is only its signer's word.
+    #[n(4)]
+    pub admitted_ms: Option<u64>,
 }
 
 /// A place in the store's list of a group's facts. The default is the start.

@@ -4,6 +4,7 @@
 //! pages of a few hundred messages, each one encrypted row, which makes a search a short scan and
 //! leaves no word index on the disk. The newest messages are folded in memory only.
 
+mod authors;
 mod own_chat;
 mod page;
 mod profiles;
@@ -11,6 +12,7 @@ mod seen;
 mod settings;
 mod shares;
 mod table;
+mod thefts;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +26,9 @@ use lanternpost_wire::ERA_SHIFT;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+pub(crate) use self::authors::Authors;
 use self::own_chat::OwnChat;
+pub(crate) use self::own_chat::replay;
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
 pub(crate) use self::profiles::{Profiles, Written};
@@ -32,7 +36,8 @@ use self::seen::is_former_mark;
 pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
 pub(crate) use self::table::{Row, encode, scan};
-pub(crate) use self::version::settings_in;
+pub(crate) use self::thefts::Thefts;
+pub(crate) use self::version::{Statement, statements_in};
 use crate::device::{Device, ask_chat};
 pub(crate) use crate::note::HeldShare;
 pub(crate) use crate::note::Seen;

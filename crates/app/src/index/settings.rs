@@ -7,7 +7,8 @@ use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
-use super::{Seen, Version};
+use super::thefts::Reports;
+use super::{Seen, Statement, Thefts, Version};
 use crate::ContactStatus;
 use crate::note::{Flag, Kept, Picture, Setting, Title, place};
 
@@ -29,6 +30,11 @@ pub(crate) struct Settings {
     flags: BTreeMap<(Flag, ChatId), (Version, bool)>,
     pub display_name: (Version, String),
     pub picture: (Version, Picture),
+    pub reports: Reports,
+    /// Those whose settings have been skipped.
+    pub thefts: Thefts,
+    /// The same with nothing skipped, once anything has been.
+    unfiltered: Option<Box<Self>>,
 }
 
 /// The place after which a stretch of one device's messages has been read.
@@ -64,6 +70,46 @@ struct Stretch {
 }
 
 impl Settings {
+    /// The start of a fold that skips the settings of these `thefts`.
+    pub(super) fn anew(&self, thefts: Thefts) -> Self {
+        Self { reports: self.reports.clone(), thefts, ..Self::default() }
+    }
+
+    /// Folds one setting in, unless it is a thief's. False if it is no news.
+    pub(super) fn hear(&mut self, said: Statement) -> bool {
+        if matches!(said.setting, Setting::Theft { .. }) {
+            return self.reports.insert(&said);
+        }
+        let is_void = self.thefts.void(&said);
+        let Statement { version, setting, carrier, .. } = said;
+        let heeding = if is_void { self.unfiltered() } else { &*self };
+        let is_news = heeding.version_of(&setting).is_some_and(|it| it < version);
+        if is_void && self.unfiltered.is_none() {
+            self.unfiltered = Some(Box::new(Self { reports: Reports::default(), ..self.clone() }));
+        }
+        if let Some(unfiltered) = &mut self.unfiltered {
+            unfiltered.apply((version, carrier.at_ms), setting.clone());
+        }
+        if !is_void {
+            self.apply((version, carrier.at_ms), setting);
+        }
+        is_news
+    }
+
+    /// What a thief's settings have made of them. That is what the cluster and other people may have
+    /// been told, and what a device goes by that does not know of the theft.
+    pub(crate) fn unfiltered(&self) -> &Self {
+        self.unfiltered.as_deref().unwrap_or(self)
+    }
+
+    /// When the latest block of `account` ended, or `None` if it has not or nothing tells of it.
+    pub(crate) fn block_ended_ms(&self, account: &AccountId) -> Option<u64> {
+        let person = self.unfiltered().people.get(account).filter(|_| !self.blocks(account))?;
+        let ended = person.unblocked().unwrap_or(person.version).date_ms();
+        // A thief's block ends with no setting.
+        Some(ended.filter(|_| person.standing != ContactStatus::Blocked).unwrap_or(u64::MAX))
+    }
+
     /// The higher version wins. `at_ms` is the date of the message that brings the setting.
     pub(crate) fn apply(&mut self, (version, at_ms): (Version, u64), setting: Setting) {
         match setting {
@@ -77,7 +123,7 @@ impl Settings {
                 joined.0.join(&seen);
                 *latest = std::mem::take(latest).max((version, (seen, at_ms)));
             }
-            Setting::Seen { .. } | Setting::Entrusting { .. } => {}
+            Setting::Seen { .. } | Setting::Entrusting { .. } | Setting::Theft { .. } => {}
             Setting::SeenSince { chat, device, after, up_to } => {
                 let latest = self.stretches.entry((chat, device, after)).or_default();
                 *latest = (version, (up_to, at_ms.min(version.latest_date_ms()))).max(*latest);
@@ -130,6 +176,7 @@ impl Settings {
             Setting::Flag { flag, chat, .. } => self.flags.get(&(*flag, *chat)).map(|it| it.0),
             Setting::DisplayName(_) => Some(self.display_name.0),
             Setting::Picture(_) => Some(self.picture.0),
+            Setting::Theft { device, .. } => Some(self.reports.version_of(*device)),
             Setting::Entrusting { .. } => return None,
         };
         Some(version.unwrap_or_default())
@@ -147,7 +194,8 @@ impl Settings {
             flood(namesakes),
             flood(flags),
         ];
-        floods.into_iter().fold(self.version_of(setting), Ord::max).unwrap_or_default()
+        let skipped = self.unfiltered.as_ref().map(|it| it.to_pass(setting));
+        floods.into_iter().fold(self.version_of(setting).max(skipped), Ord::max).unwrap_or_default()
     }
 
     /// Drops the oldest settings of any kind that has too many, so that they always fit their row.
@@ -159,6 +207,7 @@ impl Settings {
         keep_latest(&mut self.labels);
         keep_latest(&mut self.namesakes);
         keep_latest(&mut self.flags);
+        self.unfiltered.iter_mut().for_each(|it| it.trim());
     }
 
     /// Everything, in a form that [`Settings::apply`] takes again. The stretches are left out, since
@@ -237,7 +286,8 @@ impl Settings {
 
     /// Whether a display name or a picture has ever been set.
     pub(crate) fn has_profile(&self) -> bool {
-        self.display_name.0.max(self.picture.0) != Version::default()
+        let all = self.unfiltered();
+        all.display_name.0.max(all.picture.0) != Version::default()
     }
 
     /// What a device has called itself since it was linked.
@@ -284,7 +334,7 @@ impl Person {
     }
 
     /// The version of the setting that ended the latest block.
-    pub(crate) fn unblocked(&self) -> Option<Version> {
+    fn unblocked(&self) -> Option<Version> {
         self.blocked.and(self.since.first().copied())
     }
 }

@@ -1,8 +1,9 @@
 //! The order of settings. It is their own, so it outlasts the loss of the log that they were in.
 
 use lanternpost_client::Message;
+use serde::{Deserialize, Serialize};
 
-use crate::note::{Kept, Note, Setting, Version, place};
+use crate::note::{Author, Kept, Note, Setting, Tail, Version, place};
 
 /// Versions up to 0.3.0 were places in the account's chat with itself, and are all below this.
 const FIRST_DATED: u64 = 1 << 62;
@@ -31,22 +32,70 @@ impl Version {
     }
 }
 
-/// The settings that one of the account's own messages makes or gives back.
-pub(crate) fn settings_in(message: &Message) -> Vec<(Version, Setting)> {
-    let given_back = |kept| match kept {
-        Kept::Versioned { version, setting } => Some((version, setting)),
-        Kept::Setting { seq, setting } => Some((Version(seq.min(place(message.seq))), setting)),
-        Kept::Share { .. } | Kept::Entrusted { .. } => None,
-    };
-    let all = match Note::parse(&message.content) {
-        Some(Note::Set { replaces: Version(before), setting }) => {
-            vec![(Version::dated(message.at_ms).max(Version(before.saturating_add(1))), setting)]
+/// One setting, as a message brings it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Statement {
+    pub version: Version,
+    pub setting: Setting,
+    /// That of the message.
+    pub carrier: Author,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    Original,
+    /// It was given back, by a device that may have named who first made it.
+    Copy(Option<Author>),
+    /// As [`Tail::Restated`].
+    Restated,
+}
+
+impl Statement {
+    pub(crate) fn author(&self) -> Option<Author> {
+        match self.source {
+            Source::Original => Some(self.carrier),
+            Source::Copy(author) => author,
+            Source::Restated => None,
         }
-        Some(Note::Setting(setting)) => vec![(Version(message.seq), setting)],
-        Some(Note::Kept(all)) => all.into_iter().filter_map(given_back).collect(),
+    }
+}
+
+/// The settings that one of the account's own messages makes or gives back.
+pub(crate) fn statements_in(message: &Message) -> Vec<Statement> {
+    let Some((note, tail)) = Note::parse_with_tail(&message.content) else { return Vec::new() };
+    let (source, authors) = match tail {
+        Some(Tail::Restated) => (Source::Restated, Vec::new()),
+        Some(Tail::Authors(authors)) => (Source::Original, authors),
+        None => (Source::Original, Vec::new()),
+    };
+    let given_back = |(at, kept): (usize, _)| {
+        let source = Source::Copy(authors.get(at).copied().flatten());
+        match kept {
+            Kept::Versioned { version, setting } => Some((version, setting, source)),
+            Kept::Setting { seq, setting } => {
+                Some((Version(seq.min(place(message.seq))), setting, source))
+            }
+            Kept::Share { .. } | Kept::Entrusted { .. } => None,
+        }
+    };
+    let all = match note {
+        Note::Set { replaces: Version(before), setting } => {
+            let version = Version::dated(message.at_ms).max(Version(before.saturating_add(1)));
+            vec![(version, setting, source)]
+        }
+        Note::Setting(setting) => vec![(Version(message.seq), setting, source)],
+        Note::Kept(all) => all.into_iter().enumerate().filter_map(given_back).collect(),
         _ => Vec::new(),
     };
     let highest = Version::dated(message.at_ms.saturating_add(MAX_LEAD_MS));
-    let allowed = all.into_iter().filter(|(_, setting)| setting.may_come_from(message.device));
-    allowed.map(|(version, setting)| (version.min(highest), setting)).collect()
+    let carrier = Author { device: message.device, at_ms: message.at_ms };
+    let allowed = all.into_iter().filter(|(_, setting, _)| setting.may_come_from(message.device));
+    let said = |(version, setting, source): (Version, _, _)| Statement {
+        version: version.min(highest),
+        setting,
+        carrier,
+        source,
+    };
+    allowed.map(said).collect()
 }

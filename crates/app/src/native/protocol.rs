@@ -92,6 +92,7 @@ impl Repeat {
             Command::Remove(_)
             | Command::Decline(_)
             | Command::InstallShares { .. }
+            | Command::ShowShares(_)
             | Command::Confirmed(_)
             | Command::Rotate
             | Command::SetPolicy { .. }
@@ -128,6 +129,7 @@ impl Repeat {
             | Command::Shares
             | Command::StanceTurn
             | Command::CountRemoved
+            | Command::Departures
             | Command::Acquaintances { .. }
             | Command::PushKey
             | Command::File { .. } => Self::Freely,
@@ -181,6 +183,7 @@ impl Repeat {
             | Chat::Received(_)
             | Chat::PreviewKeys(_)
             | Chat::GroupLog(_)
+            | Chat::GroupUndoing { .. }
             | Chat::SendReceipts(_)
             | Chat::SendTyping { .. }
             | Chat::ConfirmTitle(_)

@@ -37,6 +37,8 @@ impl Account {
             bars: true,
             wait_ms: None,
             non_voters: Vec::new(),
+            non_voters_wait_ms: None,
+            may_sign: Vec::new(),
             must_connect: Vec::new(),
             removed_signers: Vec::new(),
             barred_signers: Vec::new(),

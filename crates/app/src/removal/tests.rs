@@ -106,25 +106,3 @@ async fn while_the_labels_cannot_be_read_only_a_first_one_names_a_device() {
     assert!(matches!(renamed, Err(Error::Unavailable(_))), "{renamed:?}");
     assert_eq!(first, Ok(Y));
 }
-
-#[test]
-fn a_setting_that_was_given_back_stays_only_if_it_is_known_to_be_the_owners() {
-    for (author, expected) in [(Some(X), ("", false)), (Some(Y), ("Al", false)), (None, ("", true))]
-    {
-        let by = |device, note: Note| Message {
-            content: note.into(),
-            at_ms: 9,
-            ..renaming((1, (device, "")))
-        };
-        let set =
-            Note::Set { replaces: Default::default(), setting: Setting::DisplayName("Al".into()) };
-        let original = by(author.unwrap_or(X), set);
-        let (version, setting) = crate::index::settings_in(&original).remove(0);
-        let mut replay = undoing::Replay::new([(X, 5)].into(), &[X]);
-        if author.is_some() {
-            replay.read(&original);
-        }
-        replay.read(&by(Y, Note::Kept(vec![crate::note::Kept::Versioned { version, setting }])));
-        assert_eq!((replay.owners.display_name.1.as_str(), replay.has_doubts()), expected);
-    }
-}

@@ -1,136 +1,203 @@
-//! Taking back the settings that a stolen device has made.
+//! Undoing a theft. Its owner says when that was, since a thief's acts look like her own.
 //!
-//! They look like its owner's, which must outlast a removal. So she says when the theft was.
+//! One [report](crate::index::Thefts) has every device skip the thief's settings once it is out. What
+//! others have been told is left to the device that asked: groups, the profile and the cluster's lists.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatCommand, ChatId, Error, Message};
+use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
+use lanternpost_platform::timeout;
 
-use super::thefts::Stolen;
-use crate::device::ask_chat;
-use crate::index::{BATCH, Settings, settings_in};
-use crate::note::{Flag, Note, Setting, Version};
+use super::acts::Acts;
+use super::orders::{Order, Orders, Stage};
+use super::{LABELS_WAIT, now_ms};
+use crate::device::ask;
+use crate::held::despite_held;
+use crate::index::Settings;
+use crate::note::{Flag, Setting, Tail};
 use crate::{App, Event, Out};
 
-const MAX_NAMED: usize = 5;
+/// The undoings of one home.
+#[derive(Clone, Copy)]
+pub(crate) struct Undoings<'a> {
+    pub app: &'a App,
+    pub out: &'a Out,
+}
 
-impl App {
-    /// Puts back what `removed` have changed since their theft, unless it has been changed again.
-    pub(super) async fn undo_settings(&self, removed: &[DeviceId], out: &Out) -> Result<(), Error> {
-        let stolen = self.end_thefts(removed).await?;
-        if !self.current_settings(out).await?.1 {
-            return Err(self.why_settings_lag().await?);
-        }
-        let (now, replay) = (self.settings().await?, self.replay(stolen, removed).await?);
-        let (profile, others): (Vec<_>, _) = differences(&now, &replay.owners)
-            .into_iter()
-            .partition(|it| matches!(it, Setting::DisplayName(_) | Setting::Picture(_)));
-        if replay.has_doubts() {
-            let message = "a restore of the cluster lost which device made some settings of those hours, so they are undone too; check your blocks, contacts, mutes and profile".into();
-            out.emit(Event::Warning { message }).await?;
-        }
-        for setting in others {
-            self.store(setting).await?;
-        }
-        self.tell_stances().await?;
-        self.tell_mutes().await?;
-        match profile.is_empty() {
-            true => self.send_profile().await,
-            false => self.change_profile(profile).await,
-        }
+/// What has come of the removal of a device.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Spared,
+    Pending,
+    Out,
+}
+
+impl Undoings<'_> {
+    /// Comes before the removal is asked for, so that the order outlasts the command.
+    pub(super) async fn order(self, devices: &[DeviceId], hours: u32) -> Result<(), Error> {
+        let (device, first_ms) = (&self.app.device, now_ms());
+        let departures = ask!(device, Ask::Departures, Reply::Departures(all) => all).await;
+        let is_member = |id| !departures.as_ref().is_ok_and(|all| all.contains_key(id));
+        let until_ms = first_ms + 3 * device.timeout().as_millis() as u64;
+        let order = Order { first_ms, hours, stage: Stage::Asking { until_ms } };
+        Orders::change(device, |all| {
+            devices.iter().for_each(|it| all.place(*it, is_member(it), order))
+        })
+        .await
     }
 
-    /// A warning of the mutes in force that `removed` have set.
-    pub(super) async fn name_mutes(&self, removed: &[DeviceId]) -> Result<Option<String>, Error> {
-        if self.settings().await?.flagged(Flag::Muted).next().is_none() {
-            return Ok(None);
-        }
-        let unmuted = |setting| match setting {
-            Setting::Flag { flag: Flag::Muted, chat, is_on: false } => Some(chat.to_string()),
-            _ => None,
+    pub(super) async fn set_stage(self, devices: &[DeviceId], stage: Stage) -> Result<(), Error> {
+        let set = |all: &mut Orders| {
+            all.0.iter_mut().filter(|it| devices.contains(it.0)).for_each(|it| it.1.stage = stage);
         };
-        let stolen = removed.iter().map(|it| (*it, 0)).collect();
-        let (now, replay) = (self.settings().await?, self.replay(stolen, removed).await?);
-        let undoing = differences(&now, &replay.with_doubtful());
-        let chats = Vec::from_iter(undoing.into_iter().filter_map(unmuted));
-        Ok((!chats.is_empty()).then(|| {
-            format!(
-                "a removed device muted {} of your chats, such as {}; if a thief did that, unmute them, or run `device remove {} --undo-hours N`",
-                chats.len(),
-                chats[..chats.len().min(MAX_NAMED)].join(", "),
-                Vec::from_iter(removed.iter().map(|it| format!("{it:.8}"))).join(" ")
-            )
-        }))
+        Orders::change(&self.app.device, set).await
     }
 
-    async fn replay(&self, stolen: Stolen, removed: &[DeviceId]) -> Result<Replay, Error> {
-        let me = self.me().await?.account;
-        let (own, mut replay) = (ChatId::direct(&me, &me), Replay::new(stolen, removed));
-        let (mut after, mut has_more) = (0, true);
-        while has_more {
-            let read = ChatCommand::Recorded { after, limit: BATCH, only: Some(own) };
-            let batch = ask_chat!(self.device, read => Recorded).await?;
-            for (_, it) in batch.iter().filter(|(_, it)| (it.account, it.chat) == (me, own)) {
-                replay.read(it);
-            }
-            replay.owners.trim();
-            (after, has_more) = (batch.last().map_or(after, |it| it.0), batch.len() == BATCH);
-        }
-        Ok(replay)
-    }
-}
-
-/// The account's settings, read again as if each stolen device had been silent since its theft.
-#[derive(Default)]
-pub(super) struct Replay {
-    stolen: Stolen,
-    /// When the first of the devices that are being removed was stolen.
-    since_ms: u64,
-    /// Those that are surely the owner's.
-    pub owners: Settings,
-    /// Those of the thefts' time that were given back after a restore, which names no author.
-    given_back: Vec<((Version, u64), Setting)>,
-    /// The versions of that time whose first messages this device has.
-    originals: BTreeSet<Version>,
-}
-
-impl Replay {
-    pub fn new(stolen: Stolen, removed: &[DeviceId]) -> Self {
-        let since_ms = *removed.iter().filter_map(|it| stolen.get(it)).min().unwrap_or(&u64::MAX);
-        Self { stolen, since_ms, ..Self::default() }
-    }
-
-    pub fn read(&mut self, message: &Message) {
-        let is_thiefs = self.stolen.get(&message.device).is_some_and(|it| message.at_ms >= *it);
-        let is_copy = matches!(Note::parse(&message.content), Some(Note::Kept(_)));
-        for (version, setting) in settings_in(message) {
-            let is_recent = version.date_ms().is_some_and(|it| it >= self.since_ms);
-            if is_recent && !is_copy {
-                self.originals.insert(version);
-            }
-            if is_recent && is_copy {
-                self.given_back.push(((version, message.at_ms), setting));
-            } else if !is_thiefs {
-                self.owners.apply((version, message.at_ms), setting);
+    /// Tells the account's devices of the thefts of `devices`, which have been ordered here.
+    pub(super) async fn report(self, devices: &[DeviceId]) -> Result<(), Error> {
+        self.app.read_settings().await?;
+        for (device, order) in Orders::read(&self.app.device).await?.0 {
+            if devices.contains(&device) {
+                self.tell(device, Some(order.since_ms())).await?;
+                self.advance(device, order, Stage::Reported).await?;
             }
         }
+        Ok(())
     }
 
-    /// The owner's settings, and those whose author is unknown.
-    fn with_doubtful(&self) -> Settings {
-        let mut all = self.owners.clone();
-        let unknown = self.given_back.iter().filter(|((it, _), _)| !self.originals.contains(it));
-        unknown.for_each(|(when, setting)| all.apply(*when, setting.clone()));
-        all
+    /// Does the rest, once the thefts of `devices` are reported and their removal is confirmed.
+    pub(super) async fn finish(self, devices: &[DeviceId]) -> Result<(), Error> {
+        let app = self.app;
+        despite_held(app.catch_up(self.out).await)?;
+        if !app.read_settings().await?.is_current {
+            return Err(app.why_settings_lag().await?);
+        }
+        let settings = app.settings().await?;
+        let stolen = devices.iter().filter_map(|it| Some((*it, settings.thefts.since_ms(it)?)));
+        let acts = Acts { app, stolen: stolen.collect() };
+        let obstacles = acts.reverse_in_groups(&settings.thefts).await?;
+
+        let restated = differences(settings.unfiltered(), &settings);
+        if restated.iter().any(|it| matches!(it, Setting::DisplayName(_) | Setting::Picture(_))) {
+            app.change_profile(Vec::new()).await?;
+        }
+        for setting in restated {
+            app.tell_self(app.versioned(setting).await?.with_tail(&Tail::Restated)).await?;
+        }
+        app.tell_stances().await?;
+        app.tell_mutes().await?;
+        acts.list(&obstacles, true, self.out).await?;
+        self.set_stage(devices, Stage::Over).await
     }
 
-    pub fn has_doubts(&self) -> bool {
-        !differences(&self.with_doubtful(), &self.owners).is_empty()
+    pub(crate) async fn are_awaited(self) -> Result<bool, Error> {
+        Ok(Orders::read(&self.app.device).await?.open().next().is_some())
+    }
+
+    /// Takes each order as far as it can go. Returns whether it has undone anything.
+    pub(crate) async fn carry_on(self) -> Result<bool, Error> {
+        let (device, mut due) = (&self.app.device, Vec::new());
+        for (id, order, fate) in self.review().await? {
+            if order.stage != Stage::Reported {
+                self.report(&[id]).await?;
+            }
+            due.extend((fate == Fate::Out).then_some(id));
+        }
+        let confirm = || ask!(device, Ask::ConfirmRemovals, Reply::Change(it) => it);
+        if due.is_empty() || !confirm().await?.is_confirmed() {
+            return Ok(false);
+        }
+        Box::pin(self.finish(&due)).await?;
+        let settings = self.app.settings().await?;
+        for id in due {
+            match settings.thefts.since_ms(&id) {
+                Some(_) => self.warn(id, "are now undone").await?,
+                None => self.warn(id, CALLED_OFF).await?,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Comes before a vote, so that retiring a device which was spared undoes nothing.
+    pub(crate) async fn forget_spared(self) {
+        timeout(LABELS_WAIT, Box::pin(self.review())).await.ok();
+    }
+
+    /// Whoever ends a removal withdraws the report too, since its author may not hear of that in time.
+    pub(crate) async fn withdraw_declined(self) -> Result<(), Error> {
+        self.forget_spared().await;
+        self.app.read_settings().await?;
+        let settings = self.app.settings().await?;
+        let fates = self.fates().await?.unwrap_or_default();
+        for (id, _) in fates.into_iter().filter(|it| it.1 == Fate::Spared) {
+            if settings.reports.name(id) {
+                self.tell(id, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls off the orders whose removal has ended in nothing, and returns those that can go on.
+    async fn review(self) -> Result<Vec<(DeviceId, Order, Fate)>, Error> {
+        let (orders, mut live) = (Orders::read(&self.app.device).await?, Vec::new());
+        let is_asking =
+            |it: &Order| matches!(it.stage, Stage::Asking { until_ms } if now_ms() < until_ms);
+        let open = Vec::from_iter(orders.open().filter(|(_, it)| !is_asking(it)));
+        if open.is_empty() {
+            return Ok(live);
+        }
+        let Some(fates) = self.fates().await? else { return Ok(live) };
+        for (id, order) in open {
+            match fates.get(&id).copied().unwrap_or(Fate::Out) {
+                Fate::Spared => {
+                    self.app.read_settings().await?;
+                    self.tell(id, None).await?;
+                    self.warn(id, CALLED_OFF).await?;
+                    self.advance(id, order, Stage::Over).await?;
+                }
+                fate => live.push((id, order, fate)),
+            }
+        }
+        Ok(live)
+    }
+
+    /// Those of the members. `None` unless the cluster has just vouched for them.
+    async fn fates(self) -> Result<Option<BTreeMap<DeviceId, Fate>>, Error> {
+        let device = &self.app.device;
+        // In this order, a removal that is made meanwhile shows in one of the two.
+        let waiting = ask!(device, Ask::Proposals, Reply::Proposals(all) => all).await?;
+        self.app.devices().await?;
+        let status = ask!(device, Ask::LocalStatus, Reply::Status(it) => it).await?;
+        let fate = |id: DeviceId| {
+            let mut changes = waiting.iter().map(|it| &it.change);
+            let waits =
+                changes.any(|it| matches!(it, ChangeInfo::Remove(all) if all.contains(&id)));
+            (id, if waits { Fate::Pending } else { Fate::Spared })
+        };
+        let is_sure = !status.removed && status.account_current;
+        Ok(is_sure.then(|| status.members.into_iter().map(fate).collect()))
+    }
+
+    async fn tell(self, device: DeviceId, since_ms: Option<u64>) -> Result<(), Error> {
+        let note = self.app.versioned(Setting::Theft { device, since_ms }).await?;
+        self.app.tell_self(note.skippable()).await
+    }
+
+    async fn advance(self, id: DeviceId, seen: Order, stage: Stage) -> Result<(), Error> {
+        Orders::change(&self.app.device, |all| all.advance(id, seen, stage)).await
+    }
+
+    async fn warn(self, id: DeviceId, fate: &str) -> Result<(), Error> {
+        let message = format!("the latest settings of device {id:.8} {fate}");
+        self.out.emit(Event::Warning { message }).await
     }
 }
 
-fn differences(now: &Settings, wanted: &Settings) -> Vec<Setting> {
+const CALLED_OFF: &str = "will not be undone, since its removal was called off; if it was stolen, run `device remove` with --undo-hours again";
+
+/// The settings that lead from one fold to another, as far as settings can.
+pub(super) fn differences(now: &Settings, wanted: &Settings) -> Vec<Setting> {
     let mut all = Vec::new();
     for (&account, person) in BTreeMap::from_iter(now.people.iter().chain(&wanted.people)) {
         let (name, standing) = (person.name.clone(), wanted.standing(&account));

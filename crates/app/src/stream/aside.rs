@@ -246,13 +246,8 @@ impl Reader<'_> {
     ) -> Result<Vec<u64>, Error> {
         let (settings, direct) =
             (index.settings(), ChatId::direct(&self.app.me().await?.account, &account));
-        let ended_ms = match settings.people.get(&account).filter(|_| !settings.blocks(&account)) {
-            Some(person) => {
-                person.unblocked().unwrap_or(person.version).date_ms().unwrap_or(u64::MAX)
-            }
-            // Only the account's shard has told of the block's end, and it gives no date.
-            None => 0,
-        };
+        // If only the account's shard has told of the block's end, there is no date.
+        let ended_ms = settings.block_ended_ms(&account).unwrap_or(0);
         let was_accepted = |it: &Message| {
             let accepted = settings.accepted.get(&it.chat).filter(|_| it.chat != direct);
             accepted.is_some_and(|version| version.date_ms() < Some(it.at_ms))

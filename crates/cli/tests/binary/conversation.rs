@@ -40,7 +40,7 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
 
 #[test]
 fn admins_are_appointed_and_dismissed_and_a_later_member_can_read_all_of_it() -> Result<()> {
-    let World { stage, alice, bob, .. } = world()?;
+    let World { stage, alice, bob, shares } = world()?;
     let (carol, _) = stage.sign_up("carol", "carol")?;
     let id = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
     assert_ne!(bob.run(&["group", "rename", &id, "mine"])?.code, 0);
@@ -49,7 +49,7 @@ fn admins_are_appointed_and_dismissed_and_a_later_member_can_read_all_of_it() ->
     assert_ne!(bob.run(&["group", "admin", "remove", &id, "@alice"])?.code, 0);
     alice.run(&["group", "admin", "remove", &id, "@bob"])?.done()?;
     assert_ne!(bob.run(&["group", "add", &id, "@carol"])?.code, 0);
-    alice.run(&["group", "hand-over", "choir", "@bob"])?.done()?;
+    crate::resign(&alice, &shares, &["group", "hand-over", "choir", "@bob"])?;
     bob.run(&["group", "add", &id, "@carol"])?.done()?;
     assert_eq!(alice.run(&["group", "vouch", &id, "@carol"])?.done()?.field("chat")?, id);
 

@@ -52,6 +52,13 @@ fn world() -> Result<World> {
     Ok(World { stage, alice, bob, shares })
 }
 
+/// Makes an admin's resignation, which an only device can do at once with its shares.
+fn resign(home: &Home, shares: &[String], args: &[&str]) -> Result<()> {
+    assert_eq!(home.run(args)?.code, 5);
+    home.run_with(&["shares", "use"], &shares[..2].join("\n"))?.done()?;
+    home.run(args)?.done().map(drop)
+}
+
 fn numbered(word: &str, count: usize) -> Vec<String> {
     (0..count).map(|number| format!("{word} {number}")).collect()
 }

@@ -39,11 +39,12 @@ fn a_name_never_sends_text_to_a_stranger_or_a_blocked_account_in_place_of_a_grou
 
 #[test]
 fn a_group_is_not_accepted_because_its_maker_has_left_it_to_the_user() -> Result<()> {
-    let World { stage, alice, bob, .. } = world()?;
+    let World { stage, alice, .. } = world()?;
+    let (maker, shares) = stage.sign_up("maker", "maker")?;
     let carol = stage.sign_up("carol", "carol")?.0;
     create(&alice, "home")?;
-    bob.run(&["group", "create", "work", "@alice", "@carol"])?.done()?;
-    bob.run(&["group", "leave", "work"])?.done()?;
+    maker.run(&["group", "create", "work", "@alice", "@carol"])?.done()?;
+    crate::resign(&maker, &shares, &["group", "leave", "work"])?;
     alice.run(&["sync"])?.done()?;
     let refused = alice.run(&["send", "work", "secret"])?;
     assert!(refused.code == 1 && refused.stderr.contains("request"), "{refused:?}");
@@ -68,17 +69,18 @@ fn two_welcome_groups_of_one_name_are_told_apart_by_id_only() -> Result<()> {
 
 #[test]
 fn nothing_that_a_stranger_does_makes_his_group_an_ordinary_chat() -> Result<()> {
-    let World { stage, alice, bob, .. } = world()?;
+    let World { stage, alice, .. } = world()?;
+    let (pest, shares) = stage.sign_up("pest", "pest")?;
     stage.sign_up("carol", "carol")?;
     alice.run(&["contact", "add", "carol"])?.done()?;
-    bob.run(&["group", "remove", &create(&bob, "removed")?, "@alice"])?.done()?;
-    bob.run(&["group", "create", "handed on", "@carol", "@alice"])?.done()?;
-    bob.run(&["group", "leave", "handed on"])?.done()?;
-    alice.run(&["group", "leave", &create(&bob, "declined")?])?.done()?;
+    pest.run(&["group", "remove", &create(&pest, "removed")?, "@alice"])?.done()?;
+    pest.run(&["group", "create", "handed on", "@carol", "@alice"])?.done()?;
+    crate::resign(&pest, &shares, &["group", "leave", "handed on"])?;
+    alice.run(&["group", "leave", &create(&pest, "declined")?])?.done()?;
     let mut requests = alice.run(&["requests"])?.done()?.column("title");
     requests.sort();
     assert_eq!(requests, ["handed on", "removed"]);
-    alice.run(&["block", "bob"])?.done()?;
+    alice.run(&["block", "pest"])?.done()?;
     assert!(alice.run(&["chats"])?.done()?.lines.is_empty());
     Ok(())
 }

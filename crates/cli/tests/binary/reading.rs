@@ -312,8 +312,8 @@ fn a_removal_names_the_devices_mutes_and_no_others() -> Result<()> {
     alice.run(&["mute", "noise"])?.done()?;
     stolen.run(&["sync"])?.done()?;
     stolen.run(&["mute", "@bob"])?.done()?;
-    let said = format!("{:?}", alice.run(&["device", "remove", "stolen"])?.done()?);
-    assert!(said.contains("a removed device muted 1 of your chats"), "{said}");
+    let ran = alice.run(&["device", "remove", "stolen"])?.done()?;
+    assert_eq!(crate::thefts::acts(&ran), [("muted @bob".to_owned(), false)]);
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lanternpost::stage::{Home, Stage};
+use lanternpost::stage::{Home, Ran, Stage};
 
 use crate::{World, world};
 
@@ -98,18 +98,94 @@ fn a_device_is_told_that_it_cannot_undo_its_own_settings_as_it_goes() -> Result<
     theft.stolen.send("@bob", "still a member").map(drop)
 }
 
-/// These are also the steps of an owner who retires a device.
-#[test]
-#[should_panic(expected = "the thief's mute stays")]
-fn limit_a_plain_removal_undoes_a_thiefs_mute() {
-    let theft = Theft::new().unwrap();
-    theft.alice.run(&["device", "remove", "stolen"]).unwrap().done().unwrap();
-    assert!(!theft.is_muted().unwrap(), "the thief's mute stays");
+/// The text of each act that a command has listed, and whether it is undone.
+pub fn acts(ran: &Ran) -> Vec<(String, bool)> {
+    let all = ran.lines.iter().filter_map(|it| it["acts"].as_array()).flatten();
+    all.map(|it| (it["text"].as_str().unwrap().to_owned(), it["undone"] == true)).collect()
 }
 
 #[test]
-#[should_panic(expected = "the thief's read mark stays")]
-fn known_issue_a_removal_undoes_a_thiefs_read_mark() {
+fn a_plain_removal_lists_what_the_device_did_and_the_option_then_reverses_it() -> Result<()> {
+    let theft = Theft::new()?;
+    let Theft { stage, alice, stolen, bob, .. } = &theft;
+    let (mal, id) = (stage.sign_up("mal", "mal")?.0, stolen.device()?);
+    let group = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    stolen.run(&["sync"])?.done()?;
+    stolen.run(&["group", "add", &group, "@mal"])?.done()?;
+    stolen.run(&["group", "remove", &group, "@bob"])?.done()?;
+    assert_eq!(stolen.run(&["group", "hand-over", &group, "@mal"])?.code, 5);
+    let done = ["added @mal", "removed @bob", "made @mal an admin"];
+    let done = done.map(|it| format!("in \"club\", @alice {it}"));
+    for (option, is_undone) in [(&[][..], false), (&["--undo-hours", "1"], true)] {
+        let ran = alice.run(&[&["device", "remove", &id], option].concat())?.done()?;
+        let all = ["muted @bob".to_owned()].into_iter().chain(done.clone());
+        assert_eq!(acts(&ran), Vec::from_iter(all.map(|it| (it, is_undone))));
+        assert_eq!(ran.lines.last().unwrap()["status"], "confirmed");
+        assert_eq!(theft.is_muted()?, !is_undone);
+    }
+    alice.send(&group, "secret")?;
+    let reads = |home: &Home| anyhow::Ok(home.texts(&["sync"])?.contains(&"secret".to_owned()));
+    assert_eq!([reads(bob)?, reads(&mal)?], [true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_thiefs_verification_does_not_come_back_from_under_the_owners_block() -> Result<()> {
+    let Theft { stage: _stage, alice, stolen, .. } = Theft::new()?;
+    stolen.run(&["safety", "bob", "--verify"])?.done()?;
+    alice.run(&["block", "bob"])?.done()?;
+    alice.run(&["device", "remove", "stolen", "--undo-hours", "1"])?.done()?;
+    assert_eq!(alice.run(&["unblock", "bob"])?.done()?.field("standing")?, "stranger");
+    Ok(())
+}
+
+#[test]
+fn an_awaited_undoing_outlasts_the_cache_and_needs_no_word_from_its_asker() -> Result<()> {
+    let theft = Theft::new()?;
+    let proposal = theft.report()?;
+    std::fs::remove_dir_all(theft.alice.dir.join("cache"))?;
+    theft.sign(&proposal)?;
+    assert!(!theft.is_muted()?);
+    assert!(format!("{:?}", theft.alice.run(&["sync"])?.done()?).contains("are now undone"));
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_every_other_device_has_signed_says_why_it_waits() -> Result<()> {
+    let Theft { stage, alice, laptop, .. } = Theft::new()?;
+    alice.run(&["device", "remove", "stolen"])?.done()?;
+    laptop.run(&["device", "remove", "laptop"])?.done()?;
+    let [laptop, tablet] = ["new laptop", "tablet"].map(|it| stage.link("alice", it, &[&alice]));
+    let (laptop, tablet, first) = (laptop?, tablet?, alice.device()?);
+    laptop.run(&["device", "remove", &first])?;
+    let asked = tablet.run(&["device", "remove", &first])?;
+    let advice = asked.field("advice")?;
+    assert!(
+        advice.contains(&laptop.device()?[..8]) && advice.contains("does not count"),
+        "{advice}"
+    );
+    assert!(advice.contains("final in 72 hours") && advice.contains("is left to sign"), "{advice}");
+    Ok(())
+}
+
+#[test]
+fn a_waiting_resignation_can_be_called_off_or_finished_with_the_shares() -> Result<()> {
+    let World { stage: _stage, alice, bob, shares } = world()?;
+    let group = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    let asked = alice.run(&["group", "leave", &group])?;
+    assert_eq!((asked.code, asked.field("status")?), (5, "pending"));
+    alice.run(&["group", "stay", &group])?.done()?;
+    assert_eq!(alice.run(&["group", "stay", &group])?.code, 1);
+    assert_eq!(alice.run(&["group", "leave", &group])?.code, 5);
+    alice.run_with(&["shares", "use"], &shares[..2].join("\n"))?.done()?;
+    alice.run(&["group", "leave", &group])?.done()?;
+    let log = bob.run(&["group", "log", &group])?.done()?.column("change");
+    assert!(log.contains(&"@alice left".to_owned()), "{log:?}");
+    Ok(())
+}
+
+#[test]
+fn a_removal_undoes_a_thiefs_read_mark() {
     let is_unread = || {
         let Theft { stage: _stage, alice, stolen, bob, .. } = Theft::new()?;
         bob.send("@alice", "unseen")?;
@@ -122,8 +198,7 @@ fn known_issue_a_removal_undoes_a_thiefs_read_mark() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's block stays")]
-fn known_issue_a_removal_undoes_a_thiefs_setting_that_another_device_gives_back_later() {
+fn a_removal_undoes_a_thiefs_setting_that_another_device_gives_back_later() {
     let is_blocked = || {
         let Theft { mut stage, alice, laptop, stolen, .. } = Theft::new()?;
         let id = stolen.device()?;
@@ -159,8 +234,7 @@ fn a_list_that_shows_a_removal_to_be_declined_calls_its_undoing_off() {
 }
 
 #[test]
-#[should_panic(expected = "the owner's mute is undone")]
-fn known_issue_a_removal_that_was_declined_unseen_undoes_nothing() {
+fn a_removal_that_was_declined_unseen_undoes_nothing() {
     assert!(
         keeps_its_mute_if_the_asker_only_runs(&["chats"]).unwrap(),
         "the owner's mute is undone"

@@ -1,6 +1,8 @@
 //! Puts the account's facts in the user's terms.
 
-use lanternpost_identity::{Change, DeviceId, EpochId, Fact, Journal, Proposal};
+use std::collections::BTreeMap;
+
+use lanternpost_identity::{Change, DeviceId, DeviceState, EpochId, Fact, Journal, Proposal};
 
 use super::code::Note;
 use crate::{ChangeInfo, Ctx, DeviceInfo, Error, Event, Notice, ProposalInfo, Signer, Warning};
@@ -15,6 +17,16 @@ pub(super) fn devices(cx: &Ctx, journal: &Journal) -> Vec<DeviceInfo> {
             Some(DeviceInfo { device: device.id, label: label(cx, device.added_in), approved_by })
         })
         .collect()
+}
+
+/// A device whose link was void never counted, so it comes before all that were removed.
+pub(super) fn departures(journal: &Journal) -> BTreeMap<DeviceId, u64> {
+    let went = |state| match state {
+        DeviceState::Member => None,
+        DeviceState::Removed { fact, .. } => journal.depth_at(fact),
+        DeviceState::Void => Some(0),
+    };
+    journal.devices().into_iter().filter_map(|it| Some((it.id, went(it.state)?))).collect()
 }
 
 /// The latest changes, or the latest of those `before` one. Oldest first.
@@ -63,6 +75,8 @@ pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Opti
         bars: false,
         wait_ms: None,
         non_voters: Vec::new(),
+        non_voters_wait_ms: None,
+        may_sign: Vec::new(),
         must_connect: Vec::new(),
         removed_signers: Vec::new(),
         barred_signers: Vec::new(),

@@ -443,6 +443,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::NoticesBefore(fact) => {
             done(Reply::Notices(describe::notices(env.cx, env.journal()?, Some(fact))))
         }
+        Command::Departures => done(Reply::Departures(describe::departures(env.journal()?))),
         Command::Shares => shares::describe(env),
         Command::SharesShown(shown) => shares::forget(env, &shown),
         Command::Unseal(sealed) => people::unseal(&sealed),
@@ -468,6 +469,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Rotate => change::rotate(),
         Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
         Command::InstallShares { old, new } => shares::install(&old, &new),
+        Command::ShowShares(shares) => shares::show(&shares),
         Command::CheckShare(share) => shares::check(&share),
         Command::Sync => syncing::sync(env),
         Command::Contact { name } => people::contact(name),

@@ -55,6 +55,8 @@ pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInf
             bars,
             wait_ms,
             non_voters: Vec::new(),
+            non_voters_wait_ms: None,
+            may_sign: Vec::new(),
             removed_signers: Vec::new(),
             barred_signers: Vec::new(),
         }
@@ -62,7 +64,7 @@ pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInf
     removals.chunk_by(|a, b| state(a) == state(b)).map(describe).collect()
 }
 
-/// Names the signers of `info` that are shut out, and the members whose signatures would not count for it.
+/// Names the signers of `info` that are shut out, and the members whose signatures would count or not.
 pub(super) fn note_standings(info: &mut ProposalInfo, pending: &Pending, journal: &Journal) {
     for &signer in &info.signed_by {
         if journal.is_out(signer) {
@@ -71,19 +73,22 @@ pub(super) fn note_standings(info: &mut ProposalInfo, pending: &Pending, journal
             info.barred_signers.push(signer);
         }
     }
-    let takes_voters = match info.change {
-        ChangeInfo::Remove(_) => !pending.voters.is_empty(),
-        _ => pending.grants_wait_ms.is_some(),
+    let (takes_voters, targets) = match &info.change {
+        ChangeInfo::Remove(targets) => (!pending.voters.is_empty(), &targets[..]),
+        _ => (pending.grants_wait_ms.is_some(), &[][..]),
     };
-    if takes_voters {
-        // A device counts against the one that let it in alone.
-        let breaks_ties = |it: DeviceId| {
-            let sole = journal.approvers(it).filter(|all| all.len() == 1);
-            sole.is_some_and(|sole| info.change == ChangeInfo::Remove(sole))
-        };
-        info.non_voters = journal.members();
-        info.non_voters.retain(|it| !pending.voters.contains(it) && !breaks_ties(*it));
-    }
+    // A device counts against the one that let it in alone, but only beside one that has a vote.
+    let has_ally = pending
+        .voters
+        .iter()
+        .any(|it| !targets.contains(it) && (journal.is_member(*it) || info.signed_by.contains(it)));
+    let breaks_ties = |it| {
+        has_ally && targets.len() == 1 && journal.approvers(it).is_some_and(|by| by == targets)
+    };
+    let counts = |it: &DeviceId| !takes_voters || pending.voters.contains(it) || breaks_ties(*it);
+    (info.may_sign, info.non_voters) = journal.members().into_iter().partition(counts);
+    info.may_sign.retain(|it| !targets.contains(it) && !info.signed_by.contains(it));
+    info.non_voters_wait_ms = pending.grants_wait_ms.filter(|_| !info.non_voters.is_empty());
 }
 
 /// The devices that the proposal `id` would remove, if it is one of these.

@@ -31,6 +31,22 @@ pub(super) fn install(old: &[String], new: &[String]) -> Flow {
     })
 }
 
+/// Lets the cluster see that the shares are on this device, by a rotation that their key signs (G9).
+pub(super) fn show(shares: &[String]) -> Flow {
+    let keys = recovery_keys(shares)?;
+    synced(move |env| {
+        mended(env, move |env| {
+            let keyring = Keyring::new(env.cx.me().account, keys);
+            check_holder(env, &keyring)?;
+            let full = author(env, &keyring, Change::EpochRotated, &[])?;
+            submit(env, full, Ok(Reply::Done), |env, verdict| match verdict {
+                Verdict::Denied(denial) => Err(env.denied(denial)),
+                _ => done(Reply::Done),
+            })
+        })
+    })
+}
+
 fn hand_over(
     env: &mut Env<'_>,
     old: Keyring,

@@ -15,6 +15,7 @@ pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
 pub use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, MemberChange, Named};
 pub use crate::api::outgoing::{Outgoing, SendId, Setback};
+pub use crate::api::undoing::GroupUndoing;
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -155,6 +156,11 @@ pub enum ChatCommand {
         title: String,
     },
     GroupLog(ChatRef),
+    /// What these devices of the account have done to a group, each since a time in Unix milliseconds.
+    GroupUndoing {
+        chat: ChatId,
+        stolen: Vec<(DeviceId, u64)>,
+    },
     /// Takes the user's word that an admin, and no thief, added these members with a device that has
     /// since been removed.
     Vouch {
@@ -213,6 +219,7 @@ pub enum ChatReply {
     Received(Received),
     PreviewKeys(PreviewKeys),
     GroupLog(Vec<GroupEvent>),
+    GroupUndoing(GroupUndoing),
     Shed(Vec<ChatId>),
     Activity(Activity),
     InboxChats((Vec<ChatId>, u64)),

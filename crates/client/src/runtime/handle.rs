@@ -190,6 +190,12 @@ impl Client {
         self.ask(Command::InstallShares { old, new }, |_| Some(()))
     }
 
+    /// Shows the cluster the account's shares. For an hour, its only device can then resign as a
+    /// group's admin without [waiting](Error::ResignsLater).
+    pub fn show_shares(&self, shares: Vec<String>) -> Pending<()> {
+        self.ask(Command::ShowShares(shares), |_| Some(()))
+    }
+
     /// Describes the shares in force, from what this device already holds.
     pub fn shares(&self) -> Pending<SharesInfo> {
         ask!(self, Command::Shares => SharesInfo)

@@ -167,11 +167,13 @@ fn what_a_thief_used_up_stops_neither_its_removal_nor_the_owner() {
         let (owner, friend) = (town.person("owner"), town.person("friend"));
         let stolen = town.link("owner", &owner);
         let group = town.group(&owner, "friend").unwrap();
+        let friends = town.group(&friend, "owner").unwrap();
+        town.wait(owner.client.sync());
         assert_says(town.fill(&stolen, "@friend", 4 << 20).1, &[named]);
         assert_says(town.fill(&owner, "@friend", 1 << 20).1, &[named]);
 
         town.wait(owner.client.remove_from_group(group.into(), vec!["friend".parse().unwrap()]));
-        town.wait(owner.client.leave_group(group.into()));
+        town.wait(owner.client.leave_group(friends.into()));
         let thief = town.wait(stolen.client.local_status()).device;
         assert_says(town.wait(owner.client.remove(vec![thief])), &["Confirmed"]);
         assert_eq!(town.say(&owner, "@friend", "it is me again"), SendStatus::Saved);

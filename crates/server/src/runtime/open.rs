@@ -55,6 +55,7 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
     let (mut node, cores) = Node::new(
         lanternpost_node::Config {
+            holds_resignations: true,
             me: settings.node.id,
             invitation_key,
             wakeups: lanternpost_node::WakeupConfig {

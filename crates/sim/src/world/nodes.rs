@@ -208,6 +208,7 @@ impl World {
         };
         let (mut node, cores) = Node::new(
             lanternpost_node::Config {
+                holds_resignations: self.setup.holds_resignations,
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),

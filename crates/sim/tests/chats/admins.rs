@@ -13,7 +13,7 @@ pub(super) fn appoint(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::AppointAdmins { chat: chat.into(), people: named(name) }
 }
 
-fn demote(chat: ChatId, name: &str) -> ChatCommand {
+pub(super) fn demote(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::DemoteAdmins { chat: chat.into(), people: named(name) }
 }
 
@@ -545,7 +545,6 @@ fn a_cut_names_the_lost_changes_that_its_author_saw_although_they_are_not_back()
         world.chat(laptop, change);
     }
     world.sync(ada);
-    assert!(refusal(&mut world, ada, leave(chat)).contains("another of your devices"));
     world.chat(laptop, leave(chat));
     [ada, tablet].into_iter().for_each(|who| world.sync(who));
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
@@ -655,9 +654,11 @@ pub(super) fn remove_in_absence(world: &mut World, by: Who, target: Who) {
     assert_eq!(world.change(&[by], removal), lanternpost_client::ChangeStatus::Confirmed);
 }
 
-/// Whether ada is the admin again once her phone has handed the group over and is out.
-fn takes_the_group_back(is_removal_lost: bool) -> bool {
-    let (mut world, [ada, bob], chat) = club(36);
+/// Whether ada is an admin once her phone has tried to hand the group over, and is out.
+fn keeps_the_group(is_removal_lost: bool) -> bool {
+    let mut world = super::thieves::guarded(36);
+    let [ada, bob] = ["ada", "bob"].map(|it| world.sign_up(it).0);
+    let chat = world.create_group(ada, "club", &["bob"]);
     let phone = world.link(&[ada]);
     world.sync(phone);
     if is_removal_lost {
@@ -668,7 +669,7 @@ fn takes_the_group_back(is_removal_lost: bool) -> bool {
         wake(&mut world, phone);
     }
     world.chat(phone, appoint(chat, "bob"));
-    world.chat(phone, demote(chat, "ada"));
+    world.call(phone, Command::Chat(demote(chat, "ada"))).ok();
     match is_removal_lost {
         true => wake(&mut world, ada),
         false => world.remove(&[ada], phone),
@@ -676,28 +677,28 @@ fn takes_the_group_back(is_removal_lost: bool) -> bool {
     info(&mut world, ada, chat).members.iter().any(|it| it.name == "ada" && it.admin)
 }
 
-/// These are also the steps of an admin who hands over, and then wants the post back.
 #[test]
-#[should_panic(expected = "the group is gone")]
-fn limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away() {
-    assert!(takes_the_group_back(false), "the group is gone");
+fn a_stolen_device_cannot_give_a_group_to_an_earlier_member() {
+    assert!(keeps_the_group(false), "the group is gone");
 }
 
-/// These are also the steps of an admin who goes on using a device that she has removed.
 #[test]
-#[should_panic(expected = "the group is gone")]
-fn limit_a_lost_removal_takes_back_the_group_that_its_device_gave_away_meanwhile() {
-    assert!(takes_the_group_back(true), "the group is gone");
+fn a_device_whose_removal_is_lost_cannot_give_a_group_away_meanwhile() {
+    assert!(keeps_the_group(true), "the group is gone");
 }
 
 /// She acts as if the device that handed the group over had been stolen.
 #[test]
 fn an_expelled_founder_can_remove_no_one() {
-    let (mut world, [ada, bob], chat) = club(36);
-    let cyd = world.sign_up("cyd").0;
-    for change in [add(chat, "cyd"), appoint(chat, "bob"), demote(chat, "ada")] {
+    let mut world = super::thieves::guarded(36);
+    let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|it| world.sign_up(it).0);
+    let chat = world.create_group(ada, "club", &["bob"]);
+    for change in [add(chat, "cyd"), appoint(chat, "bob")] {
         world.chat(ada, change);
     }
+    refusal(&mut world, ada, demote(chat, "ada"));
+    super::thieves::pass(&mut world, lanternpost_wire::limits::REMOVAL_WAIT_MS);
+    world.chat(ada, demote(chat, "ada"));
     let spare = world.link(&[ada]);
     world.sync(spare);
     world.sync(bob);
@@ -712,9 +713,18 @@ fn an_expelled_founder_can_remove_no_one() {
     assert_eq!(info(&mut world, bob, chat).members.len(), 2);
 }
 
+/// The stories from here on are of the rule that holds until `cluster upgrade` activates version 6.
+fn club_of_version_5() -> (World, [Who; 2], ChatId) {
+    let mut world = World::founded_by(5, 37, Default::default());
+    let devices = ["ada", "bob"].map(|it| world.sign_up(it).0);
+    let chat = world.create_group(devices[0], "club", &["bob"]);
+    devices.iter().for_each(|&who| world.sync(who));
+    (world, devices, chat)
+}
+
 /// Ada has three devices, and the last has just added mal to her club and appointed him.
 fn with_a_new_admin() -> (World, [Who; 4], ChatId) {
-    let (mut world, [ada, bob], chat) = club(37);
+    let (mut world, [ada, bob], chat) = club_of_version_5();
     let laptop = world.link(&[ada]);
     let phone = world.link(&[ada, laptop]);
     let mal = world.sign_up("mal").0;
@@ -743,7 +753,7 @@ fn a_stolen_device_cannot_give_a_group_to_a_newcomer() {
 
 #[test]
 fn a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_was_given_back() {
-    let (mut world, [ada, bob], chat) = club(37);
+    let (mut world, [ada, bob], chat) = club_of_version_5();
     let laptop = world.link(&[ada]);
     let stolen = world.link(&[ada, laptop]);
     world.sign_up("mal");
@@ -759,7 +769,7 @@ fn a_stolen_device_cannot_give_a_group_to_a_newcomer_whose_addition_was_given_ba
 #[test]
 fn a_group_that_is_given_back_whole_tells_its_newcomers_from_its_founding_members() {
     for (heir, is_given) in [("mal", false), ("cyd", true)] {
-        let mut world = World::new(37, 3);
+        let mut world = World::founded_by(5, 37, Default::default());
         let [ada, bob, ..] = ["ada", "bob", "cyd", "dee", "mal"].map(|it| world.sign_up(it).0);
         world.link(&[ada]);
         let backup = world.back_up();
@@ -804,7 +814,7 @@ fn a_newcomer_is_given_a_group_by_two_devices_or_after_three_days() {
 
 #[test]
 fn a_recovered_only_device_can_give_a_group_to_a_newcomer() {
-    let mut world = World::new(37, 3);
+    let mut world = World::founded_by(5, 37, Default::default());
     let [(ada, shares), (bob, _), _] = ["ada", "bob", "eve"].map(|it| world.sign_up(it));
     let chat = world.create_group(ada, "club", &["bob"]);
     let ada = world.recover(&shares);
@@ -844,7 +854,7 @@ fn one_device_can_leave_a_group_to_an_earlier_member() {
 #[test]
 fn a_founders_first_device_needs_a_second_only_once_it_has_one() {
     for has_second in [false, true] {
-        let (mut world, [mut ada, bob], chat) = club(37);
+        let (mut world, [mut ada, bob], chat) = club_of_version_5();
         world.sign_up("mal");
         world.chat(ada, add(chat, "mal"));
         world.chat(ada, appoint(chat, "mal"));

@@ -133,6 +133,7 @@ impl Tale {
         let (at_ms, hash, hints, seal) = Default::default();
         self.log.push(Stored { seq, prev_seq, at_ms, hash, entry, hints, seal, uptime: None });
         self.facts.push(HeldFact {
+            admitted_ms: None,
             bytes: fact.bytes().clone(),
             receipt: Default::default(),
             seq,

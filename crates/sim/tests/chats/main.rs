@@ -34,6 +34,7 @@ mod sending;
 mod signals;
 mod starting_over;
 mod succession;
+mod thieves;
 mod titles;
 mod turns;
 mod versions;

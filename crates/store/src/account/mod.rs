@@ -14,6 +14,7 @@ mod reconcile;
 mod recovering;
 mod roll;
 mod ruling;
+pub(crate) mod tenure;
 pub(crate) mod unconnected;
 mod v3_votes;
 pub(crate) mod wakeups;
@@ -37,6 +38,7 @@ use outbox::Outbox;
 use proposals::Proposals;
 use ruling::Ruling;
 use serde::{Deserialize, Serialize};
+use tenure::Tenure;
 
 use crate::keys::Space;
 use crate::rules::Rules;
@@ -288,11 +290,16 @@ impl Accounts {
             Err(refusal) => return Err(Denial::Fact(refusal.to_string())),
         };
         let mut added = batch.iter().filter(|it| admitted.added.contains(&it.fact.id()));
-        if added.any(|it| Some(it.fact.author()) == recovery) {
+        let is_by_shares = added.any(|it| Some(it.fact.author()) == recovery);
+        if is_by_shares {
             recovering::release(id, kv);
         }
         let arrival = terms.filter(|it| it.rules >= Rules::V5).map(|it| (it.origin, it.times));
         let out = account.note_facts(journal, &holders, arrival, index, kv);
+        if let Some(terms) = terms.filter(|it| it.rules.holds_resignations()) {
+            let is_by_shares = is_by_shares && terms.origin == Origin::New;
+            Tenure::note(id, (&holders, &journal.members()), is_by_shares, terms.times, kv);
+        }
         let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
         if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() || was_alone {
             self.outbox.publish(*id, account.device_set(journal), &account.shards, kv);

@@ -28,6 +28,7 @@ use crate::cursor::Commit;
 use crate::files::File;
 use crate::keys::Space;
 use crate::roll_call::RollCall;
+use crate::rules::Rules;
 use crate::{Asker, Caller, Change, Outcome, SavedEntry};
 
 /// In a conversation with more members than this, only one sender at a time is asked for a key.
@@ -117,7 +118,7 @@ impl Chats {
             Some(it) => pace_entry(reason, only_shrinks, &proposed, (&it.members, before.key), kv),
             None => reason,
         };
-        let Effect { members, step } = match reason {
+        let Effect { members, mut step } = match reason {
             Ok(effect) => effect,
             Err(reason) => {
                 let Log { mut generation, mut generation_seq, .. } = before;
@@ -158,8 +159,13 @@ impl Chats {
         {
             return Ok((Outcome::Quarantined(Outage::GroupInQuarantine), None));
         }
-        let changed = step.as_deref().zip(circle);
-        let changed = changed.filter(|_| proposed.version >= 5 && !proposed.new.facts.is_empty());
+        let (rules, has_facts) = (Rules::of(proposed.version), !proposed.new.facts.is_empty());
+        if let Some(step) = step.as_mut().filter(|_| has_facts && rules.holds_resignations()) {
+            let is_barred = |it| self.bars.check(&who.account, it, proposed.index).is_err();
+            let author = (who.account, asker, proposed.new.resigner);
+            step.judge(circle, author, is_barred, proposed.at_ms, kv)?;
+        }
+        let changed = step.as_deref().zip(circle).filter(|_| has_facts && rules == Rules::V5);
         let judge = |(step, circle)| {
             Newcomers::after(step, circle, (who, proposed.voucher), proposed.at_ms, kv)
         };

@@ -5,6 +5,7 @@ use lanternpost_group::Change::{self, Add, Appoint, Leave, Remove, Rename};
 use lanternpost_group::{Draft, Fact, FactId, Group, Invalid, Signer};
 use lanternpost_identity::AccountId;
 use lanternpost_store::{Closure, Command, NewFacts, Query};
+use lanternpost_store::{Resigner, Say};
 use lanternpost_wire::limits::MAX_GROUP_HISTORY_BYTES;
 use lanternpost_wire::{Answer, Body, Denial, FactCursor, GroupFacts, Limit, Origin, StaleReason};
 
@@ -63,8 +64,12 @@ pub fn post(
     limit: Option<Limit>,
 ) -> Answered {
     let append = pen.draft(w, body);
-    let new =
-        NewFacts { facts: facts.iter().map(|it| it.bytes().clone()).collect(), era: 0, limit };
+    let new = NewFacts {
+        facts: facts.iter().map(|it| it.bytes().clone()).collect(),
+        era: 0,
+        limit,
+        resigner: Some(Resigner { say: Say::Final, times: Default::default() }),
+    };
     let (hash, voucher, at_ms) = (append.entry.hash(), pen.voucher, w.now_ms);
     let answer = w.run(Command::ChangeGroup { append, hash, voucher, at_ms, new })?;
     if let Answer::Saved(saved) = answer {

@@ -112,6 +112,13 @@ impl Runner<'_> {
                 let chat = self.names.known(cx, chat)?;
                 ChatReply::GroupLog(group_log(cx, self.names.scheduler, chat))
             }
+            ChatCommand::GroupUndoing { chat, stolen } => {
+                let chat = self.names.known(cx, &ChatRef::Id(*chat))?;
+                let scheduler = &mut *self.names.scheduler;
+                ChatReply::GroupUndoing(
+                    scheduler.update(cx, chat, |cx, it, _| it.members.undoing(cx, stolen)),
+                )
+            }
             ChatCommand::List => {
                 let chats = self.names.scheduler.all(&cx.db).into_iter();
                 let mut all: Vec<_> =

@@ -80,7 +80,7 @@ impl MemberState {
     }
 
     /// `None` for what is only part of a group's beginning.
-    fn describe(&mut self, cx: &mut Ctx, event: Event) -> Option<GroupEvent> {
+    pub(super) fn describe(&mut self, cx: &mut Ctx, event: Event) -> Option<GroupEvent> {
         let (held, view) = self.held(&cx.db)?;
         let (fact, seq) =
             (held.group.get(&event.fact)?.clone(), held.seq_of(&event.fact, &view.listing));

@@ -98,6 +98,7 @@ impl HeldFacts {
         if let Some(row) = self.rows.get_mut(&fact.id()).filter(|_| held.credentials.is_empty()) {
             held.credentials = std::mem::take(&mut row.fact.credentials);
         }
+        held.admitted_ms = self.admitted_ms(&fact.id()).or(held.admitted_ms);
         let seq = held.seq;
         let row = Row { index, fact: held, listing: listing.number, is_witnessed };
         db.put(self.prefix.clone().u64(index), &Tagged(&row));
@@ -137,6 +138,15 @@ impl HeldFacts {
     /// Where the store's present log has a fact.
     pub fn seq_of(&self, fact: &FactId, listing: &Listing) -> Option<u64> {
         self.rows.get(fact).filter(|row| row.listing == listing.number).map(|row| row.fact.seq)
+    }
+
+    /// When a fact was made: by the cluster's word if this device has that, since a thief can misdate its own.
+    pub fn date_ms(&self, fact: &FactId) -> u64 {
+        self.admitted_ms(fact).or_else(|| self.group.get(fact).map(Fact::at_ms)).unwrap_or(0)
+    }
+
+    fn admitted_ms(&self, fact: &FactId) -> Option<u64> {
+        self.rows.get(fact)?.fact.admitted_ms
     }
 
     /// Those that the store does not list, parents first.

@@ -17,6 +17,7 @@ mod older;
 mod ratify;
 pub mod roster;
 mod title;
+mod undoing;
 mod verify;
 mod view;
 

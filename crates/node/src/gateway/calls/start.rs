@@ -260,11 +260,15 @@ impl Gateway {
                 let adder = Adder { account, chat: append.entry.chat, at_ms };
                 let added = plan::group::added(&facts)?;
                 let resigns = added.is_empty() && plan::group::resigns(&facts, &account);
-                let new =
-                    NewFacts { facts, era: cx.cluster.era(), limit: self.byte_limit(cx, &account) };
+                let is_waived = !self.config.holds_resignations
+                    && cx.cluster.active_version() >= store::RESIGNATIONS_VERSION;
+                let resigner = is_waived
+                    .then_some(store::Resigner { say: store::Say::Final, times: <_>::default() });
+                let limit = self.byte_limit(cx, &account);
+                let new = NewFacts { facts, era: cx.cluster.era(), limit, resigner };
                 let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
                 return Ok(Start::Plan(match resigns {
-                    true => plan::group::resign(change, account, adder.chat.shard(shards)),
+                    true => plan::group::resign(change, (who, adder.chat.shard(shards)), times),
                     false => adder.add(&added, Step::Do(change)),
                 }));
             }

@@ -44,6 +44,7 @@ fn serving() -> Serving {
     let receipt_key = Secret::from_bytes([7; 32]);
     let config = Config {
         are_files_backed_up: true,
+        holds_resignations: true,
         me: 1,
         invitation_key: None,
         receipt_key,

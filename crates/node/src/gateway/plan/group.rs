@@ -7,7 +7,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_group::{Change, Fact, FactId, Signer};
 use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, NEEDS_SECOND_DEVICE, Outcome, Query};
+use lanternpost_store::{Caller, Command, NEEDS_SECOND_DEVICE, Outcome, Query, Resigner, Times};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldFact};
 
@@ -32,12 +32,29 @@ pub(crate) fn resigns(encoded: &[Bytes], account: &AccountId) -> bool {
     parse(encoded).any(|fact| fact.losers().contains(account))
 }
 
-/// Makes a `change` that G9 may refuse. The group's `shard` is not told of every change to an account,
-/// so a refusal counts only once it has the present devices. No other resignation waits for those.
-pub(crate) fn resign(change: Command, account: AccountId, shard: ShardId) -> Planned {
+/// Makes a `change` that G9 may refuse. Only such a refusal needs a word from the account's shard, so
+/// no other resignation waits for that.
+pub(crate) fn resign(
+    change: Command,
+    (caller, shard): (Caller, ShardId),
+    times: Result<Times, Failure>,
+) -> Planned {
     Step::Do(change.clone()).with_result(move |result| match result {
+        Err(Failure::Denied(Denial::ResignsLater { .. })) => {
+            let times = times?;
+            Step::current(Query::Say { caller, times }).then(move |outcome| {
+                let (Outcome::Say(say), mut change) = (outcome, change) else {
+                    return unexpected();
+                };
+                if let Command::ChangeGroup { new, .. } = &mut change {
+                    new.resigner = Some(Resigner { say, times });
+                }
+                Step::Do(change).last()
+            })
+        }
+        // Version 5 goes by the account's devices, and the group's shard is not told of every change.
         Err(Failure::Denied(Denial::Group(why))) if why == NEEDS_SECOND_DEVICE => {
-            fetch_device_sets(shard, vec![account], Step::Do(change))
+            fetch_device_sets(shard, vec![caller.account], Step::Do(change))
         }
         result => answer(result?),
     })

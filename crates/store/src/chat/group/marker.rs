@@ -17,6 +17,7 @@ use crate::chat::record;
 use crate::chat::screen::Screen;
 use crate::chat::state::{Access, Circle, KeyState, Listing, Log, StoredCircle, Writer, sorted};
 use crate::cursor::Commit;
+use crate::rules::Rules;
 use crate::{Caller, Change, SavedEntry, closure};
 
 /// The command that a marker is written in.
@@ -126,7 +127,7 @@ impl Chats {
     /// Saves facts that no entry brings.
     pub(super) fn bring(
         &mut self,
-        step: Step,
+        mut step: Step,
         (occasion, version): (Occasion, Version),
         kv: &mut Kv,
     ) -> Option<Change> {
@@ -136,7 +137,10 @@ impl Chats {
         for Signer { account, device, .. } in BTreeSet::from_iter(admins) {
             self.enrol_signer(&Caller { account, device }, chat, kv);
         }
-        let newcomers = (version >= 5)
+        if Rules::of(version).holds_resignations() {
+            step.note_acts(occasion.at_ms);
+        }
+        let newcomers = (Rules::of(version) == Rules::V5)
             .then(|| Newcomers::after_return(&step, circle.as_ref(), occasion.at_ms, kv));
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
         newcomers.into_iter().for_each(|it| it.save(&chat, kv));

@@ -11,6 +11,7 @@ mod lost_chain_ends;
 mod marker;
 mod newcomers;
 mod repeated_chain_ends;
+mod resignations;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub(crate) use marker::{LostSigners, Occasion};
 pub use newcomers::NEEDS_SECOND_DEVICE;
 pub(super) use newcomers::Newcomers;
 pub(super) use repeated_chain_ends::{cuts_to_repeat, fact_to_repeat, note_chain_end};
+pub use resignations::{RESIGNATIONS_VERSION, Resigner};
 pub(super) use turns::take_turn;
 
 use super::device_set::last_fact_key;
@@ -49,6 +51,9 @@ struct Summary {
     end: FactCursor,
     #[n(2)]
     bytes: u64,
+    /// When each admin last changed the members or admins, if that was lately (G9).
+    #[n(3)]
+    acted_ms: Option<BTreeMap<AccountId, u64>>,
 }
 
 /// A fact in [`Shelf::facts`], where its position is the `count` of `end`.
@@ -62,6 +67,8 @@ struct Record {
     end: FactCursor,
     #[n(3)]
     credentials: Vec<AccountFact>,
+    #[n(4)]
+    admitted_ms: Option<u64>,
 }
 
 /// So many of the facts that a device has signed as a group's admin are remembered, latest first.
@@ -76,7 +83,9 @@ pub(super) struct Step {
     credentials: BTreeMap<Signer, Vec<AccountFact>>,
     after: Summary,
     title_before: Option<lanternpost_crypto::Hash>,
-    senior_before: Option<AccountId>,
+    admins_before: Vec<AccountId>,
+    /// As [`HeldFact::admitted_ms`].
+    admitted_ms: Option<u64>,
 }
 
 /// A group's `members`, among whom its facts say who the admins are.
@@ -96,9 +105,9 @@ impl Step {
     /// One that brings no facts yet.
     fn new(chat: ChatId, kv: &Kv) -> Self {
         let after = Summary::load(&chat, kv);
-        let (facts, credentials) = Default::default();
-        let senior_before = after.state.admins().first().copied();
-        Self { chat, facts, credentials, title_before: after.state.title(), senior_before, after }
+        let (facts, credentials, admitted_ms) = Default::default();
+        let (title_before, admins_before) = (after.state.title(), after.state.admins());
+        Self { chat, facts, credentials, title_before, admins_before, admitted_ms, after }
     }
 
     /// The members after it. The facts say who is an admin, so none is marked.
@@ -131,7 +140,8 @@ impl Step {
             let end = self.after.end.after(fact.id(), log.seq);
             let credentials = fact.signer().and_then(|it| self.credentials.remove(&it));
             let credentials = credentials.unwrap_or_default();
-            let record = Record { fact: fact.bytes().clone(), seq: log.seq, end, credentials };
+            let (seq, admitted_ms) = (log.seq, self.admitted_ms);
+            let record = Record { fact: fact.bytes().clone(), seq, end, credentials, admitted_ms };
             kv.append(
                 log.shelf.facts(),
                 end.count,
@@ -206,13 +216,14 @@ pub(super) fn page(
     let records = history.records(shelf.facts(), next.count + 1..u64::MAX, PAGE_BYTES)?;
     let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= PAGE_BYTES;
     let mut page = GroupFacts { from_start, facts: Vec::new(), next, more };
-    for Record { fact: bytes, seq, end, credentials } in
+    for Record { fact: bytes, seq, end, credentials, admitted_ms } in
         records.iter().map(|(_, record)| parse(record))
     {
         if seq > last_seq {
             return Ok(GroupFacts { more: false, ..page });
         }
-        page.facts.push(HeldFact { bytes, receipt: Default::default(), seq, credentials });
+        let receipt = Default::default();
+        page.facts.push(HeldFact { bytes, receipt, seq, credentials, admitted_ms });
         page.next = end;
     }
     Ok(page)

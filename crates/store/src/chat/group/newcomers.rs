@@ -1,7 +1,6 @@
-//! One device of several can't give a group to a newcomer (G9).
+//! G9 of version 5: one device of several can't give a group to a newcomer.
 //!
-//! A senior admin can undo whatever its stolen device has done, except a resignation. So that alone
-//! is held back, and only where the thief may have brought its heir in.
+//! It judges the commands that were logged with that version. Later ones go by `resignations`.
 
 use std::collections::BTreeMap;
 
@@ -104,7 +103,7 @@ impl Newcomers {
     ) -> Result<Self, Denial> {
         let (earlier, state) = (Self::load(&step.chat, at_ms, kv), &step.after.state);
         let imported = || Some(before.members.list.iter().find(|it| it.admin)?.account);
-        let is_senior = step.senior_before.or_else(imported) == Some(by.account);
+        let is_senior = step.admins_before.first().copied().or_else(imported) == Some(by.account);
         let row = earlier.clone().with(step, Some(before), is_senior.then_some(by.account), at_ms);
 
         let heir = state.admins().first().copied().filter(|it| is_senior && *it != by.account);

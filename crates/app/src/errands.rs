@@ -1,0 +1,89 @@
+//! Finishing what a command had to leave for later: the undoing of a theft, and an admin's resignation.
+
+use std::time::Duration;
+
+use lanternpost_client::Error;
+use lanternpost_platform::timeout;
+
+use crate::device::Pulse;
+use crate::removal::Undoings;
+use crate::resignations::Resignations;
+use crate::{App, Event, Out, Outcome, Resume};
+
+/// How soon a failed errand is tried again, if the account has no news before.
+const RETRY_GAP: Duration = Duration::from_secs(10);
+/// How often an idle device looks for an errand that has fallen due.
+const IDLE_GAP: Duration = Duration::from_secs(300);
+/// How long a sync waits for an undoing before it prints anything.
+const HEAD_START: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Errands<'a> {
+    pub app: &'a App,
+    pub out: &'a Out,
+}
+
+impl Errands<'_> {
+    /// Does `work`, and meanwhile each errand that falls due.
+    pub(crate) async fn during<T>(self, work: impl Future<Output = T>) -> T {
+        let Self { app, out } = self;
+        let (mut pulse, undoings) = (app.device.pulse(), Undoings { app, out });
+        let running = async {
+            loop {
+                let news = |now: &Pulse| (now.account, now.vault, now.state.has_synced());
+                let seen @ (.., has_synced) = news(&pulse.borrow_and_update());
+                let mut is_idle = true;
+                if has_synced {
+                    undoings.carry_on().await.ok();
+                    is_idle = Resignations { app, out }.finish_due().await.is_ok()
+                        && undoings.are_awaited().await == Ok(false);
+                }
+                let gap = if is_idle { IDLE_GAP } else { RETRY_GAP };
+                let changed = timeout(gap, pulse.wait_for(|now| news(now) != seen));
+                if changed.await.is_ok_and(|it| it.is_err()) {
+                    return std::future::pending().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            never = Box::pin(running) => never,
+        }
+    }
+
+    pub(crate) async fn sync(self, from: Resume) -> Result<Outcome, Error> {
+        let Self { app, out } = self;
+        let outcome = self.sync_and_undo(from).await?;
+        if outcome == Outcome::Done
+            && let Err(error) = Box::pin(Resignations { app, out }.finish_due()).await
+        {
+            let message = format!("a resignation from a group is due, and not made yet: {error}");
+            out.emit(Event::Warning { message }).await?;
+        }
+        Ok(outcome)
+    }
+
+    /// The undoing comes first if it can, so that `sync` prints what a thief's block has hidden.
+    async fn sync_and_undo(self, from: Resume) -> Result<Outcome, Error> {
+        let Self { app, out } = self;
+        let undoings = Undoings { app, out };
+        if !undoings.are_awaited().await? {
+            return app.sync(from, out).await;
+        }
+        timeout(HEAD_START, Box::pin(undoings.carry_on())).await.ok();
+        let outcome = app.sync(from.clone(), out).await?;
+        let (outcome, message) = match Box::pin(undoings.carry_on()).await {
+            Ok(false) => return Ok(outcome),
+            Ok(true) if from.after.is_none() => return app.sync(from, out).await,
+            // A second pass from the caller's place would print its lines twice.
+            Ok(true) => (
+                Outcome::Unconfirmed,
+                "run `sync` again for any messages that those settings hid".into(),
+            ),
+            Err(error) => (outcome, format!("what a stolen device did is not undone yet: {error}")),
+        };
+        out.emit(Event::Warning { message }).await?;
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,188 @@
+//! What a device has lately done to the account's settings and groups, and reversing the latter.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, GroupEvent, GroupUndoing, Person,
+};
+use lanternpost_identity::DeviceId;
+
+use crate::device::ask_chat;
+use crate::index::{Statement, Thefts, replay};
+use crate::note::{Flag, Setting, Subject};
+use crate::{Act, App, ContactStatus, Event, Out};
+
+/// The most acts that are listed of one device. Those that still stand in groups come first.
+const MAX_LISTED: usize = 200;
+
+/// Why a group is not as it was.
+pub(super) type Obstacles = BTreeMap<ChatId, String>;
+
+pub(super) struct Acts<'a> {
+    pub app: &'a App,
+    /// Each device, with the time from which its acts are meant.
+    pub stolen: Vec<(DeviceId, u64)>,
+}
+
+impl Acts<'_> {
+    /// Reverses all `thefts` in the groups that these devices have changed. One thief's removal of
+    /// another's accomplice is then not taken back. It fails only if another try may do better.
+    pub(super) async fn reverse_in_groups(&self, thefts: &Thefts) -> Result<Obstacles, Error> {
+        let (mut obstacles, mut failure) = (Obstacles::new(), Ok(()));
+        for group in self.app.chat_infos().await?.iter().filter(|it| it.group) {
+            if self.in_group(group.chat, self.stolen.clone()).await?.acts.is_empty() {
+                continue;
+            }
+            let mut steps = self.in_group(group.chat, thefts.all().collect()).await?.steps;
+            steps.reverse();
+            while let Some(step) = steps.pop() {
+                match self.app.device.call(Ask::Chat(step.clone())).await {
+                    Ok(_) => {}
+                    Err(error) if error.may_end() => {
+                        failure = Err(error);
+                        break;
+                    }
+                    Err(error) => match singly(step) {
+                        parts if parts.len() > 1 && !group.left => steps.extend(parts),
+                        _ => _ = obstacles.entry(group.chat).or_insert(error.to_string()),
+                    },
+                }
+            }
+        }
+        failure.map(|()| obstacles)
+    }
+
+    /// Emits one event for each device that has done anything.
+    pub(super) async fn list(
+        &self,
+        obstacles: &Obstacles,
+        complete: bool,
+        out: &Out,
+    ) -> Result<(), Error> {
+        let chats = self.app.chat_infos().await?;
+        for &(device, since_ms) in &self.stolen {
+            let mut acts = self.settings_of((device, since_ms), &chats).await?;
+            for group in chats.iter().filter(|it| it.group) {
+                let done = self.in_group(group.chat, vec![(device, since_ms)]).await?.acts;
+                acts.extend(done.into_iter().map(|(event, stands)| Act {
+                    at_ms: event.at_ms,
+                    chat: Some(group.chat),
+                    text: format!("in {}, {event}", title(group)),
+                    is_of_group: true,
+                    undone: !stands,
+                    obstacle: obstacles.get(&group.chat).filter(|_| stands).cloned(),
+                }));
+            }
+            acts.sort_by_key(|it| (it.undone, !it.is_of_group, Reverse(it.at_ms)));
+            let more = acts.split_off(acts.len().min(MAX_LISTED)).len();
+            acts.sort_by_key(|it| it.at_ms);
+            if !acts.is_empty() || !complete {
+                out.emit(Event::Acts { device, since_ms, acts, more, complete }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn in_group(
+        &self,
+        chat: ChatId,
+        stolen: Vec<(DeviceId, u64)>,
+    ) -> Result<GroupUndoing, Error> {
+        ask_chat!(self.app.device, ChatCommand::GroupUndoing { chat, stolen } => GroupUndoing).await
+    }
+
+    /// The device's last word on each subject, and one line for all its read marks.
+    async fn settings_of(
+        &self,
+        (device, since_ms): (DeviceId, u64),
+        chats: &[ChatInfo],
+    ) -> Result<Vec<Act>, Error> {
+        let mut latest = BTreeMap::<Subject, (u64, Statement)>::new();
+        let note = |said: Statement| {
+            if let Some(by) = said.author().filter(|by| by.device == device && by.at_ms >= since_ms)
+                && latest.get(&said.setting.subject()).is_none_or(|it| it.1.version < said.version)
+            {
+                latest.insert(said.setting.subject(), (by.at_ms, said));
+            }
+        };
+        replay(&self.app.device, self.app.me().await?.account, note).await?;
+        let (settings, titles) =
+            (self.app.settings().await?, chats.iter().map(|it| (it.chat, title(it))));
+        let titles = BTreeMap::from_iter(titles);
+        let act = |(at_ms, said): &(u64, Statement), (chat, text)| Act {
+            at_ms: *at_ms,
+            chat,
+            text,
+            is_of_group: false,
+            undone: settings.thefts.void(said),
+            obstacle: None,
+        };
+        let read = Vec::from_iter(latest.iter().filter(|it| matches!(it.0, Subject::Read(_))));
+        let marks = read.iter().map(|it| it.1).max_by_key(|it| it.0);
+        let marks =
+            marks.map(|it| act(it, (None, format!("marked {} of your chats as read", read.len()))));
+        let others =
+            latest.values().filter_map(|it| Some(act(it, describe(&it.1.setting, &titles)?)));
+        Ok(others.chain(marks).collect())
+    }
+}
+
+/// The same step for one person at a time, since one who can't be added or removed fails them all.
+fn singly(step: ChatCommand) -> Vec<ChatCommand> {
+    let each = |people: Vec<Person>| people.into_iter().rev().map(|it| vec![it]);
+    match step {
+        ChatCommand::AddToGroup { chat, people } => each(people)
+            .map(|people| ChatCommand::AddToGroup { chat: chat.clone(), people })
+            .collect(),
+        ChatCommand::RemoveFromGroup { chat, people } => each(people)
+            .map(|people| ChatCommand::RemoveFromGroup { chat: chat.clone(), people })
+            .collect(),
+        step => vec![step],
+    }
+}
+
+fn title(chat: &ChatInfo) -> String {
+    if chat.group { GroupEvent::quote(&chat.title) } else { chat.title.clone() }
+}
+
+/// `None` for what a device sets by itself.
+fn describe(
+    setting: &Setting,
+    titles: &BTreeMap<ChatId, String>,
+) -> Option<(Option<ChatId>, String)> {
+    let about = |verb: &str, chat: &ChatId| {
+        let title = titles.get(chat).cloned().unwrap_or_else(|| chat.to_string());
+        Some((Some(*chat), format!("{verb} {title}")))
+    };
+    let text = match setting {
+        Setting::Accept(chat) => return about("accepted", chat),
+        Setting::Flag { flag, chat, is_on } => match (flag, is_on) {
+            (Flag::Muted, true) => return about("muted", chat),
+            (Flag::Muted, false) => return about("unmuted", chat),
+            (Flag::Pinned, true) => return about("pinned", chat),
+            (Flag::Pinned, false) => return about("unpinned", chat),
+            (Flag::Archived, true) => return about("archived", chat),
+            (Flag::Archived, false) => return about("unarchived", chat),
+            (Flag::NoReceipts, true) => "turned receipts off".into(),
+            (Flag::NoReceipts, false) => "turned receipts on".into(),
+            (Flag::NoTyping, true) => "turned typing off".into(),
+            (Flag::NoTyping, false) => "turned typing on".into(),
+        },
+        Setting::Person { name, standing, .. } => match standing {
+            ContactStatus::Blocked => format!("blocked @{name}"),
+            ContactStatus::Verified => format!("verified @{name}"),
+            ContactStatus::Contact => format!("made @{name} a contact"),
+            ContactStatus::Stranger => format!("unblocked @{name}, or removed that contact"),
+        },
+        Setting::DisplayName(name) => {
+            format!("set your display name to {}", GroupEvent::quote(name))
+        }
+        Setting::Picture(_) => "changed your picture".into(),
+        Setting::Theft { device, since_ms: Some(_) } => {
+            format!("reported device {device:.8} as stolen, to undo its settings")
+        }
+        _ => return None,
+    };
+    Some((None, text))
+}

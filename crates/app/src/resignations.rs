@@ -1,0 +1,146 @@
+//! An admin's leaving or stepping down, which one device can't do at once (G9).
+//!
+//! The cluster only notes the request. This home keeps it, and repeats it when its wait is over.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{
+    ChatCommand, ChatId, Command as Ask, Error, GroupAct, GroupEvent, Person,
+};
+use lanternpost_platform::unix_time;
+use serde::{Deserialize, Serialize};
+
+use crate::device::ask_chat;
+use crate::index::Row;
+use crate::pending::in_hours;
+use crate::{App, Event, Line, Out, Outcome, Progress};
+
+const ROW: &[u8] = b"vault/resignations";
+
+#[derive(Clone, Copy)]
+pub(crate) struct Resignations<'a> {
+    pub app: &'a App,
+    pub out: &'a Out,
+}
+
+type Waiting = BTreeMap<ChatId, Resignation>;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Resignation {
+    leaves: bool,
+    due_ms: u64,
+    /// How often the account had gone that way before. Once it has again, a later return stands.
+    goings: usize,
+}
+
+impl Resignations<'_> {
+    /// Does the part of a refused `command` that need not wait, and keeps the rest.
+    pub(crate) async fn defer(self, command: ChatCommand, wait_ms: u64) -> Result<Outcome, Error> {
+        let (device, me) = (&self.app.device, self.app.me().await?);
+        let (chat, leaves, at_once) = match command {
+            ChatCommand::LeaveGroup(chat) => (chat, true, None),
+            ChatCommand::HandOver { chat, to } => {
+                (chat.clone(), false, Some(ChatCommand::AppointAdmins { chat, people: vec![to] }))
+            }
+            ChatCommand::DemoteAdmins { chat, mut people } => {
+                people.retain(
+                    |it| !matches!(it, Person::Name(it) if it.eq_ignore_ascii_case(&me.name)),
+                );
+                let has_others = !people.is_empty();
+                (
+                    chat.clone(),
+                    false,
+                    has_others.then_some(ChatCommand::DemoteAdmins { chat, people }),
+                )
+            }
+            _ => return Err(Error::ResignsLater { wait_ms }),
+        };
+        if let Some(command) = at_once {
+            device.call(Ask::Chat(command)).await?;
+        }
+        let chat = ask_chat!(device, ChatCommand::Info(chat) => Info).await?.chat;
+        let goings = self.goings(chat, leaves).await?;
+        self.set(chat, Some(Resignation { leaves, due_ms: now_ms() + wait_ms, goings })).await?;
+        let advice = format!(
+            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or run `lanternpost shares use` here, which removes all your other devices, and then repeat it here. `lanternpost group stay` calls it off.",
+            if leaves { "in the group" } else { "an admin" },
+            in_hours(wait_ms),
+        );
+        self.out.emit(Line::Resigning { chat, status: Progress::Pending, wait_ms, advice }).await?;
+        Ok(Outcome::Pending)
+    }
+
+    /// `group stay`.
+    pub(crate) async fn call_off(self, chat: ChatId) -> Result<Outcome, Error> {
+        if !self.set(chat, None).await? {
+            return Err(Error::NotFound(
+                "this device is not waiting to leave that group or step down; run this on the one that asked".into(),
+            ));
+        }
+        self.out.finish([Line::Group { chat, status: None }]).await
+    }
+
+    /// Follows `shares use`. It finishes nothing, since a thief may just have chosen the heir.
+    pub(crate) async fn back_with(self, shares: String) -> Result<(), Error> {
+        if !Row::read::<Waiting>(&self.app.device, ROW).await?.1.is_empty() {
+            self.app.device.call(Ask::ShowShares(vec![shares])).await?;
+        }
+        Ok(())
+    }
+
+    /// To be called on a device that has caught up. It fails only if another try may do better.
+    pub(crate) async fn finish_due(self) -> Result<(), Error> {
+        let (_, all) = Row::read::<Waiting>(&self.app.device, ROW).await?;
+        for (chat, it) in all.into_iter().filter(|(_, it)| it.due_ms <= now_ms()) {
+            if self.goings(chat, it.leaves).await? > it.goings {
+                self.set(chat, None).await?;
+                continue;
+            }
+            let people = vec![Person::Account(self.app.me().await?.account)];
+            let (command, act) = match it.leaves {
+                true => (ChatCommand::LeaveGroup(chat.into()), "leaving"),
+                false => (ChatCommand::DemoteAdmins { chat: chat.into(), people }, "stepping down"),
+            };
+            let (next, fate) = match self.app.device.call(Ask::Chat(command)).await {
+                Ok(_) => (None, "has now taken effect".into()),
+                Err(Error::ResignsLater { wait_ms }) => (
+                    Some(Resignation { due_ms: now_ms() + wait_ms, ..it }),
+                    format!("waits for {} more", in_hours(wait_ms)),
+                ),
+                Err(error) if error.may_end() => return Err(error),
+                Err(error) => (None, format!("is called off: {error}")),
+            };
+            self.set(chat, next).await?;
+            let message = format!("your {act} in group {chat} {fate}");
+            self.out.emit(Event::Warning { message }).await?;
+        }
+        Ok(())
+    }
+
+    async fn goings(self, chat: ChatId, leaves: bool) -> Result<usize, Error> {
+        let me = self.app.me().await?.account;
+        let log =
+            ask_chat!(self.app.device, ChatCommand::GroupLog(chat.into()) => GroupLog).await?;
+        let is_going = |it: &&GroupEvent| match &it.act {
+            GroupAct::Left => it.by.as_ref().is_some_and(|by| by.account == me),
+            GroupAct::Removed(who) => who.account == me,
+            GroupAct::Demoted(who) => !leaves && who.account == me,
+            _ => false,
+        };
+        Ok(log.iter().filter(is_going).count())
+    }
+
+    /// Returns whether there was one before.
+    async fn set(self, chat: ChatId, next: Option<Resignation>) -> Result<bool, Error> {
+        let set = |all: &mut Waiting| {
+            let before = all.remove(&chat);
+            all.extend(next.map(|it| (chat, it)));
+            Ok(before.is_some())
+        };
+        Row::update(&self.app.device, ROW, set).await
+    }
+}
+
+fn now_ms() -> u64 {
+    unix_time().as_millis() as u64
+}

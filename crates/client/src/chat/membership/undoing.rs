@@ -1,0 +1,63 @@
+//! What a stolen device has done to a group, and the commands that reverse it.
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_group::{Change, Event, Fact, Title};
+use lanternpost_identity::{AccountId, DeviceId};
+
+use super::MemberState;
+use crate::chat::common::tables::Table;
+use crate::storage::Db;
+use crate::{ChatCommand, Ctx, GroupUndoing, Person};
+
+impl MemberState {
+    /// Each of `stolen` is a device of this account, with the time from which a thief had it.
+    pub fn undoing(&mut self, cx: &mut Ctx, stolen: &[(DeviceId, u64)]) -> GroupUndoing {
+        let me = cx.me().account;
+        let Some((held, _)) = self.held(&cx.db) else { return GroupUndoing::default() };
+        let is_stolen = |fact: &Fact| {
+            let by = fact.signer().filter(|by| by.account == me).map(|by| by.device);
+            let at_ms = || held.date_ms(&fact.id());
+            stolen.iter().any(|&(device, since_ms)| by == Some(device) && at_ms() >= since_ms)
+        };
+        if !held.group.facts().any(is_stolen) {
+            return GroupUndoing::default();
+        }
+        let undoing = held.group.undoing(is_stolen);
+        let dated =
+            |(it, stands): (Event, _)| (Event { at_ms: held.date_ms(&it.fact), ..it }, stands);
+        let acts = Vec::from_iter(undoing.acts.into_iter().map(dated));
+        let acts =
+            acts.into_iter().filter_map(|(it, stands)| Some((self.describe(cx, it)?, stands)));
+        let acts = acts.collect();
+        let steps = undoing.changes.into_iter().filter_map(|it| self.step(&cx.db, it, me));
+        GroupUndoing { acts, steps: steps.collect() }
+    }
+
+    /// `None` for a change to the account's own place, which is not its to mend, and for an unknown title.
+    fn step(&self, db: &Db, change: Change, me: AccountId) -> Option<ChatCommand> {
+        let others = change.targets().iter().filter(|it| **it != me);
+        let (chat, people) =
+            (self.chat.into(), Vec::from_iter(others.map(|it| Person::Account(*it))));
+        Some(match change {
+            Change::Rename(title) => {
+                ChatCommand::RenameGroup { chat, title: self.earlier_title(db, &title)?.text }
+            }
+            _ if people.is_empty() => return None,
+            Change::Remove(_) => ChatCommand::RemoveFromGroup { chat, people },
+            Change::Add(_) => ChatCommand::AddToGroup { chat, people },
+            Change::Demote(_) => ChatCommand::DemoteAdmins { chat, people },
+            Change::Appoint(_) => ChatCommand::AppointAdmins { chat, people },
+            _ => return None,
+        })
+    }
+
+    /// With no commitment it is the title that the group was imported with, which has no salt.
+    fn earlier_title(&self, db: &Db, commitment: &Hash) -> Option<Title> {
+        if *commitment != Hash::default() {
+            return self.known_title(db, commitment);
+        }
+        let all = Table::Titles.all_of::<Bytes>(db, self.chat).into_iter();
+        all.filter_map(|row| Title::from_bytes(&row)).find(|it| it.salt.iter().all(|it| *it == 0))
+    }
+}
