@@ -259,6 +259,12 @@ pub enum Query {
         #[n(0)]
         shard: ShardId,
     },
+    /// Whether a ledger has every change that `shard` has applied. Answered `BackedUp`. From version 6.
+    #[n(220)]
+    IsInLedger {
+        #[n(0)]
+        shard: ShardId,
+    },
     /// Answered `Done` if `shard` has applied `index` commands, and lets the session read.
     #[n(26)]
     MayRead {
@@ -395,6 +401,7 @@ impl Placed for Query {
             Self::Wakeups(query) => query.shard,
             Self::Quotas { shard, .. }
             | Self::IndexJump { shard }
+            | Self::IsInLedger { shard }
             | Self::LastFacts { shard, .. }
             | Self::DeviceSets { shard, .. }
             | Self::Astray { shard, .. } => *shard,

@@ -752,6 +752,7 @@ impl Shard {
             Query::Receipts { account, chat, .. } => {
                 Outcome::Listeners(chats.heard_by(account, chat, kv))
             }
+            Query::IsInLedger { .. } => Outcome::Answer(Answer::BackedUp(self.is_in_ledger())),
             Query::IndexJump { .. } => Outcome::IndexJump(self.index_jump),
             Query::Find(claim) if self.index_jump.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),

@@ -12,7 +12,6 @@ use lanternpost_store::Copier;
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
-use super::coverage::STOPPED_MS;
 use super::{
     Answer, Ask, Catalog, Commit, ConsistentCut, Fetch, Fetched, Fork, Head, LogLimit, Marker,
     Note, Pin, Point, Reader, Saved, Stretch, Want,
@@ -126,10 +125,6 @@ pub struct Follower {
     /// When the last round began that found a leader for every shard.
     whole_ms: Option<u64>,
     leaderless: Vec<ShardId>,
-    /// Each of those, with since when it has been so, and the highest commit that it has shown since.
-    unled: BTreeMap<ShardId, (u64, Option<u64>)>,
-    /// Up to when the cut is known to have every change that the cluster has confirmed.
-    complete_ms: Option<u64>,
     is_ready: bool,
     actions: VecDeque<Action>,
 }
@@ -200,8 +195,6 @@ impl Follower {
             saved: None,
             whole_ms: None,
             leaderless: Vec::new(),
-            unled: BTreeMap::new(),
-            complete_ms: None,
             is_ready: false,
             actions: VecDeque::new(),
         }
@@ -605,8 +598,6 @@ impl Follower {
             self.saved = Some(Saved { round: self.round.number, behind, punctual });
             self.catalog.set_cut(cut);
         }
-        self.doubt_if_serving_unseen(&shards, now_ms);
-        self.judge_cut(is_cut && self.round.follows && (self.is_ready || nodes_know), now_ms);
         if is_cut || self.catalog != self.on_disk {
             self.on_disk = self.catalog.clone();
             self.actions
@@ -627,36 +618,6 @@ impl Follower {
         let gap_ms = if is_short && round.has_grown { 0 } else { ROUND_MS };
         (round.phase, round.deadline_ms) = (Phase::Resting, round.began_ms + gap_ms);
         round.awaited.clear();
-    }
-
-    /// A shard that goes on committing has a leader out of reach, and will stop waiting for this follower.
-    fn doubt_if_serving_unseen(&mut self, shards: &[Replicas], now_ms: u64) {
-        self.unled.retain(|shard, _| self.leaderless.binary_search(shard).is_ok());
-        for &shard in &self.leaderless {
-            let index = shards[usize::from(shard)].iter().map(|(_, commit)| commit.index).max();
-            let (since_ms, highest) = self.unled.entry(shard).or_insert((now_ms, index));
-            if highest.is_some() && index > *highest && now_ms >= *since_ms + MOST_PATIENCE_MS {
-                self.complete_ms = None;
-            }
-            *highest = index.max(*highest);
-        }
-    }
-
-    /// Sets [`ConsistentCut::is_followed`] at the end of a round, which may have made a cut that
-    /// changes wait for. A cluster that serves can go on without this follower at any moment.
-    fn judge_cut(&mut self, has_awaited_cut: bool, now_ms: u64) {
-        let has_stopped = self.leaderless.len() == self.catalog.heads.len();
-        let recent_ms = self.complete_ms.filter(|ms| now_ms < ms + STOPPED_MS);
-        self.complete_ms = if has_awaited_cut && self.leaderless.is_empty() {
-            Some(self.round.began_ms)
-        } else if has_awaited_cut || has_stopped {
-            recent_ms.map(|_| now_ms)
-        } else {
-            recent_ms
-        };
-        if let Some(cut) = &mut self.catalog.cut {
-            cut.is_followed = has_stopped && self.complete_ms.is_some();
-        }
     }
 
     /// The cut of this round, if the backup holds it. `ends` are the leaders' notes.

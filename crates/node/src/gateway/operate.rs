@@ -114,7 +114,7 @@ fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {
         let mut failures = results.into_iter().filter_map(Result::err);
         failures.find(|it| !matches!(it, Failure::Denied(_))).map_or(Ok(()), Err)?;
         let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
-        Ok(Plan::AwaitBackup((0..shards).collect(), Box::new(then)))
+        Ok(Plan::AskLedger([(); 2].map(|()| (0..shards).collect()), Box::new(then)))
     })
 }
 
@@ -124,11 +124,12 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
         Ok(Plan::Steps(steps, then)) => {
             return Ok(Plan::Steps(steps, Box::new(|results| finally(then(results), reply))));
         }
-        Ok(Plan::AwaitBackup(shards, then)) => {
-            return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
+        Ok(Plan::AskLedger(shards, then)) => {
+            return Ok(Plan::AskLedger(shards, Box::new(|it| finally(then(it), reply))));
         }
         Ok(
             Plan::AwaitReadIndexBatch(_)
+            | Plan::AwaitBackup(..)
             | Plan::Consult(_)
             | Plan::Followers(_)
             | Plan::Charge(..)

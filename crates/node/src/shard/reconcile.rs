@@ -115,6 +115,7 @@ impl Reconciling {
                 < self.recovery_id
     }
 
+    /// Whether a shard that this node leads has yet to apply its jump or its skip.
     pub fn is_opening(&self, cx: &mut Context, shard: ShardId) -> bool {
         self.must_jump(cx, shard) || !self.reuses_places && due_skip(cx, shard).is_some()
     }

@@ -106,7 +106,10 @@ impl Story {
         if !is_mild && rng.random() {
             setup.tuning.retain_log_bytes = 4096;
         }
-        let mut world = World::with(rng.random(), setup);
+        // Before there were ledgers, the replies to changes waited for the follower.
+        let has_ledger = seed % 8 < 4;
+        let version = if has_ledger { lanternpost_wire::VERSION } else { 5 };
+        let mut world = World::founded_by(version, rng.random(), setup);
         let mut devices = Vec::new();
         let users = NAMES.map(|name| {
             let who = world.sign_up(name).0;
@@ -117,7 +120,11 @@ impl Story {
         if rng.random() {
             world.limit_backup_logs(0);
         }
-        world.follow();
+        if has_ledger {
+            world.follow_with_ledger()
+        } else {
+            world.follow()
+        }
         if !is_mild {
             let late_inside = [0.0, 0.02, 0.1][rng.random_range(0..3)];
             world.weather = Weather { late_inside, late_ms: 50, ..Weather::default() };
@@ -293,7 +300,7 @@ impl Story {
         self.world.run_for(12_000);
         let mut nodes = self.world.node_ids().into_iter().filter_map(|id| self.world.node(id));
         let has_stopped = nodes.any(|node| !node.host().status().forked.is_empty());
-        self.world.restore(&backup);
+        self.world.restore_with(&backup, Some(&backup.place()));
         self.world.run_for(3_000);
         self.marks.insert("a shard was left behind", backup.behind().len() as u64);
         if has_stopped || backup.before_fork().is_some() {
@@ -312,7 +319,11 @@ impl Story {
             }
         }
         for Seat { chat, admin, member } in self.removed_members.clone() {
-            if self.open(chat, admin).is_none_or(|state| state.key.is_none())
+            // A group that only the ledger has is left with no key.
+            let members = self.world.members(chat).unwrap_or_default();
+            let is_member = |user: usize| members.contains(&self.users[user].caller.account);
+            if !is_member(admin)
+                || is_member(member)
                 || self.open(chat, member).is_some_and(|state| state.key.is_some())
             {
                 return Err(format!("P6: the removal of user {member} from {chat:?} is lost"));

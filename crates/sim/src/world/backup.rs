@@ -325,6 +325,14 @@ impl World {
         host.read(shard, |machine, kv| machine.query(query, kv))?.finish().ok()
     }
 
+    /// The members of a conversation, as its shard's leader has them.
+    pub fn members(&mut self, chat: lanternpost_wire::ChatId) -> Option<Vec<AccountId>> {
+        let shard = lanternpost_store::Placed::shard(&chat, self.setup.shards);
+        let leader = self.leader(shard)?;
+        let host = self.slot(leader).process.as_mut()?.node.host_mut();
+        host.read(shard, |machine, kv| machine.members(&chat, kv))
+    }
+
     /// The node that says it leads a shard.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         let leads =

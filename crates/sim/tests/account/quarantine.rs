@@ -118,10 +118,13 @@ fn a_device_in_quarantine_bars_another() {
 }
 
 #[test]
-fn a_followers_backup_begins_no_quarantine_and_ends_none() {
+fn a_restore_with_the_ledger_begins_no_quarantine_and_ends_none() {
     let (mut world, [phone, ..], _) = with_a_sleeper(4);
     for is_over in [false, true] {
-        restore_from_a_follower(&mut world);
+        world.offer_ledger(lanternpost_sim::BUCKET);
+        world.run_for(2_000);
+        let backup = world.back_up();
+        restore(&mut world, &backup);
         assert_eq!(has_read(&mut world, phone, "after"), is_over);
         assert_eq!(is_saved(&mut world, phone, "@bob", "reply"), is_over);
         world.skip(REMOVAL_WAIT_MS);
@@ -330,9 +333,9 @@ fn trust_disk_holds_no_account_whose_shard_lost_nothing() {
     }
 }
 
+/// It begins a roll call, and no quarantine.
 fn restore_from_a_follower(world: &mut World) {
-    world.follow();
-    let backup = world.stop_nodes_then_follower();
+    let backup = world.back_up_as_follower();
     restore(world, &backup);
 }
 
@@ -516,8 +519,7 @@ fn a_follower_that_stopped_after_an_outage_was_over_keeps_a_removed_device_out()
 }
 
 #[test]
-#[should_panic = "the removed device reads on"]
-fn known_issue_the_backup_of_a_follower_that_was_cut_off_keeps_a_removed_device_out() {
+fn the_backup_of_a_follower_that_was_cut_off_keeps_a_removed_device_out() {
     restore_a_follower_that_missed_a_removal(|world| {
         (1..=3).for_each(|node| world.delay_backups(node, 600_000));
         world.run_for(10_000);

@@ -245,7 +245,7 @@ fn no_text_under_a_removed_devices_key_is_logged() {
         world.say(bob, "texts", "before");
         // A device that moves to its home node catches up, and would hear of the stale key.
         world.run_for(3_000);
-        world.follow();
+        world.follow_with_ledger();
         // Ada's device would renew the keys before bob writes.
         let offered = Rc::new(RefCell::new(Vec::new()));
         let copy = offered.clone();

@@ -1,8 +1,9 @@
-//! Every kind of change waits for the backup that follows, and says so if that has stopped.
+//! Every kind of change says whether a restore would keep it. At version 5 it waits for the backup that follows.
 
 use lanternpost_client::{ChangeStatus, ChatCommand, Command, Person, Quorum, Stance};
 use lanternpost_node::backup::STOPPED_MS;
 use lanternpost_sim::{Setup, Who, World};
+use lanternpost_wire::{VERSION, Version};
 
 const KINDS: [&str; 11] = [
     "link", "policy", "shares", "propose", "sign", "decline", "vote", "leave", "block", "create",
@@ -17,8 +18,8 @@ fn pending(world: &mut World, who: Who, command: Command) -> lanternpost_client:
 }
 
 /// A cluster that a backup follows, and a change of this kind that is ready to be made.
-fn prepare(kind: &str) -> (World, Who, Command) {
-    let mut world = World::with(1, Setup::default());
+fn prepare(version: Version, kind: &str) -> (World, Who, Command) {
+    let mut world = World::founded_by(version, 1, Setup::default());
     let (ada, shares) = world.sign_up("ada");
     let (phone, bob) = (world.link(&[ada]), world.sign_up("bob").0);
     let link = Command::Approve { code: world.offer("ada").1 };
@@ -55,7 +56,7 @@ fn prepare(kind: &str) -> (World, Who, Command) {
 #[test]
 fn a_change_is_answered_only_once_a_later_cut_is_saved() {
     for kind in KINDS {
-        let (mut world, who, command) = prepare(kind);
+        let (mut world, who, command) = prepare(5, kind);
         let (asked_ms, ticket) = (world.now_ms(), world.start(who, command));
         assert!(world.finish_with_backup(ticket).unwrap().backed_up, "{kind}");
         assert!(world.backup_so_far().cut_ms() > asked_ms, "{kind} did not wait");
@@ -66,7 +67,7 @@ fn a_change_is_answered_only_once_a_later_cut_is_saved() {
 #[test]
 fn a_change_that_a_stopped_backup_lacks_says_so_after_eight_seconds() {
     for kind in KINDS {
-        let (mut world, who, command) = prepare(kind);
+        let (mut world, who, command) = prepare(5, kind);
         world.stop_following();
         let (asked_ms, ticket) = (world.now_ms(), world.start(who, command));
         assert!(!world.finish_with_backup(ticket).unwrap().backed_up, "{kind}");
@@ -77,10 +78,24 @@ fn a_change_that_a_stopped_backup_lacks_says_so_after_eight_seconds() {
 
 #[test]
 fn a_rotation_and_a_message_do_not_wait_for_the_backup() {
-    let (mut world, ada, _) = prepare("link");
+    let (mut world, ada, _) = prepare(5, "link");
     world.stop_following();
     let asked_ms = world.now_ms();
     assert_eq!(world.change(&[ada], Command::Rotate), ChangeStatus::Done);
     world.say(ada, "@bob", "hello");
     assert!(world.now_ms() < asked_ms + 1_000);
+}
+
+#[test]
+fn a_change_is_backed_up_if_there_is_a_ledger_and_waits_for_no_follower() {
+    for (kind, has_ledger) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (mut world, who, command) = prepare(VERSION, kind);
+        world.stop_following();
+        if has_ledger {
+            world.use_bucket_ledger();
+        }
+        let (asked_ms, ticket) = (world.now_ms(), world.start(who, command));
+        assert_eq!(world.finish_with_backup(ticket).unwrap().backed_up, has_ledger, "{kind}");
+        assert!(world.now_ms() < asked_ms + 500, "{kind} was slow");
+    }
 }

@@ -13,9 +13,18 @@ const SHARDS: u16 = 8;
 
 /// With one replica, a shard stops when its node does, and no peer has its log.
 fn world(seed: u64, replicas: u8) -> World {
+    world_of(lanternpost_wire::VERSION, seed, replicas)
+}
+
+/// It can have no ledger, so the replies to changes wait for the follower.
+fn world_of_5(seed: u64, replicas: u8) -> World {
+    world_of(5, seed, replicas)
+}
+
+fn world_of(version: lanternpost_wire::Version, seed: u64, replicas: u8) -> World {
     let mut setup = Setup { replicas, shards: SHARDS, ..Setup::default() };
     setup.tuning.flush_every_ms = 200;
-    World::with(seed, setup)
+    World::founded_by(version, seed, setup)
 }
 
 fn remove(world: &mut World, by: Who, target: Who) -> ChangeStatus {
@@ -90,7 +99,7 @@ fn a_follower_is_ready_only_once_the_nodes_report_that_it_keeps_up() {
 
 #[test]
 fn a_removal_waits_for_the_backup_but_not_for_one_that_has_stopped() {
-    let mut world = world(1, 3);
+    let mut world = world_of_5(1, 3);
     let [(ada, phone), (bob, tablet), (cyd, watch)] = ["ada", "bob", "cyd"].map(|name| {
         let first = world.sign_up(name).0;
         (first, world.link(&[first]))
@@ -356,7 +365,7 @@ fn an_account_that_is_lost_whole_comes_back_with_its_name_and_its_removals_reach
 
 #[test]
 fn a_change_to_a_group_is_not_confirmed_by_a_cluster_that_was_restored_meanwhile() {
-    let mut world = world(8, 3);
+    let mut world = world_of_5(8, 3);
     let [ada, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.follow();
     let backup = world.backup_so_far();
@@ -386,7 +395,7 @@ fn remove_bob(chat: ChatId) -> ChatCommand {
 #[test]
 fn a_removal_or_a_leaving_is_answered_only_once_the_backup_has_it() {
     for leaves in [false, true] {
-        let mut world = world(11, 3);
+        let mut world = world_of_5(11, 3);
         let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
         let chat = world.create_group(ada, "club", &["bob", "cyd"]);
         world.sync(bob);
@@ -426,7 +435,7 @@ fn a_removal_that_a_restore_has_lost_is_not_confirmed_until_it_is_saved_again() 
 
 #[test]
 fn a_replacement_of_the_shares_ends_only_once_the_backup_has_it() {
-    let mut world = world(13, 3);
+    let mut world = world_of_5(13, 3);
     let (ada, shares) = world.sign_up("ada");
     world.follow();
     let new = world.replace_shares(ada, &shares).unwrap();
@@ -552,7 +561,7 @@ fn two_cuts_around_a_removal(
     is_busy_node_cut_off: bool,
     far_from: &[NodeId],
 ) -> (World, Who, [Backup; 2]) {
-    let mut world = world(1, 1);
+    let mut world = world_of_5(1, 1);
     let sign_up_at = |world: &mut World, name: &str, node: NodeId| {
         world.node_ids().into_iter().for_each(|it| world.set_reachable(it, it == node));
         let found = (0..).find_map(|n| {
@@ -642,7 +651,7 @@ fn a_removal_waits_for_a_follower_whose_first_round_a_peer_has_passed_on() {
 
 #[test]
 fn a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted() {
-    let mut world = world(3, 3);
+    let mut world = world_of_5(3, 3);
     let ada = world.sign_up("ada").0;
     let phone = world.link(&[ada]);
     world.follow();
@@ -662,7 +671,7 @@ fn a_removal_does_not_wait_for_a_run_that_ended_just_before_its_node_restarted()
 
 #[test]
 fn a_rolling_restart_does_not_keep_a_dead_follower_running() {
-    let mut world = world(3, 3);
+    let mut world = world_of_5(3, 3);
     let ada = world.sign_up("ada").0;
     let phone = world.link(&[ada]);
     world.follow();
@@ -683,7 +692,7 @@ fn a_rolling_restart_does_not_keep_a_dead_follower_running() {
 #[test]
 fn a_removal_does_not_wait_for_a_followers_earlier_run() {
     for restarts_node in [false, true] {
-        let mut world = world(3, 3);
+        let mut world = world_of_5(3, 3);
         let ada = world.sign_up("ada").0;
         let phone = world.link(&[ada]);
         world.follow();

@@ -1,7 +1,7 @@
 //! The ledger, through outages, power cuts, rollbacks, restores, moves and its retirement.
 
 use lanternpost_backup::Halt;
-use lanternpost_client::{Command, SendStatus};
+use lanternpost_client::{ChangeStatus, Command, SendStatus};
 use lanternpost_node::LedgerStage;
 use lanternpost_sim::{BUCKET, Setup, Who, World};
 use lanternpost_store::{Outcome, Query};
@@ -32,7 +32,12 @@ fn with_ledger(seed: u64) -> (World, Cast) {
 
 impl Cast {
     fn remove_laptop(&self, world: &mut World) {
-        world.remove(&[self.phone, self.tablet], self.laptop);
+        assert_eq!(self.remove_laptop_somehow(world), ChangeStatus::Confirmed);
+    }
+
+    fn remove_laptop_somehow(&self, world: &mut World) -> ChangeStatus {
+        let remove = Command::Remove(vec![world.keys(self.laptop).1.id()]);
+        world.change(&[self.phone, self.tablet], remove)
     }
 
     /// Switches every device off, and returns what tells whether the store has the laptop as out.
@@ -74,7 +79,8 @@ fn messages_go_on_while_the_ledger_is_down_and_changes_wait_for_it() {
     world.run_for(6_000);
     assert!(world.shard_ledgers().values().all(|it| it.serves && it.outage.is_some()));
     world.say(it.phone, "@bob", "meanwhile");
-    assert!(world.call(it.bob, Command::Rotate).is_err());
+    let refusal = world.call(it.bob, Command::Rotate).unwrap_err().to_string();
+    assert!(refusal.contains("ledger"), "{refusal}");
 
     world.set_ledger_up(BUCKET, true);
     world.run_for(2_000);
@@ -193,7 +199,7 @@ fn a_moved_ledger_has_everything_and_the_old_one_says_that_it_is_retired() {
     let backup = world.back_up();
     world.set_ledger_up("elsewhere", true);
     world.operate(2, |node| _ = node.name_ledger("elsewhere"));
-    it.remove_laptop(&mut world);
+    it.remove_laptop_somehow(&mut world);
     world.run_for(1_000);
     world.await_whole_ledger();
     assert_eq!(world.seal_ledger(BUCKET, 1 << 32 | 1_800_000_000), None);
@@ -212,7 +218,7 @@ fn changes_go_on_once_a_dead_ledger_is_retired_and_it_is_marked_if_it_returns() 
     world.set_ledger_up(BUCKET, false);
     world.retire_ledger();
     reaches(&mut world, LedgerStage::Without);
-    it.remove_laptop(&mut world);
+    assert_eq!(it.remove_laptop_somehow(&mut world), ChangeStatus::ConfirmedWithoutBackup);
     cut_power(&mut world);
     world.run_for(10_000);
     assert!(it.phone_alone_sends(&mut world));

@@ -23,7 +23,10 @@ fn story(seed: u64, setup: Setup, disks_know_follower: bool) -> Story {
     let early = world.copy_disks();
     world.follow();
     let disks = if disks_know_follower { world.copy_disks() } else { early };
-    assert_eq!(world.change(&[ada], Command::Remove(vec![device])), ChangeStatus::Confirmed);
+    let status = world.change(&[ada], Command::Remove(vec![device]));
+    assert_eq!(status, ChangeStatus::ConfirmedWithoutBackup, "there is no ledger");
+    let removed_ms = world.now_ms();
+    assert!(world.run_until(STOPPED_MS, |world| world.backup_so_far().cut_ms() > removed_ms));
     world.crash(ada);
     Story { world, ada, phone, disks }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use lanternpost_backup::{Holding, Place};
 use lanternpost_replica::Kv;
-use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{BackedUp, cbor::Tagged};
 
-use super::Shard;
+use super::{Shard, queue::Phase};
 use crate::Command;
 use crate::keys::Space;
 use crate::ledger::{Closed, Gate, GateStep};
@@ -32,6 +32,16 @@ impl Shard {
     /// Whether it is in quarantine, so that it may still lack changes which devices have seen.
     pub fn is_in_quarantine(&self) -> bool {
         self.roll_call.is_some_and(|it| it.quarantine.is_some())
+    }
+
+    pub(super) fn is_in_ledger(&self) -> BackedUp {
+        match self.gate.choice {
+            None => BackedUp::Unfollowed,
+            Some(_) if self.queue.phase == Phase::Recording && !self.ledger().is_copying => {
+                BackedUp::Yes
+            }
+            Some(_) => BackedUp::No,
+        }
     }
 
     /// Closes it, if it has a ledger, since it may have lost something. Says whether it is closed.

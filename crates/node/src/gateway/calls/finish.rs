@@ -1,5 +1,6 @@
 //! Takes the results of shards' work to whoever waits for them.
 
+use lanternpost_backup::LEDGER_VERSION;
 use lanternpost_store::{Outcome, Query};
 use lanternpost_wire::{Answer, BackedUp, Denial, EncodedFacts, Failure, Outage};
 
@@ -8,7 +9,9 @@ use crate::{
     backup::Wait,
     gateway::{
         Context, Gateway, Leaders,
-        plan::{Plan, Planned, StepResult, Then, ThenBackedUp, ThenConfirmed, unexpected},
+        plan::{
+            Plan, Planned, StepResult, Then, ThenBackedUp, ThenConfirmed, ask_ledger, unexpected,
+        },
         router::{Freshness, Got},
     },
     outage::unavailable,
@@ -147,6 +150,13 @@ impl Gateway {
                 let running = Running { owner, results: vec![None], missing: 1, then };
                 self.plans.insert(self.last_plan, running);
                 return cx.outputs.push_back(crate::Output::File(self.last_plan, task));
+            }
+            (Ok(Plan::AskLedger([changed, touched], then)), _) => {
+                let planned = match cx.cluster.active_version() >= LEDGER_VERSION {
+                    true => ask_ledger(changed, cx.cluster.backups.is_followed, then),
+                    false => Ok(Plan::AwaitBackup(touched, then)),
+                };
+                return self.run_plan(cx, owner, planned);
             }
             (Ok(Plan::AwaitBackup(shards, then)), _) if cx.cluster.backups.is_followed => {
                 let wait =

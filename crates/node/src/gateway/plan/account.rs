@@ -268,6 +268,7 @@ pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
         let mut removal = Removal { facts, out, unsettled, untold, ..Removal::default() };
         let touched = shards.iter().copied().chain([account.shard(all_shards)]).collect();
         let shards = shards.into_iter().filter(|_| removing);
+        let changed = shards.clone().chain([account.shard(all_shards)]).collect();
         let asks = shards.map(|shard| Step::current(Query::MissingChainEnds { shard, caller }));
         each(asks.collect(), move |results| {
             let per_shard = (MAX_CUTS / results.len().max(1)).max(1);
@@ -289,7 +290,7 @@ pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
                 let answer = Answer::Removal(Removal { backed_up, ..removal });
                 each(record.into_iter().collect(), |_| Ok(Plan::Answer(answer)))
             };
-            Ok(Plan::AwaitBackup(touched, Box::new(confirm)))
+            Ok(Plan::AskLedger([changed, touched], Box::new(confirm)))
         })
     })
 }

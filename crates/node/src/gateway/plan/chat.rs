@@ -104,12 +104,12 @@ pub(crate) fn cancel_if_joined(
     )
 }
 
-/// Says whether a following backup holds all that `shard` has saved.
+/// Says whether a restore would keep every change that `shard` has made.
 pub(crate) fn backed_up(shard: ShardId) -> Planned {
     // The device may have been told `Saved` by another gateway, so this one must see it first.
     Step::current(Query::Published { shard, accounts: Vec::new() }).then(move |_| {
         let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
-        Ok(Plan::AwaitBackup(vec![shard], Box::new(then)))
+        Ok(Plan::AskLedger([vec![shard], vec![shard]], Box::new(then)))
     })
 }
 

@@ -61,6 +61,9 @@ pub(crate) enum Plan {
     File(lanternpost_files::Task, Then),
     /// Waits until a following backup holds all that earlier steps saw of these shards.
     AwaitBackup(Vec<ShardId>, ThenBackedUp),
+    /// Says whether the ledger has the changes that earlier steps saw in the first shards. Before there
+    /// are ledgers, it waits for a following backup of the second.
+    AskLedger([Vec<ShardId>; 2], ThenBackedUp),
     /// Goes on with the runs of the following backups that this node counts as running, and its time.
     Followers(Box<dyn FnOnce(Vec<u64>, u64) -> Planned + Send>),
     /// Waits for a ReadIndex batch, which finds how far each shard had come by now.
@@ -111,6 +114,23 @@ impl Step {
     pub fn last(self) -> Planned {
         self.then(answer)
     }
+}
+
+/// See [`Plan::AskLedger`]. With no ledger, a backup that `is_followed` may be expected to have the changes.
+pub(crate) fn ask_ledger(shards: Vec<ShardId>, is_followed: bool, then: ThenBackedUp) -> Planned {
+    let asks = shards.into_iter().map(|shard| Step::current(Query::IsInLedger { shard }));
+    each(asks.collect(), move |outcomes| {
+        let all_say = |verdict| {
+            outcomes.iter().all(|it| *it == Ok(Outcome::Answer(Answer::BackedUp(verdict))))
+        };
+        if all_say(BackedUp::Yes) {
+            then(BackedUp::Yes)
+        } else if all_say(BackedUp::Unfollowed) && !is_followed {
+            then(BackedUp::Unfollowed)
+        } else {
+            then(BackedUp::No)
+        }
+    })
 }
 
 /// Takes the steps, and goes on however each ends.

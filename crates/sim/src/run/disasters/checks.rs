@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternpost_client::{Command, SendStatus};
+use lanternpost_client::{ChatReply, Command, Reply, SendStatus};
 use lanternpost_store::{Claim, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, End, Filter, MessageId, Read, Request, Role};
 
@@ -121,14 +121,15 @@ impl Story {
             Vec::from_iter(chats.iter().map(|it| self.world.start_send(who, it, "after")));
         let mut sent = Vec::new();
         for (ticket, chat) in tickets.into_iter().zip(chats) {
-            match self.world.finish(ticket) {
-                Ok(lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::Sent(it)))
-                    if it.status == SendStatus::Saved =>
-                {
-                    sent.push((it.chat, it.id))
+            let why = match self.world.finish(ticket) {
+                Ok(Reply::Chat(ChatReply::Sent(it))) if it.status == SendStatus::Saved => {
+                    sent.push((it.chat, it.id));
+                    continue;
                 }
-                other => return Err(format!("P4: d{} can't send to {chat}: {other:?}", who.0)),
-            }
+                Ok(Reply::Chat(reply)) => format!("{reply:?}"),
+                other => format!("{other:?}"),
+            };
+            return Err(format!("P4: d{} can't send to {chat}: {why}", who.0));
         }
         Ok(sent)
     }
