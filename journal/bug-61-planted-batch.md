@@ -62,3 +62,7 @@ A second model checked this argument and found no gap: the planted bytes can als
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the
 file for an unwiped spare, and stop the node when it failed to delete it. `a_spare_that_is_taken_during_a_survey_is_no_failure` holds
 a survey at that point. A second review read every way in which a file becomes a spare or is taken, and found none that keeps old bytes.
+
+## Since 0.6.0
+
+Such a log [is refused](old-programs-and-old-data.md#the-other-conversions), and the operator decides.

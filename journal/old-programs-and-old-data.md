@@ -24,10 +24,13 @@ the place of an old leaving was worked out as the one before the group's first f
 
 ## Lost changes in old formats
 
-Devices used to sign again what a restore had lost of a group from before facts. That took 690 lines and ten rules about whose repeat wins,
-and three known issues remained in it. It served only a restore of a backup from before 0.4.0. It is gone. What stays is the safe half: a device seals to no one whom
+Devices used to sign again what a restore had lost of a group from before facts. That took 690 lines, mostly about whose repeat wins,
+and two known issues remained in it. It served only a restore of a backup from before 0.4.0. It is gone. What stays is the safe half: a device seals to no one whom
 it saw go, and its refusal names them. Repeats that are in logs already, or that devices of 0.5.0 still write, have no date, and so vouch for no one
 whom this device saw go. An admin's dated addition does.
+
+One outside check is lost by this. Under 0.3.0 a restore loses a removal, and the cluster is upgraded before the admin connects. Her device used to remove that
+member again. Now she and the other member are refused, with that member's name, until she does so herself.
 
 ## The other conversions
 

@@ -5,6 +5,8 @@ use lanternpost_wire::Version;
 /// Which rules judge a command. A log replays under those that it was written under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
+    /// Conversations have no screens.
+    V1,
     /// There are no ballots (S9).
     V3,
     V4,
@@ -15,7 +17,8 @@ pub(crate) enum Rules {
 impl Rules {
     pub fn of(version: Version) -> Self {
         match version {
-            ..=3 => Self::V3,
+            ..=1 => Self::V1,
+            2 | 3 => Self::V3,
             4 => Self::V4,
             5 => Self::V5,
             6.. => Self::V6,
@@ -59,5 +62,20 @@ impl Rules {
     /// Whether an admin's resignation waits (G9). Before that, only a newcomer's succession did.
     pub fn holds_resignations(self) -> bool {
         self >= Self::V6
+    }
+
+    /// Whether only a newcomer's succession waits.
+    pub fn holds_newcomers(self) -> bool {
+        self == Self::V5
+    }
+
+    /// Whether a conversation keeps who brought each member in and who has answered, and paces its keys.
+    pub fn screens_chats(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Whether a message is stored with the cluster's uptime.
+    pub fn keeps_uptimes(self) -> bool {
+        self >= Self::V5
     }
 }

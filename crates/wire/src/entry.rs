@@ -1,7 +1,6 @@
 //! The signed entries of a conversation's log, and what travels beside them.
 
-mod v1_records;
-mod v2_hints;
+mod legacy;
 
 use std::sync::Arc;
 
@@ -11,9 +10,9 @@ use lanternpost_crypto::{Hash, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use v1_records::RecordFields;
 
-use self::v2_hints::HintRest;
+use self::legacy::v1_records::RecordFields;
+use self::legacy::v2_hints::HintRest;
 use crate::fork::{Checkpoint, HistoryCheckpoint};
 use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 

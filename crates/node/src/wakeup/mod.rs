@@ -107,7 +107,7 @@ pub(crate) struct Saved {
     pub age_ms: u64,
     #[cbor(n(2), with = "cbor::bytes")]
     pub entry: Option<Bytes>,
-    /// Its log's hash, by which it is known if it is told again. Nodes of 0.4.0 give none.
+    /// Its log's hash, by which it is known if it is told again.
     #[n(3)]
     pub id: Option<u64>,
 }

@@ -114,7 +114,7 @@ impl Chats {
         let only_shrinks = step.is_some_and(|it| it.only_shrinks(circle));
         let outdates_key = step
             .is_some_and(|it| matches!(entry.body, Body::Group { .. }) && it.outdates_key(circle));
-        let reason = match circle.filter(|_| proposed.version > 1) {
+        let reason = match circle.filter(|_| Rules::of(proposed.version).screens_chats()) {
             Some(it) => pace_entry(reason, only_shrinks, &proposed, (&it.members, before.key), kv),
             None => reason,
         };
@@ -135,7 +135,7 @@ impl Chats {
             }
         };
 
-        if let Some(circle) = circle.filter(|_| proposed.version > 1) {
+        if let Some(circle) = circle.filter(|_| Rules::of(proposed.version).screens_chats()) {
             if !only_shrinks {
                 circle.check_unanswered(&entry, proposed.at_ms)?;
             }
@@ -165,7 +165,7 @@ impl Chats {
             let author = (who.account, asker, proposed.new.resigner);
             step.judge(circle, author, is_barred, proposed.at_ms, kv)?;
         }
-        let changed = step.as_deref().zip(circle).filter(|_| has_facts && rules == Rules::V5);
+        let changed = step.as_deref().zip(circle).filter(|_| has_facts && rules.holds_newcomers());
         let judge = |(step, circle)| {
             Newcomers::after(step, circle, (who, proposed.voucher), proposed.at_ms, kv)
         };
@@ -186,7 +186,8 @@ impl Chats {
 
         let mut after = grown(before, &proposed, &self.skips);
         let is_message = matches!(proposed.append.entry.body, Body::Message { .. });
-        let uptime = proposed.uptime.filter(|_| is_message && proposed.version >= 5);
+        let uptime =
+            proposed.uptime.filter(|_| is_message && Rules::of(proposed.version).keeps_uptimes());
         if is_message {
             after.uptime = uptime;
         }
@@ -237,7 +238,7 @@ impl Chats {
         let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
         is_screened |= members.is_some();
         if let Some(members) = members.filter(|new| circle.is_none_or(|it| it.members != *new)) {
-            let by = (version > 1).then_some(who.account);
+            let by = Rules::of(version).screens_chats().then_some(who.account);
             let screen = match circle {
                 Some(circle) => circle.screen.clone(),
                 None => by.map(Screen::founded_by).unwrap_or_default(),
@@ -260,7 +261,9 @@ impl Chats {
         if let Body::ChainEnd { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
             super::group::note_chain_end(&saved.entry, kv);
-            if version > 1 && target.is_some_and(|writer| writer.named.is_some()) {
+            if Rules::of(version).screens_chats()
+                && target.is_some_and(|writer| writer.named.is_some())
+            {
                 keep_answer(&chat, &who.account, version, kv);
             }
         }
@@ -368,7 +371,11 @@ fn grown(log: Log, proposed: &Proposed, skips: &Skips) -> Log {
             key: KeyState::Current,
             record: key_record,
             by_admin: match record.roster.iter().find(|seat| seat.admin) {
-                Some(admin) if version > 1 && admin.account != entry.account => log.last_by_admin(),
+                Some(admin)
+                    if Rules::of(version).screens_chats() && admin.account != entry.account =>
+                {
+                    log.last_by_admin()
+                }
                 _ => (0, 0),
             },
             ..log

@@ -140,7 +140,8 @@ impl Chats {
         if Rules::of(version).holds_resignations() {
             step.note_acts(occasion.at_ms);
         }
-        let newcomers = (Rules::of(version) == Rules::V5)
+        let newcomers = Rules::of(version)
+            .holds_newcomers()
             .then(|| Newcomers::after_return(&step, circle.as_ref(), occasion.at_ms, kv));
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
         newcomers.into_iter().for_each(|it| it.save(&chat, kv));
