@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from rig import ENV, NODES, Home, Rig, is_spoken_to, wait_until
+from rig import ENV, NODES, Home, Rig, is_spoken_to, release_of, wait_until
 
 TALKERS = ["ada", "bob", "cy"]
 # One sleeps through it all, and one is removed from the group before the upgrade.
@@ -193,7 +193,9 @@ def check(old: Path, new: Path, root: Path, has_follower: bool) -> None:
             run.start_with_kills()
             cluster = ["--cluster", str(rig.cluster / "cluster.json")]
             home = ["--home", str(root / "refused")]
-            check_refused(old, *home, "signup", "refused", *cluster)
+            # 0.2.0 takes any refusal of its protocol for an outage.
+            if release_of(old) >= (0, 3, 0):
+                check_refused(old, *home, "signup", "refused", *cluster)
             rig.activate()
         with run.load():
             run.kill_each_in_turn()
