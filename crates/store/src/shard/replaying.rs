@@ -6,9 +6,10 @@
 use std::ops::ControlFlow;
 
 use lanternpost_identity::AccountId;
-use lanternpost_replica::Kv;
-use lanternpost_wire::Version;
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
+
 use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{ERA_SHIFT, Version};
 
 use super::applying::put_rows;
 use super::{Shard, copying};
@@ -84,6 +85,9 @@ impl Shard {
     ) -> ControlFlow<()> {
         let page = Space::Replayed.key().page(kv, None, PAGE_ACCOUNTS);
         let is_last = page.len() < PAGE_ACCOUNTS;
+        // A restore replays before the index is of its era, and another shard may have been cut later,
+        // with a device set that is older than the ledger's, but has a higher index than this shard has.
+        let index = self.account_index().max(date.era >> ERA_SHIFT << INDEX_ERA_SHIFT);
         for (mut rest, row) in page {
             let (account, Tagged::<Before>(before)) = (AccountId(rest.take()), decode(&row));
             Space::Replayed.of(account).delete(kv);
@@ -92,9 +96,7 @@ impl Shard {
                 Origin::Lost,
                 Times { now_ms: self.watch.seen().now_ms.max(1), restored_ms: 0 },
             ));
-            if let Some(change) =
-                self.accounts.settle(&account, before, arrival, self.account_index(), kv)
-            {
+            if let Some(change) = self.accounts.settle(&account, before, arrival, index, kv) {
                 self.follow(&change, None, 0, kv);
                 changes.push(Change::Account(change));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternpost_client::{ChatReply, Command, Reply, SendStatus};
+use lanternpost_client::{ChatReply, Command, Error, Reply, SendStatus};
 use lanternpost_store::{Claim, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, End, Filter, MessageId, Read, Request, Role};
 
@@ -77,7 +77,8 @@ impl Story {
             sent.extend(self.send_everywhere(user, self.users[user].first)?);
         }
         for who in honest {
-            self.sync(who)?;
+            let synced = self.world.call(who, Command::Sync);
+            synced.map_err(|error| format!("P4: d{} is not current: {error:?}", who.0))?;
             for info in groups::groups(&mut self.world, who).iter().filter(|it| !it.left) {
                 let history = self.world.history(who, &info.chat.to_string());
                 let is_read =
@@ -103,14 +104,14 @@ impl Story {
         self.removals.iter().filter(|it| *it.1).map(|it| *it.0).collect()
     }
 
-    fn sync(&mut self, who: Who) -> Checked {
-        let synced = self.world.call(who, Command::Sync);
-        synced.map(drop).map_err(|error| format!("P4: d{} can't sync: {error:?}", who.0))
-    }
-
     /// To each of its groups, and to every user.
     fn send_everywhere(&mut self, user: usize, who: Who) -> Checked<Vec<(ChatId, MessageId)>> {
-        self.sync(who)?;
+        // A removed device's last messages wait for their chain's end, which only its account can write.
+        match self.world.call(who, Command::Sync) {
+            Ok(_) => {}
+            Err(Error::Held) => self.mark("a device sent while it held messages back"),
+            Err(error) => return Err(format!("P4: d{} can't sync: {error:?}", who.0)),
+        }
         let mut chats = Vec::from_iter(self.users.iter().map(|it| format!("@{}", it.name)));
         let own = groups::groups(&mut self.world, who).into_iter().filter(|it| !it.left);
         let own = BTreeSet::from_iter(own.map(|it| it.chat));

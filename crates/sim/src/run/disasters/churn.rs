@@ -11,6 +11,7 @@ use super::Story;
 use crate::{LedgerWeather, Weather, Who, World};
 
 /// Why a command was started. People are named by their place in the list of users.
+#[derive(Debug)]
 pub(super) enum Intent {
     SignUp(String),
     Offer(usize),
@@ -125,7 +126,7 @@ impl Story {
     }
 
     fn begin(&mut self, who: Who, command: Command, intent: Intent) {
-        self.world.note(format_args!("* d{} begins {command:?}", who.0));
+        self.world.note(format_args!("* d{} begins: {intent:?}", who.0));
         self.pending.push((self.world.start(who, command), who, intent));
     }
 
