@@ -89,7 +89,8 @@ impl Story {
                 let create = ChatCommand::CreateGroup { title: name, people };
                 (first, Command::Chat(create), Intent::Found(user))
             }
-            9..=10 if !self.ended.contains(&(chat, user)) => {
+            9..=10 if self.is_newcomer(chat, user) => {
+ self.added.insert((chat, user));
                 // Any of the admin's devices, so that a removed one has facts in groups.
                 let who = self.users[admin].spares.first().copied().unwrap_or(by_admin);
                 (who, Command::Chat(ChatCommand::AddToGroup { chat: group, people }), Intent::Other)
@@ -113,7 +114,13 @@ impl Story {
         self.begin(who, command, intent);
     }
 
-    /// Whether `who` takes `user` for a member, and no addition of anyone is under way there.
+    /// Each is added once at most, so that no addition comes after a going.
+    fn is_newcomer(&mut self, chat: ChatId, user: usize) -> bool {
+        let is_new = !self.added.contains(&(chat, user)) && !self.ended.contains(&(chat, user));
+        is_new && self.world.members(chat).is_some_and(|it| !it.is_empty() && !it.contains(&self.users[user].account))
+    }
+
+    /// Whether `who` takes `user` for a member.
     fn is_member(&mut self, who: Who, chat: ChatId, user: usize) -> bool {
         let group = crate::run::groups::group(&mut self.world, who, chat).filter(|it| !it.left);
         group.is_some_and(|it| crate::run::groups::lists(&it, self.users[user].account))

@@ -53,7 +53,9 @@ struct Story {
     groups: Vec<(ChatId, usize)>,
     /// Each device whose removal has been begun, and whether that has been confirmed.
     removals: BTreeMap<Who, bool>,
-    /// The seats whose end has been begun. None is filled again.
+    /// The seats whose filling has been begun.
+    added: BTreeSet<(ChatId, usize)>,
+    /// The seats whose end has been begun.
     ended: BTreeSet<(ChatId, usize)>,
     /// Those of them whose end has been confirmed.
     expelled: BTreeSet<(ChatId, usize)>,
@@ -91,7 +93,7 @@ impl Story {
         let mut world = World::with(rng.random(), setup);
         let sightings = Sightings::watch(&mut world);
         let (users, devices, keys, pending, groups, removals) = Default::default();
-        let (ended, expelled, snapshots, calm_at_ms, count, marks) = Default::default();
+        let (added, ended, expelled, snapshots, calm_at_ms, count, marks) = Default::default();
         let place = if rng.random() { BUCKET.into() } else { String::new() };
         let mut story = Self {
             world,
@@ -104,6 +106,7 @@ impl Story {
             pending,
             groups,
             removals,
+            added,
             ended,
             expelled,
             snapshots,
