@@ -115,6 +115,29 @@ fn a_restore_from_a_following_backup_loses_no_confirmed_removal() {
 }
 
 #[test]
+fn every_promise_holds_with_an_unreliable_ledger() {
+    all_pass(Mode::Ledger, 40, &["a removal was confirmed", "every node lost power"]);
+}
+
+#[test]
+fn a_recovery_with_a_ledger_loses_no_fact_and_waits_for_no_device() {
+    let reached = [
+        "a bucket was restored",
+        "a folder was restored",
+        "the disks were trusted",
+        "a rollback passed for a power cut",
+        "the ledger was down",
+        "someone who was out got nothing",
+    ];
+    all_pass(Mode::Disasters, 60, &reached);
+}
+
+#[test]
+fn applying_a_change_before_it_is_written_is_noticed() {
+    is_noticed(Rule::L1, Mode::Disasters, &["P12"]);
+}
+
+#[test]
 fn a_thief_with_one_device_does_not_take_the_account() {
     let reached = [
         "the thief's removal had to wait",
@@ -162,6 +185,7 @@ fn a_seed_replays_exactly() {
         Mode::Returns,
         Mode::Slow,
         Mode::Aftermath,
+        Mode::Disasters,
     ] {
         for seed in 0..10 {
             assert_eq!(run(mode, seed), run(mode, seed), "{mode:?} seed {seed}");

@@ -29,6 +29,9 @@ pub(crate) struct Before {
     /// Whether the rows of its journal have been replaced since.
     #[n(5)]
     pub has_other_facts: bool,
+    /// A digest of the keys that were out.
+    #[n(6)]
+    pub out: lanternpost_crypto::Hash,
 }
 
 /// What [`Accounts::roll_back`] goes back to.
@@ -62,6 +65,7 @@ impl Accounts {
             epoch: journal.published_epoch(),
             bars: BarsInForce::load(id, kv).among(&journal.members()),
             has_other_facts: false,
+            out: journal.out_digest(),
         }
     }
 
@@ -91,6 +95,10 @@ impl Accounts {
         if before.has_other_facts {
             let arrival = arrival.filter(|_| before.facts > 0);
             out = account.note_facts(journal, &before.holders, arrival, index, kv);
+            // A device that has come and gone meanwhile may have written, so its chains need ends too.
+            if journal.out_digest() != before.out {
+                account.removal_index = index;
+            }
             // Groups must know whether an account has only one device (G9).
             let was_alone = before.holders.len() - usize::from(before.recovery.is_some()) <= 1;
             is_news |= !out.is_empty() || was_alone || journal.published_epoch() != before.epoch;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use lanternpost_client::{ChatReply, Command, Error, Reply, SendStatus};
 use lanternpost_store::{Claim, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, End, Filter, MessageId, Read, Request, Role};
+use rand::seq::IndexedRandom;
 
 use super::{RESUME_MS, Story};
 use crate::Who;
@@ -48,6 +49,18 @@ impl Story {
         *self.marks.entry("a fact was there before any device").or_default() +=
             sightings.given() as u64;
         Ok(())
+    }
+
+    /// One of the removed devices tries to sign in at some node.
+    pub(super) fn check_not_let_in(&mut self) -> Checked {
+        let Some(&who) = self.removed().choose(&mut self.world.rng) else { return Ok(()) };
+        let ((account, keys), node) = (self.keys[&who].clone(), self.pick(&self.world.node_ids()));
+        match self.world.ask_all(node, (account, &keys), Vec::new(), 200).pop() {
+            Some(Ok(Answer::Welcome(welcome))) if welcome.role != Role::Out => {
+                Err(format!("P6: d{} was removed, and is let in as {:?}", who.0, welcome.role))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Any one device can send everywhere while all others are off, and no one who is out gets that.

@@ -90,7 +90,7 @@ impl Story {
                 (first, Command::Chat(create), Intent::Found(user))
             }
             9..=10 if self.is_newcomer(chat, user) => {
- self.added.insert((chat, user));
+                self.added.insert((chat, user));
                 // Any of the admin's devices, so that a removed one has facts in groups.
                 let who = self.users[admin].spares.first().copied().unwrap_or(by_admin);
                 (who, Command::Chat(ChatCommand::AddToGroup { chat: group, people }), Intent::Other)
@@ -117,7 +117,11 @@ impl Story {
     /// Each is added once at most, so that no addition comes after a going.
     fn is_newcomer(&mut self, chat: ChatId, user: usize) -> bool {
         let is_new = !self.added.contains(&(chat, user)) && !self.ended.contains(&(chat, user));
-        is_new && self.world.members(chat).is_some_and(|it| !it.is_empty() && !it.contains(&self.users[user].account))
+        is_new
+            && self
+                .world
+                .members(chat)
+                .is_some_and(|it| !it.is_empty() && !it.contains(&self.users[user].account))
     }
 
     /// Whether `who` takes `user` for a member.

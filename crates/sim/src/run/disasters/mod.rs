@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternpost_identity::{AccountId, HolderKeys};
-use lanternpost_node::LedgerStage;
+use lanternpost_node::{LedgerStage, ShardLedger};
 use lanternpost_replica::MemoryDisk;
 use lanternpost_wire::ChatId;
 use rand::seq::IndexedRandom;
@@ -198,11 +198,11 @@ impl Story {
             _ => self.roll_back(last),
         }
         let may_fork = kind > 3;
-        let mut has_opened = self.await_opening(if may_fork { 15_000 } else { RESUME_MS });
+        let mut has_opened = self.await_opening(if may_fork { 15_000 } else { RESUME_MS })?;
         if !has_opened && may_fork {
             self.mark("the disks were trusted");
             self.world.trust_disks(&[]);
-            has_opened = self.await_opening(RESUME_MS);
+            has_opened = self.await_opening(RESUME_MS)?;
         } else if may_fork {
             self.mark("a rollback passed for a power cut");
         }
@@ -211,15 +211,24 @@ impl Story {
         has_opened.then_some(()).ok_or(format!("P4: the cluster has not opened: {shards:?}"))
     }
 
-    fn await_opening(&mut self, limit_ms: u64) -> bool {
-        let count = usize::from(self.shards);
-        self.world.run_until(limit_ms, |world| {
-            let shards = world.shard_ledgers();
-            let is_open = |it: &lanternpost_node::ShardLedger| {
+    /// The removed devices keep trying to sign in meanwhile.
+    fn await_opening(&mut self, limit_ms: u64) -> Checked<bool> {
+        let end_ms = self.world.now_ms() + limit_ms;
+        while self.world.now_ms() < end_ms {
+            let shards = self.world.shard_ledgers();
+            let is_open = |it: &ShardLedger| {
                 it.serves && it.stage != LedgerStage::Opening && it.outage.is_none()
             };
-            world.is_serving() && shards.len() == count && shards.values().all(is_open)
-        })
+            if self.world.is_serving()
+                && shards.len() == usize::from(self.shards)
+                && shards.values().all(is_open)
+            {
+                return Ok(true);
+            }
+            self.check_not_let_in()?;
+            self.world.run_for(20);
+        }
+        Ok(false)
     }
 
     fn restore(&mut self) -> Checked {
