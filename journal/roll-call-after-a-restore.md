@@ -12,7 +12,7 @@ But waiting is right in both cases. The rule is [S10](../crates/identity/README.
 | Who vouches for an account? | Each of the backup's members that is still one. For the shares, at least two. | One device: the thief's looks like any other. Two alone, which we had at first: [the second may have missed the removal](bug-0.4-quarantine-ends-too-early.md). Any two members: a thief could give back a lost link of its accomplice. |
 | What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
 | What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
-| Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |
+| Who vouches for a group? | Its admins | Most members, which we had [until there was a ledger](#closing-three-gaps). |
 | Which restores? | All but those from a follower that saw the cluster stop, and `trust-disk` | All: a follower's backup has every confirmed change. |
 | A replacement of the shares | It is refused until the account is vouched for | A provisional one. Two replacements void each other (J4), so the store would have to take a fact out of a journal, and a contact who had fetched it could never write to that account again. |
 
@@ -30,9 +30,8 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 
 ## What it leaves open
 
-- A removed device can change the account's settings, such as blocks. It can also remove groups' members, and it sees new groups' titles and members.
-- No one waits for a device whose own link was lost, although it may be the only one that knows of a removal.
-- A group goes on once most members have connected, although only sleepers know of a removal.
+- A removed device can change the account's settings, such as blocks. It also sees new groups' titles and members.
+- No one waits for a device whose own link was lost, until someone gives that link back.
 - The backup's only device is trusted, even if a lost recovery had removed it.
 - Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
 - An owner who has only leaked shares can't replace them in the three days.
@@ -41,6 +40,22 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 - A device of 0.4.0 checks in for its account's groups by signing in.
 - In the moment of `trust-disk`, a replica that has not heard of it can still answer a sign-in.
 - A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.
+
+## Closing three gaps
+
+With [a ledger](prepare-then-apply.md), a quarantine follows only the loss of that too. A wait then costs less than it did when every single backup caused one, so we went through the list again.
+
+| Gap | What we did | What it cost |
+|---|---|---|
+| A group went on once most members had connected. | It awaits every admin. | Eight stories of the simulator then stopped, each with an absent admin. Three had only two members, where no third can read, so such a group still goes on. The other five now outwait the quarantine. |
+| No one waited for a device whose link was lost. | It is awaited once its link is back. | One story stopped, in which an account's only device gave back the link of one that was off. Of two members, the returned one can have removed only the one that returned it, so this takes three. |
+| A device in quarantine removed groups' members. | It changes no group. | No story needed that. |
+
+The rest stay, and these were reasoned through and not built:
+
+- The backup's only device, and shares that were replaced, look exactly like an owner who has nothing else. Holding them means holding every account with one device for three days, with no way out.
+- Settings have to be given back, and the store can't tell those from new ones, since it reads neither.
+- Hiding new groups would take hiding key records and facts. A device must read both to give back what was lost, and a joining that was given back looks like a new one.
 
 ## What it costs
 

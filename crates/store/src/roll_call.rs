@@ -11,6 +11,7 @@ use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, End, Member, Outage, Quarantin
 use minicbor::{Decode, Encode};
 
 use crate::keys::Space;
+use crate::rules::Rules;
 use crate::{Outcome, ReadJob, Times};
 
 /// A device of 0.4.0 never checks in. It is taken to have done so this long after it has synced,
@@ -124,7 +125,7 @@ impl RollCall {
         self,
         chat: &ChatId,
         members: impl FnOnce(&Kv) -> Vec<Member>,
-        writer: AccountId,
+        (writer, rules): (AccountId, Rules),
         kv: &mut Kv,
     ) -> bool {
         let (key, era) = (Space::GroupRoll.of(chat), self.first_era);
@@ -140,7 +141,7 @@ impl RollCall {
                 || groups_check_in(&it.account, kv)
                     .is_some_and(|(its_era, ms)| its_era >= era && self.counts(ms))
         };
-        if are_enough(&members(kv), is_present) {
+        if are_enough(&members(kv), is_present, rules) {
             roll = GroupRoll { era, writers: Vec::new(), is_released: true };
         }
         if is_new_writer || roll.is_released {
@@ -174,8 +175,11 @@ pub(crate) fn withhold(job: ReadJob, from: End, quarantine: Option<Quarantine>) 
     })
 }
 
-/// The admins know of every removal. But one sleeper must stop no group, so most members do too.
-fn are_enough(members: &[Member], is_present: impl Fn(&Member) -> bool) -> bool {
+/// Only its author may know of a removal, so every admin must be present, unless there is no third member
+/// to read what it should not. Version 5 made do with most members.
+fn are_enough(members: &[Member], is_present: impl Fn(&Member) -> bool, rules: Rules) -> bool {
     let absent = Vec::from_iter(members.iter().filter(|it| !is_present(it)));
-    absent.len() <= 1 || absent.len() * 2 < members.len() || absent.iter().all(|it| !it.admin)
+    let are_few = absent.len() <= 1 || absent.len() * 2 < members.len();
+    absent.iter().all(|it| !it.admin)
+        || are_few && (members.len() <= 2 || !rules.awaits_all_who_may_know())
 }

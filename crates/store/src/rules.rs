@@ -55,6 +55,11 @@ impl Rules {
         self >= Self::V5
     }
 
+    /// Whether a quarantine awaits every admin of a group, and every device whose lost link is back.
+    pub fn awaits_all_who_may_know(self) -> bool {
+        self >= Self::V6
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

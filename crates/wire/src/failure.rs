@@ -118,7 +118,7 @@ pub enum Outage {
     AccountInQuarantine,
     /// So is the group.
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this group's members; new messages wait until its admins or most of its members have connected with all their devices, and for three days at most"
+        "the cluster has been restored, and may have lost the removal of one of this group's members; new messages wait until its admins have connected with all their devices, and for three days at most"
     )]
     #[n(66)]
     GroupInQuarantine,

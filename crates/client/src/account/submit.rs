@@ -4,7 +4,7 @@ use lanternpost_identity::{Change, FullFact, Invalid, Keyring};
 use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
-use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, synced_if_possible, try_call, unexpected};
 use super::give_back::after_resubmitting;
 use super::losses::whole_key;
 use super::own::Removals;
@@ -127,7 +127,12 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         let (held, is_same) = (journal.len() as u64, removal.out == journal.out_digest());
         if removal.is_confirmed() && is_same {
             env.own.removals = Removals::Confirmed;
-            return then(env, removal.backed_up.into());
+            let status = ChangeStatus::from(removal.backed_up);
+            // The rotation that has settled the account may be among the facts that are yet to come.
+            return match removal.facts > held {
+                true => synced_if_possible(move |env| then(env, status)),
+                false => then(env, status),
+            };
         }
         env.own.removals = Removals::Unconfirmed;
         if removal.unsettled || !is_same || removal.facts > held {

@@ -160,10 +160,11 @@ fn a_group_takes_no_message_until_its_admin_has_given_a_lost_removal_back() {
 }
 
 #[test]
-#[should_panic = "a removed member reads on"]
-fn limit_a_group_goes_on_without_the_only_member_who_knows_of_a_lost_removal() {
-    let (mut world, [_, bob, cyd, dee]) = lose_a_members_removal(5);
+fn a_group_waits_for_the_only_member_who_knows_of_a_lost_removal() {
+    let (mut world, [ada, bob, cyd, dee]) = lose_a_members_removal(5);
     [bob, cyd, dee].into_iter().for_each(|who| world.restart(who));
+    assert!(!is_saved(&mut world, bob, "club", "secret"));
+    connect_once(&mut world, ada);
     world.say(bob, "club", "secret");
     assert!(!has_read(&mut world, cyd, "secret"), "a removed member reads on");
 }
@@ -453,8 +454,7 @@ fn a_device_whose_link_was_lost_helps_to_end_a_quarantine_by_a_removal() {
 }
 
 #[test]
-#[should_panic = "this account is not in the conversation"]
-fn known_issue_a_device_whose_removal_was_lost_removes_a_groups_member_in_quarantine() {
+fn a_device_whose_removal_was_lost_removes_no_groups_member_in_quarantine() {
     let (mut world, [phone, stolen], _) = ada_with(19);
     let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
     let chat = world.create_group(stolen, "club", &["bob"]).into();
@@ -621,4 +621,22 @@ fn known_issue_one_device_of_two_ends_a_quarantine_by_removing_an_abandoned_link
     others.retain(|it| *it != crate::id(&mut world, phone));
     world.call(phone, Command::Remove(others)).unwrap();
     assert!(is_saved(&mut world, phone, "@bob", "after"), "her account waits");
+}
+
+#[test]
+fn a_device_whose_link_is_given_back_is_awaited_since_only_it_may_know_of_a_removal() {
+    let (mut world, [phone, stolen], _) = ada_with(28);
+    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
+    let (laptop, remove) = (world.link(&[phone]), removal(&mut world, stolen));
+    [phone, stolen, bob].into_iter().for_each(|who| world.stop(who));
+    assert_eq!(world.change(&[laptop], remove), ChangeStatus::Confirmed);
+    world.crash(laptop);
+    restore(&mut world, &backup);
+    [bob, stolen].into_iter().for_each(|who| world.restart(who));
+    connect_once(&mut world, phone);
+    world.say(bob, "@ada", "secret");
+    assert!(!has_read(&mut world, stolen, "secret"), "the removed device reads on");
+    connect_once(&mut world, laptop);
+    world.restart(phone);
+    assert!(has_read(&mut world, phone, "secret") && !has_read(&mut world, stolen, "secret"));
 }

@@ -5,7 +5,7 @@ use lanternpost_sim::Backup;
 use super::by_hand::{OldGroup, Pen, Tale, listed};
 use super::restores::{leave, members, reads, restore, wake};
 use super::*;
-use lanternpost_wire::limits::MAX_CREDENTIALS;
+use lanternpost_wire::limits::{MAX_CREDENTIALS, REMOVAL_WAIT_MS};
 
 /// Ada, the admin, leaves after a backup, and all see it. Eve is in no group.
 fn admin_leaves(seed: u64) -> (World, [Who; 4], ChatId, Backup) {
@@ -23,6 +23,9 @@ fn a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore
         let (mut world, [ada, bob, cyd, eve], chat, backup) = admin_leaves(1);
         let away = if is_successor_away { bob } else { cyd };
         restore(&mut world, &backup, &[ada, away]);
+        if is_successor_away {
+            outwait_absent_admins(&mut world);
+        }
         world.say(if is_successor_away { cyd } else { bob }, "club", "hello");
         wake(&mut world, away);
         world.chat(bob, add(chat, "eve"));
@@ -337,6 +340,12 @@ fn a_group_carries_on_although_a_rollback_has_lost_its_admins_second_leaving() {
     assert_the_group_carries_on(&mut world, bob);
 }
 
+/// A group is in quarantine for as long as an admin stays away, and for three days at most.
+fn outwait_absent_admins(world: &mut World) {
+    world.skip(REMOVAL_WAIT_MS);
+    world.run_for(5_000);
+}
+
 /// Eve signs up after a backup, joins the group, leaves it, and never connects again.
 fn newcomer_leaves(seed: u64) -> (World, [Who; 3], ChatId, Backup) {
     let (mut world, [ada, bob, cyd], chat) = club(seed);
@@ -368,6 +377,7 @@ fn the_leaving_of_a_lost_account_holds_back_no_later_removal() {
 fn those_who_saw_a_lost_account_leave_go_on_sending() {
     let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(41);
     restore(&mut world, &backup, &[ada]);
+    outwait_absent_admins(&mut world);
     wake(&mut world, bob);
     for (who, text) in [(cyd, "one"), (bob, "two")] {
         world.say(who, &chat.to_string(), text);
@@ -461,6 +471,7 @@ fn reads_on_behind(ages: impl FnOnce(&mut World, Who) -> Who) -> bool {
     world.chat(eve, remove(chat, "cyd"));
     world.sync(ada);
     restore(&mut world, &backup, &[first, eve]);
+    outwait_absent_admins(&mut world);
     wake(&mut world, bob);
     world.say(bob, &chat.to_string(), "secret");
     reads(&mut world, cyd, "secret")

@@ -14,7 +14,7 @@ use super::dispute::{Dispute, Scene};
 use super::{Accounts, Terms};
 use crate::keys::Space;
 use crate::rules::Rules;
-use crate::{IndexJump, Origin, Times};
+use crate::{Origin, Times, renewal};
 
 /// Devices, each with the device that has asked.
 #[derive(Clone, Default, PartialEq, Encode, Decode)]
@@ -111,7 +111,7 @@ impl Accounts {
 
     /// The account's barred members, once every shard that has its conversations knows of them.
     pub(crate) fn barred_everywhere(&mut self, id: &AccountId, kv: &Kv) -> Vec<DeviceId> {
-        if self.outbox.untold(id) > 0 || IndexJump::load(kv).is_in_doubt {
+        if self.outbox.untold(id) > 0 || renewal::may_lack_registrations(kv) {
             return Vec::new();
         }
         BarsInForce::load(id, kv).among(&self.members(id, kv)).into_keys().collect()

@@ -32,6 +32,9 @@ struct Row {
     /// Whether it was vouched for in an earlier roll call, whose quarantine this one continues.
     #[n(4)]
     was_vouched_for: bool,
+    /// The members whose links were lost, and are back. They are awaited too, but vouch for nothing.
+    #[n(5)]
+    returned: Option<Vec<DeviceId>>,
 }
 
 pub(super) struct Roll {
@@ -48,6 +51,7 @@ impl Roll {
             present: Vec::new(),
             has_used_shares: false,
             was_vouched_for: false,
+            returned: None,
         };
         let row = match stored.map(|row| Self { call, row }) {
             Some(it) if it.row.era == call.era => it.row,
@@ -74,10 +78,12 @@ impl Roll {
         counted().filter(|it| self.is_present(*it)).count() >= counted().count().min(2)
     }
 
-    /// Any witness that stays away may be the only one that knows of a lost change.
+    /// Any of these that stays away may be the only one that knows of a lost change.
     fn awaited(&self, journal: &Journal) -> impl Iterator<Item = DeviceId> {
-        let witnesses = self.row.witnesses.iter().copied();
-        witnesses.filter(|&it| journal.is_member(it) && !self.is_present(it))
+        // Of two members, the returned one could have removed only the other, which need not have returned it.
+        let returned = self.row.returned.iter().flatten().filter(|_| journal.members().len() > 2);
+        let all = self.row.witnesses.iter().chain(returned).copied();
+        all.filter(|&it| journal.is_member(it) && !self.is_present(it))
     }
 
     fn awaits_a_witness(&self, journal: &Journal) -> bool {
@@ -146,6 +152,15 @@ impl Roll {
         }
     }
 
+    /// Awaits the devices that lost facts have added to those `before`.
+    fn await_returned(&mut self, before: &[DeviceId], journal: &Journal) {
+        let joined =
+            Vec::from_iter(journal.members().into_iter().filter(|it| !before.contains(it)));
+        if !joined.is_empty() {
+            self.row.returned.get_or_insert_default().extend(joined);
+        }
+    }
+
     /// Facts have been admitted to `journal`, which `were_lost` or are new.
     pub fn note(mut self, journal: &Journal, were_lost: bool, by_shares: bool, kv: &mut Kv) {
         let Row { witnesses, has_used_shares, .. } = &mut self.row;
@@ -171,7 +186,8 @@ impl Accounts {
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let (_, journal) = self.load(id, kv)?;
-        let (roll, were_lost) = (Roll::load(call, journal, kv), terms.origin.has_receipts());
+        let members = journal.members();
+        let (mut roll, were_lost) = (Roll::load(call, journal, kv), terms.origin.has_receipts());
         let mut by_shares = false;
         for (fact, _) in facts.iter().filter(|it| !were_lost && !journal.contains(it.0.id())) {
             roll.check(fact, journal).map_err(|refusal| Denial::Fact(refusal.to_string()))?;
@@ -182,6 +198,9 @@ impl Accounts {
         let result = self.submit(id, facts, Some(terms), index, kv)?;
         let journal = self.journals.open(id, kv);
         if journal.len() > before {
+            if were_lost && call.quarantine.is_some() && terms.rules.awaits_all_who_may_know() {
+                roll.await_returned(&members, journal);
+            }
             roll.note(journal, were_lost, by_shares, kv);
         }
         Ok(result)

@@ -155,7 +155,12 @@ impl Chats {
         let ranked = |kv: &Kv| seated.map(|it| with_admins(&chat, it, kv)).unwrap_or_default();
         if let Some(call) = roll_call.filter(|it| adds && it.quarantine.is_some())
             && seated.is_none_or(|it| it.origin != Origin::Direct)
-            && !call.releases(&chat, ranked, who.account, kv)
+            && !call.releases(
+                &chat,
+                ranked,
+                (who.account, crate::rules::Rules::of(proposed.version)),
+                kv,
+            )
         {
             return Ok((Outcome::Quarantined(Outage::GroupInQuarantine), None));
         }

@@ -125,7 +125,7 @@ impl Shard {
     }
 
     /// An old group's first fact changes no one, and comes with a key that messages need. So it is saved at
-    /// once, and written before any fact that builds on it.
+    /// once, and written afterwards.
     fn import(
         &mut self,
         version: Version,
@@ -219,7 +219,11 @@ impl Shard {
         self.push_for_group(part, sequel, kv);
     }
 
-    fn push_for_group(&mut self, part: GroupPart, sequel: GroupSequel, kv: &mut Kv) -> u64 {
+    fn push_for_group(&mut self, mut part: GroupPart, sequel: GroupSequel, kv: &mut Kv) -> u64 {
+        // An opening may have dropped the record of an import, which was saved before it was written.
+        if let Some(import) = self.chats.only_fact(part.chat, kv).filter(is_import) {
+            part.facts.insert(0, import);
+        }
         let (chat, bars) = (part.chat, Default::default());
         let (part, sequel) = (Part::Group(part), Sequel::Group(sequel.into()));
         let subject = Bytes::copy_from_slice(&chat.0);

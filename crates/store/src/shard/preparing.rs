@@ -78,7 +78,40 @@ impl<'a> Subject<'a> {
                 Self::Group
             }
             Command::ReturnFacts { .. } => Self::Group,
-            _ => Self::Nothing,
+            // These write none of the rows that the ledger holds, but for noting that a bar has been told.
+            Command::Echo { .. }
+            | Command::Append { .. }
+            | Command::ChangeGroup { .. }
+            | Command::CancelAttempts { .. }
+            | Command::PutOffer { .. }
+            | Command::Register { .. }
+            | Command::SetDeviceSets { .. }
+            | Command::Told { .. }
+            | Command::Confirmed { .. }
+            | Command::ReserveOffer { .. }
+            | Command::BeginSenderSession { .. }
+            | Command::Charge { .. }
+            | Command::GroupRequest { .. }
+            | Command::SetStance { .. }
+            | Command::Consent { .. }
+            | Command::Reregister { .. }
+            | Command::IndexJump { .. }
+            | Command::Skip { .. }
+            | Command::Renew { .. }
+            | Command::Reconcile { .. }
+            | Command::Reconciled { .. }
+            | Command::StanceTurn { .. }
+            | Command::Assured { .. }
+            | Command::Tick { .. }
+            | Command::EndSenderSessions { .. }
+            | Command::HoldFacts { .. }
+            | Command::BeginRollCall { .. }
+            | Command::CheckIn { .. }
+            | Command::Connected { .. }
+            | Command::Wakeups { .. }
+            | Command::File { .. }
+            | Command::Ledger { .. }
+            | Command::Gate { .. } => Self::Nothing,
         }
     }
 }

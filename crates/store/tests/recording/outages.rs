@@ -9,7 +9,7 @@ use lanternpost_wire::{Answer, Body, Cast, Denial, Pending, Role, StaleReason};
 
 use crate::group_facts::{change, club, held, id, members, rekey, set_closed};
 use crate::people::{Person, group, saved, stale};
-use crate::steps::unwritten;
+use crate::steps::{closing, unwritten};
 use crate::world::{SHARDS, World};
 
 const DONE: lanternpost_store::Reply = Ok(Outcome::Answer(Answer::Done));
@@ -238,17 +238,13 @@ fn a_removal_is_not_confirmed_before_the_devices_prepared_facts_are_applied() {
 fn an_account_that_is_closed_while_it_is_being_added_keeps_no_seat() {
     let (mut w, [a, .., d]) = club(9);
     let w = &mut w;
-    let closure = lanternpost_store::Closure {
-        account: id(&d),
-        name: "d".into(),
-        at_ms: 1,
-        signature: Some(vec![1; 64].into()),
-        last_facts: Vec::new(),
-        repeated_ms: None,
-    };
     w.ledger.is_paused = true;
-    w.apply(Command::Close { shard: a.chat.shard(SHARDS), closures: vec![closure], era: 0 })
-        .unwrap();
+    w.apply(Command::Close {
+        shard: a.chat.shard(SHARDS),
+        closures: vec![closing(id(&d))],
+        era: 0,
+    })
+    .unwrap();
     let addition = w.group_change(&a, Add(vec![id(&d)]));
     w.apply(addition).unwrap();
     w.mend_ledger();

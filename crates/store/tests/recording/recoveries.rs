@@ -1,21 +1,23 @@
 //! Replay brings back all that was applied, to a shard that has any part of it.
 
 use lanternpost_group::Change::{Add, Remove};
+use lanternpost_group::{Fact, Group};
 use lanternpost_identity::Change;
 use lanternpost_store::ledger::LedgerStep;
-use lanternpost_store::{Claim, Command, Outcome, Query, Restriction, Times};
-use lanternpost_wire::{Answer, Ballot, Body, Cast, Denial, Role, StaleReason};
+use lanternpost_store::{Claim, Command, Outcome, Placed, Query, Restriction, Times};
+use lanternpost_wire::{Answer, Ballot, Body, Cast, Denial, Members, Role, StaleReason};
 
 use crate::group_facts::{change, club, held, id, key_for, members, post, set_closed};
-use crate::people::{Pen, Person, saved, stale};
+use crate::people::{Pen, Person, group, saved, stale};
+use crate::steps::closing;
 use crate::world::{SHARDS, World};
 
 /// Four people and their group, and then a change of each kind, up to the step `until`.
 fn story(w: &mut World, until: usize) -> ([Person; 4], Pen) {
     let mut people = [3, 1, 1, 1].map(|devices| Person::new(w, devices));
     let ids = people.each_ref().map(|it| it.id);
-    let root = lanternpost_group::Fact::create(ids[0], [3; 16]);
-    let (chat, mut all) = (root.chat(), lanternpost_group::Group::new(root.chat()));
+    let root = Fact::create(ids[0], [3; 16]);
+    let (chat, mut all) = (root.chat(), Group::new(root.chat()));
     ids.into_iter().for_each(|it| w.register(it, chat));
     let [mut own, mut stolen] = [0, 1].map(|device| people[0].pen(w, device, chat));
     all.extend([root.clone()]).unwrap();
@@ -165,4 +167,38 @@ fn a_new_claim_drops_what_was_prepared_and_lifts_its_bars() {
     assert_eq!((ann.role(w, 1), members(w, a).len()), (Ok(Role::Member), 3));
     assert!(w.readable(id(b), b.chat).contains(&said));
     saved(b.say(w));
+}
+
+#[test]
+fn a_fact_that_follows_an_import_is_replayed_although_an_opening_dropped_that_import() {
+    let live = &mut World::new(6);
+    let people = [(); 3].map(|()| Person::new(live, 1));
+    let [mut a, _, c] = group(live, people.each_ref());
+    let Body::Key(old) = a.open(live).unwrap().key.unwrap().entry.body.clone() else { panic!() };
+    let seated = Members::founded(old.origin, &id(&a), &old.added).unwrap();
+    let (import, mut all) = (Fact::import(&seated).unwrap(), Group::new(a.chat));
+    all.extend([import.clone()]).unwrap();
+    live.cut_ledger();
+    let record = key_for(live, &all, 2);
+    saved(post(live, &mut a, record, &[import], None));
+    live.recover(&live.ledger.clone());
+    saved(change(live, &mut a, Remove(vec![id(&c)])));
+
+    let w = &mut World::without_ledger(6);
+    w.recover(&live.ledger);
+    assert_eq!(held(w, &a).state(), held(live, &a).state());
+}
+
+#[test]
+fn a_closed_account_loses_its_seat_although_an_opening_dropped_the_fact_for_that() {
+    let (live, [a, b, ..]) = &mut club(7);
+    let shard = a.chat.shard(SHARDS);
+    live.ledger.is_paused = true;
+    live.apply(Command::Close { shard, closures: vec![closing(id(b))], era: 0 }).unwrap();
+    live.write_record(shard);
+    live.recover(&live.ledger.clone());
+    let w = &mut World::without_ledger(7);
+    w.recover(&live.ledger);
+    assert_eq!(members(live, a).len(), 2);
+    assert_eq!(held(w, a).state(), held(live, a).state());
 }

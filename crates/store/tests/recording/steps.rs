@@ -3,8 +3,8 @@
 use lanternpost_backup::Claim;
 use lanternpost_group::{Change as GroupChange, Fact};
 use lanternpost_identity::{AccountId, Change, DeviceId, FullFact};
-use lanternpost_store::ledger::{LedgerStep, OpeningDate, replay_steps};
-use lanternpost_store::{Command, NewFacts, Origin, Outcome, Reply, Times};
+use lanternpost_store::ledger::{GateStep, LedgerStep, OpeningDate, replay_steps};
+use lanternpost_store::{Closure, Command, NewFacts, Origin, Outcome, Reply, Times};
 use lanternpost_wire::{Barred, Body, Denial, Role};
 
 use crate::group_facts::{held, sign};
@@ -45,6 +45,9 @@ impl World {
                 self.apply(Command::Ledger { shard, step }).unwrap();
                 self.replica(shard).0.ledger().is_replaying
             } {}
+            let round = self.replica(shard).0.gate().round;
+            let step = GateStep::Serve { round, era: 0, has_shard: true, is_whole: true };
+            self.apply(Command::Gate { shard, step }).unwrap();
         }
         self.tell();
     }
@@ -90,4 +93,9 @@ pub fn device_sets(chat: lanternpost_wire::ChatId) -> lanternpost_store::Query {
         shard: lanternpost_store::Placed::shard(&chat, SHARDS),
         after: None,
     }
+}
+
+pub fn closing(account: AccountId) -> Closure {
+    let (name, signature) = ("someone".into(), Some(vec![1].into()));
+    Closure { account, name, at_ms: 1, signature, last_facts: Vec::new(), repeated_ms: None }
 }

@@ -24,13 +24,13 @@ enum Start {
     Journal(AccountId),
 }
 
-/// Whether an account in quarantine may not make this call. A leaving could give a group away for good.
+/// Whether an account in quarantine may not make this call. Its device may be one whose removal was lost.
 fn waits_out_quarantine(request: &Request) -> bool {
     *request == Request::CheckIn(CheckIn::Groups)
         || request
             .append()
             .is_some_and(|it| Quarantine::stops(&it.entry, it.is_quiet == Some(true)))
-        || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure() || matches!(it.change(), lanternpost_group::Change::Leave)))
+        || matches!(request, Request::ChangeGroup { facts, .. } if !facts.is_empty())
 }
 
 impl Gateway {

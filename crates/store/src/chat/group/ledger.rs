@@ -91,6 +91,12 @@ impl Chats {
         matches!(cut.body, Body::ChainEnd { last_fact: Some(_), .. }).then(|| Entry::clone(&cut))
     }
 
+    /// The group's first fact, if it has no other.
+    pub(crate) fn only_fact(&self, chat: ChatId, kv: &Kv) -> Option<Bytes> {
+        let is_alone = Summary::load(&chat, kv).end.count == 1;
+        is_alone.then(|| self.copy_facts(chat, 0, 0, kv).0.facts.pop()).flatten()
+    }
+
     /// About `bytes` of the group's facts after the first `done`. If more follow, how many are then done.
     pub(crate) fn copy_facts(
         &self,

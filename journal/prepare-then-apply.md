@@ -1,0 +1,58 @@
+# Preparing a change, and applying it once the ledger has it
+
+## The problem
+
+A change to an account took effect when Raft committed it, and only its reply waited for the backup. With the follower paused, a contact read a message under an epoch that nothing outside the nodes had. The ledger
+must be ahead of every fact, so the store has to hold a judged change where no query looks. Nineteen commands change accounts and names, and their rules are the most intricate that we have. Old logs must
+replay under them unchanged. The rules are [S11 and S12](../docs/accounts.md#the-ledger).
+
+## One mechanism for all commands
+
+| Option | Why not |
+|---|---|
+| Split each command into a judging half and an applying half. | Every rule would be written twice, and a new one could be forgotten. |
+| Record the command, and run it once it is written. | The verdict depends on rows that the ledger lacks, such as sender sessions and the time. A replay could then refuse what a device has seen, and every rule would be pinned for good. |
+| Apply at once, and have queries look through an undo log. | Every read would pay, and one that forgot would leak. |
+| **Rehearse the command, and keep the rows that it wrote.** | Chosen. |
+
+These were reasoned through, and only the last was built. `Kv::rehearse` runs the unchanged command and takes its writes back. Each `Space` must say whether the ledger holds it, or the store does not compile, and so
+must each command say whose rows it may write. What the ledger does not hold is derived when the rows are installed, by comparing the account before and after. Applying and replaying share that code.
+
+The store's tests run a second time with a ledger. Of the 45 that do, one failed at first: an admin's turn to go first was used up only in the rehearsal, and so went on holding others back.
+
+## A queue for each account, not a lock
+
+We first meant to hold an account's next change until the last was applied. A thief's link would then be in the way of its own removal, and the bar would need rules of its own, judged on a state that was about to
+change. Instead a change is judged on top of those that are prepared. The history of verdicts is then exactly that of a shard without a ledger, and a bar is no rule at all: a device is barred if it is a member in what
+queries see, and barred or out in what is prepared.
+
+Two cases remained, both because the owner can't see a prepared link.
+
+- The accomplice would read on after the owner was told "barred". So a change that bars a device also votes against those that it has let in unseen.
+- With three devices, a removal that voids a link is refused, and its author is to sign again on the new heads. It can't, so that removal counts as a vote.
+
+## Groups
+
+A group's facts can't be kept as rows, since their places in the log depend on messages that may be lost. The record holds only the facts. The entry is judged when it comes, and offered again when they are written.
+If it no longer fits, a marker brings them, as it does in a replay.
+
+An expulsion bars only once the ledger is found to be down, where a device's removal bars at once. A bar ends what the member may read, so each ordinary expulsion would otherwise hide the messages of its last 20 ms, which
+the log shows as sent to that member. No one is told "barred" before that.
+
+We found three faults by reading the recovery's code against ours. Each would have left a fact in a group that no record had, so that the next replay dropped all later facts as unconnected.
+
+- A closing made its group facts at once while a shard was closed. They now wait until it serves, and go through the ledger.
+- An opening dropped such facts if they were only prepared, and nothing made them again.
+- An old group's first fact is saved without waiting, since a message's key comes with it. An opening could drop its record, so the next fact carries it again.
+
+## Copying
+
+A shard copies its earlier rows by adding a page to each record as that is fixed. All earlier records are applied then, so no snapshot is needed: of a row's change and its copy, the later has the later value. An
+account may be spread over many records, so a replay only puts rows in place, and derives the rest at its end. That also makes it harmless to replay what a shard has.
+
+## What it costs
+
+A change takes one more commit, and one record is written at a time for each shard, so a burst shares a PUT. A message reads nothing more.
+
+A rehearsal edits the open journal, which is then read again, twice for each change. For a journal of 10,000 facts, applying a full batch took 36 ms and refusing one 26 ms, against 12 ms for that refusal without a
+ledger. Those are single runs of `time_of_facts_behind_a_long_journal` in a test build on a busy machine. A thief could already cost a shard as much with facts that are dated back, so we kept no second copy of the journal.
