@@ -5,7 +5,7 @@ use lanternpost_crypto::{Hash, KemSecret, Secret, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_wire::{
     Append, Audience, Body, Call, ChatId, Entry, Hint, KeyRecord, MessageId, Origin, Request,
-    RosterEntry, Target, encode, to_bytes,
+    RosterEntry, Target, encode_as, to_bytes,
 };
 use rand::SeedableRng;
 use serde_json::{Value, json};
@@ -114,7 +114,8 @@ fn vectors(version: u8) -> Value {
         "ratchet_key": hex(at.key(&key).as_bytes()),
         "ciphertext": hex(ciphertext),
         "message_entry": signed(&second),
-        "append_frame": hex(encode(&Call::new(7, Request::Append(append)))),
+        // The vectors are never made anew, so the frame keeps the version that they were published with.
+        "append_frame": hex(encode_as(5, &Call::new(7, Request::Append(append)))),
     })
 }
 

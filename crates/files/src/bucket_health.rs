@@ -10,21 +10,6 @@ use crate::{Bucket, FileService, PieceName};
 
 const PROBE_EVERY_MS: u64 = 3_000;
 
-/// How the bucket fails, as far as this node has seen.
-#[derive(Default)]
-pub(crate) struct BucketHealth {
-    /// How the last probes failed, if two in a row did. A busy store refuses one now and then.
-    unreached: Option<String>,
-    /// The size of a piece that it has refused, and how. A store may take small objects and no others.
-    refused: Option<(usize, String)>,
-}
-
-impl BucketHealth {
-    pub fn error(&self) -> Option<String> {
-        self.unreached.clone().or_else(|| Some(self.refused.as_ref()?.1.clone()))
-    }
-}
-
 /// The name of an object that no bucket has.
 pub(crate) fn absent_piece() -> PieceName {
     PieceName { shard: 0, upload: 0, hash: Piece::of(b"").hash }

@@ -10,7 +10,6 @@ use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
-use crate::bucket_health::BucketHealth;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
@@ -105,6 +104,21 @@ pub(crate) struct Home {
     pub wanted: BTreeMap<PieceName, u64>,
     /// Pieces that no node can give.
     pub lost: BTreeMap<PieceName, Loss>,
+}
+
+/// How the bucket fails, as far as this node has seen.
+#[derive(Default)]
+pub(crate) struct BucketHealth {
+    /// How the last probes failed, if two in a row did. A busy store refuses one now and then.
+    pub unreached: Option<String>,
+    /// The size of a piece that it has refused, and how. A store may take small objects and no others.
+    pub refused: Option<(usize, String)>,
+}
+
+impl BucketHealth {
+    pub fn error(&self) -> Option<String> {
+        self.unreached.clone().or_else(|| Some(self.refused.as_ref()?.1.clone()))
+    }
 }
 
 /// Why no node can give a piece.
