@@ -61,6 +61,8 @@ pub struct Conversation {
     pub holds: Holds,
     /// What the user was last told is held back.
     pub reported: Vec<Held>,
+    /// Where the log ended when that was last found to be so.
+    reported_to: u64,
     check: Check,
 
     /// Present only while there is something to send.
@@ -102,6 +104,7 @@ impl Conversation {
             fetch: Fetch::default(),
             holds: Holds::default(),
             reported: Vec::new(),
+            reported_to: 0,
             check: Check::default(),
             outbox: None,
             additions: Additions::default(),
@@ -205,7 +208,22 @@ impl Conversation {
             self.members.roster.close(closed);
         }
         self.members.warn(cx, &mut self.alarm);
-        let held = self.holds.report(cx, self.chat, &mut self.alarm);
+        self.report_held(cx);
+    }
+
+    /// An empty report says that all which was held has been shown. So it waits for the messages
+    /// behind the one that was reported, which may each have a wait of their own, and for a rewind.
+    fn report_held(&mut self, cx: &mut Ctx) {
+        let (held, to) = (self.holds.report(cx, self.chat, &mut self.alarm), self.reported_to);
+        if !held.is_empty() {
+            self.reported_to = self.log.head;
+        } else if self.reported.is_empty()
+            || self.holds.hide_something_up_to(to)
+            || !self.log.checkpoints.are_sure()
+            || !self.log.has_read(to.min(self.log.head))
+        {
+            return;
+        }
         if held != self.reported {
             self.reported.clone_from(&held);
             cx.emit(Event::Chat(ChatEvent::Held { chat: self.chat, held }));

@@ -16,7 +16,7 @@ use crate::driver::{Crowd, device_options};
 use crate::nodes::Local;
 use crate::record::{Arrival, Send};
 use crate::schedule::{Add, ChatKind, Remove, Schedule, Start};
-use crate::{ChatNo, DeviceNo, MessageNo, Micros};
+use crate::{ChatNo, DeviceNo, MessageNo, Micros, SECOND_US};
 
 // The devices of user 0.
 const REMOVER: DeviceNo = 0;
@@ -27,6 +27,8 @@ const LAPTOP: DeviceNo = 4;
 const FRIENDS: u32 = 20;
 const IN_FLIGHT: usize = 5_000;
 const AFTERWARDS: usize = 1_000;
+/// How long after the last send every device must have caught up, the distant ones too (P4).
+const CATCH_UP_US: Micros = 30 * SECOND_US;
 
 pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     let mut schedule = Schedule::default();
@@ -123,6 +125,8 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
         !before.is_empty() && opened_of(&before) == before.len(),
     );
     found.check("the thief opens nothing sent after the removal", opened_of(&after) == 0);
+    found.check("every device catches up within 30 s", record.run.drain_us <= CATCH_UP_US);
+    found.time("caught_up_ms", record.run.drain_us);
     found.count("messages_before", before.len());
     found.count("messages_in_flight", in_flight.len());
     found.count("messages_after", after.len());

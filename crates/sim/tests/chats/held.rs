@@ -288,3 +288,35 @@ fn a_message_that_waits_is_reported_however_often_the_device_reconnects() {
     world.run_for(1_000);
     assert_eq!(held(&mut world, bob), [(HeldFor::EarlierMessage, "ada".into())]);
 }
+
+/// A `watch` says `ready` once its sync has ended, and the list is all that qualifies that.
+#[test]
+fn a_conversation_is_released_only_once_all_that_it_held_has_been_shown() {
+    let (mut world, [ada, bob], _) = club(42);
+    let phone = world.link(&[ada]);
+    let direct = world.say(ada, "@bob", "hello").chat;
+    world.sync(bob);
+    world.crash(bob);
+    world.change(&[phone], Command::Rotate);
+    for (chat, text) in [("club", "one"), ("@bob", "two"), ("club", "three")] {
+        world.say(phone, chat, text);
+    }
+    let remove = remove_without_cuts(&mut world, ada, phone);
+    world.run_for(1_000);
+    withhold(&mut world, bob, move |it| {
+        it.entry.chat == direct || matches!(it.entry.body, Body::ChainEnd { .. })
+    });
+    world.restart(bob);
+    assert!(world.run_until(5_000, |world| reports(world, bob, 0).last() == Some(&"holding")));
+
+    withhold(&mut world, bob, move |it| it.entry.chat == direct);
+    world.disconnect(ada);
+    world.start(ada, remove);
+    assert!(world.run_until(30_000, |world| world.shown(bob).len() > 1));
+    assert_eq!(world.shown(bob), ["hello", "one"]);
+    assert_ne!(held(&mut world, bob), [], "\"three\" still waits");
+
+    world.release();
+    world.sync(bob);
+    assert_eq!((world.shown(bob).len(), held(&mut world, bob)), (4, vec![]));
+}

@@ -459,7 +459,12 @@ impl Holds {
 
     /// Whether a message or a change of members may be among what waits.
     pub fn hide_something(&self) -> bool {
-        self.all.values().any(|hold| hold.hides_something)
+        self.hide_something_up_to(u64::MAX)
+    }
+
+    /// The same for what has waited since `seq` or earlier.
+    pub fn hide_something_up_to(&self, seq: u64) -> bool {
+        self.all.values().any(|hold| hold.hides_something && hold.seq <= seq)
     }
 
     /// Whether waiting longer is no use for now, and all that waits has been reported.
