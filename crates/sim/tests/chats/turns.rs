@@ -96,6 +96,27 @@ fn a_backlog_does_not_wait_at_all_for_a_gap_in_this_conversation_or_another() {
 }
 
 #[test]
+fn a_backlog_waits_for_no_call_about_a_message_that_reading_did_not_bring() {
+    let mut withheld = None;
+    let (mut world, dee, _) =
+        names_in_turn(6, |world, bob| withheld = Some(world.say(bob, "@dee", "withheld").id));
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read))) if who == dee && read.from == End::Newest => {
+            Verdict::Hold
+        }
+        frame => {
+            fetched(frame)
+                .into_iter()
+                .for_each(|all| all.retain(|it| Some(it.entry.id) != withheld));
+            Verdict::Pass
+        }
+    });
+    world.restart(dee);
+    world.run_for(200);
+    assert_eq!(world.shown(dee), ["ada", "cyd"]);
+}
+
+#[test]
 fn a_pushed_message_waits_for_no_other_sender() {
     let (mut world, [_, bob, cyd, dee], _) = club(5);
     let slow = world.keys(bob).0;

@@ -67,5 +67,6 @@ pub struct Other<'a> {
     pub log: &'a Log,
     pub roster: &'a Roster,
     pub chains: &'a mut Chains,
+    pub fetch: &'a Fetch,
     pub holds: &'a Holds,
 }

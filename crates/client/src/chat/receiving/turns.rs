@@ -59,25 +59,23 @@ impl Receiver<'_> {
             Wait::ChainEnd { by_proof, .. } => {
                 !self.log.is_read(Lane::Live) || by_proof && answers == 0
             }
-            Wait::Hint { device, target } => self.is_target_coming(cx, device, target, answers),
+            Wait::Hint { device, target } => self.is_target_coming(cx, device, target),
             _ => false,
         };
         let stalled_ms = since_ms.max(self.shared.progress_ms) + cx.session.patience_ms(STALL_MS);
         is_expected && !self.alarm.is_due(cx, stalled_ms.min(began_ms + LONGEST_TURN_MS))
     }
 
-    fn is_target_coming(
-        &mut self,
-        cx: &Ctx,
-        device: DeviceId,
-        target: Target,
-        answers: u32,
-    ) -> bool {
+    fn is_target_coming(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
         let other = self.others.look_at(cx, target.chat);
         match other.holds.get(Waiter::Chain(ChainId::live(target.chat, device))) {
             Some(hold) if hold.seq <= target.seq => hold.keeps_turn(),
             _ if other.log.head < target.seq => self.shared.listing.is_awaited(),
-            _ => answers == 0,
+            // Once it has been accepted, the hint is about to be looked at again.
+            _ if other.log.has_read(target.seq) => {
+                other.chains.has_accepted(&cx.db, device, target)
+            }
+            _ => !other.fetch.is_failing(),
         }
     }
 }

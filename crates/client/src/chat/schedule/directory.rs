@@ -75,8 +75,8 @@ impl Directory {
 
 impl Others for Directory {
     fn look_at(&mut self, cx: &Ctx, chat: ChatId) -> Other<'_> {
-        let Conversation { log, members, chains, holds, .. } = self.get(&cx.db, chat);
-        Other { log, roster: &members.roster, chains, holds }
+        let Conversation { log, members, chains, fetch, holds, .. } = self.get(&cx.db, chat);
+        Other { log, roster: &members.roster, chains, fetch, holds }
     }
 
     fn are_reading(&self) -> bool {
