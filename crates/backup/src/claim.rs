@@ -44,6 +44,11 @@ impl Claim {
         Self { era_rank, start: last.map_or(0, |it| it.start.saturating_add(1)).max(now_ms), nonce }
     }
 
+    /// The highest in the answer to [`crate::Chain::list_claims`].
+    pub fn highest(reply: &crate::Reply) -> Option<Self> {
+        reply.names()?.filter_map(Self::parse).max()
+    }
+
     /// The era in which it was made.
     pub fn era(self) -> u64 {
         self.era_rank.rotate_left(ERA_SHIFT)

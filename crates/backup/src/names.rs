@@ -35,7 +35,7 @@ impl Chain {
     }
 
     /// Those whose count is at least that of `from`.
-    pub(crate) fn list_claims(self, from: Option<Claim>) -> Op {
+    pub fn list_claims(self, from: Option<Claim>) -> Op {
         let after = from.map(Claim::count_name).unwrap_or_default();
         Op::List { folder: self.folder("claims"), after }
     }
@@ -76,6 +76,12 @@ pub(crate) fn check(name: &str, object: Option<Bytes>) -> Result<Bytes, Halt> {
     let object = object.ok_or(Halt::Damaged)?;
     let (hash, content) = object.split_first_chunk().ok_or(Halt::Damaged)?;
     (checksum(name, content) == Hash(*hash)).then(|| object.slice_ref(content)).ok_or(Halt::Damaged)
+}
+
+/// Whether a stored object is as it was written. Claims and marks have no content to check.
+pub fn is_sound(name: &str, object: Bytes) -> bool {
+    let has_hash = matches!(name.split('/').nth(2), Some("bases" | "records"));
+    !has_hash || check(name, Some(object)).is_ok()
 }
 
 /// Something that is said of a whole ledger, and never taken back.

@@ -42,6 +42,36 @@ pub enum Order {
     FilesBehind(bool),
     /// No longer wait for this follower after a reboot.
     RetireBackup(BackupFolder),
+    /// From version 6.
+    Ledger(LedgerOrder),
+    /// After the reply, the connection is a [link](crate::ledger::link). From version 6.
+    HoldLedger(Holder),
+}
+
+/// An operator's word on the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LedgerOrder {
+    /// Keep this, once it has been seen to work.
+    Grant(crate::ledger::Access),
+    /// The ledger is to be at this [place](crate::ledger::Place::text). One node is told.
+    Name(String),
+    /// The same, for the folder of the follower that runs at this path.
+    NameFollower(String),
+    /// Take this unless there is a later word. It is durable when answered.
+    Learn(lanternpost_backup::Choice),
+}
+
+/// A follower, which offers to keep the ledger in its folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    /// Where the backup is.
+    pub path: String,
+    /// The backup's number, as in [`BackupFolder`].
+    pub folder: u64,
+    /// As in [`Place::Follower`](crate::ledger::Place::Follower).
+    pub identity: u64,
+    /// The era in which the backup's cluster was founded.
+    pub era: u64,
 }
 
 /// What a node answers.
@@ -97,6 +127,12 @@ pub struct Report {
     /// The followers that it would wait for after a reboot, each with whether it has spoken lately.
     #[serde(default)]
     pub followers: Vec<(BackupFolder, bool)>,
+    /// The ledger, and how the shards that it leads stand with that.
+    #[serde(default)]
+    pub ledger: lanternpost_node::LedgerStatus,
+    /// The identities of the folders whose followers are connected, to keep a ledger.
+    #[serde(default)]
+    pub ledger_holders: Vec<u64>,
     /// How its files' pieces stand.
     #[serde(default)]
     pub files: lanternpost_files::FileStatus,

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use rustix::fs::{Mode, OFlags, openat, renameat};
@@ -81,6 +82,13 @@ fn put(path: &Path, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Res
 
 fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Tells a folder from its copies. It outlasts a move within its file system, and a reboot.
+pub fn identity(dir: &Path) -> Result<u64> {
+    let found = dir.metadata().with_context(|| format!("can't read {}", dir.display()))?;
+    let made = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(u64::from(made.unwrap_or_default().subsec_nanos()) << 20 ^ found.ino())
 }
 
 /// Removes all that a folder holds.

@@ -52,6 +52,22 @@ impl AccessKey {
 }
 
 impl Access {
+    /// The bucket at `url`, which is the store's URL and then the bucket's name.
+    pub fn at(url: &str, region: &str, key: AccessKey) -> Result<Self> {
+        let parts = url.trim().trim_end_matches('/').rsplit_once('/');
+        let (endpoint, bucket) = parts
+            .filter(|(endpoint, _)| endpoint.contains("://") && !endpoint.contains(['@', '#', '?']))
+            .context("write a bucket as https://HOST/BUCKET")?;
+        let access =
+            Self { endpoint: endpoint.into(), region: region.into(), bucket: bucket.into(), key };
+        access.client().map(|_| access)
+    }
+
+    /// The inverse of [`Access::at`].
+    pub fn url(&self) -> String {
+        format!("{}/{}", self.endpoint, self.bucket)
+    }
+
     /// Makes no request.
     pub(crate) fn client(&self) -> Result<AmazonS3> {
         let url = reqwest::Url::parse(self.endpoint.trim()).ok();

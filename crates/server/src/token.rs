@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use lanternpost_backup::{Choice, Sealed};
 use lanternpost_crypto::Hash;
 use lanternpost_replica::NodeInfo;
 use lanternpost_store::Closure;
@@ -15,6 +16,7 @@ use lanternpost_wire::cbor;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
+use crate::ledger::{Access, note};
 use crate::pki::Credentials;
 use crate::settings::{self, Plan, Settings};
 
@@ -41,6 +43,20 @@ pub struct Token {
     pub invitation_key: InvitationKey,
     /// Set if it is to be filled from a backup.
     pub restore: Option<Restore>,
+    /// What it needs for the cluster's ledger.
+    #[serde(skip)]
+    pub ledger: TokenLedger,
+}
+
+/// A token's part on the ledger. Unless it is empty, it ends the token.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct TokenLedger {
+    /// The ledger that the node is to use.
+    pub choice: Option<Choice>,
+    /// The way to it, unless a follower keeps it.
+    pub access: Option<Access>,
+    /// What a restore has sealed, for the node to replay, and the place of that ledger.
+    pub sealed: Option<(Sealed, String)>,
 }
 
 /// What the founders of a restored cluster start from.
@@ -50,7 +66,7 @@ pub struct Restore {
     pub backup: String,
     /// The era that the restored cluster begins.
     pub era: u64,
-    /// The accounts that the operator has closed and opened. If there are any, they end the token.
+    /// The accounts that the operator has closed and opened. If there are any, they follow the token's other fields.
     #[serde(skip)]
     pub closures: Vec<Closure>,
 }
@@ -92,6 +108,8 @@ impl Token {
             .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
         self.credentials.save(dir)?;
         self.invitation_key.save(dir)?;
+        self.ledger.access.iter().try_for_each(|access| access.save(dir))?;
+        self.ledger.choice.iter().try_for_each(|word| note::write(dir, word))?;
         settings.save(dir)
     }
 }
@@ -104,9 +122,12 @@ fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = lanternpost_wire::to_bytes(self);
-        if let Some(restore) = self.restore.as_ref().filter(|it| !it.closures.is_empty()) {
-            bytes.extend(cbor::to_vec(&restore.closures));
+        let closures = self.restore.as_ref().map_or(&[][..], |it| &it.closures);
+        let ledger = (self.ledger != TokenLedger::default()).then_some(&self.ledger);
+        if !closures.is_empty() || ledger.is_some() {
+            cbor::append(&mut bytes, closures);
         }
+        bytes.extend(ledger.iter().flat_map(lanternpost_wire::to_bytes));
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -128,8 +149,13 @@ impl FromStr for Token {
         let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;
         ensure!(check(body) == *sum, DAMAGED);
         let (mut token, rest) = postcard::take_from_bytes::<Self>(body).context(DAMAGED)?;
-        if let Some(restore) = token.restore.as_mut().filter(|_| !rest.is_empty()) {
-            restore.closures = cbor::from_slice(rest).context(DAMAGED)?;
+        if !rest.is_empty() {
+            let mut decoder = minicbor::Decoder::new(rest);
+            let closures = decoder.decode().context(DAMAGED)?;
+            token.restore = token.restore.map(|restore| Restore { closures, ..restore });
+            if let rest @ [_, ..] = &rest[decoder.position()..] {
+                token.ledger = postcard::from_bytes(rest).context(DAMAGED)?;
+            }
         }
         Ok(token)
     }

@@ -5,17 +5,24 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use lanternpost_backup::{Op, Reply};
+use lanternpost_node::LedgerResult;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
+use tokio::time::timeout;
 
-use crate::s3::{self, Access};
+use crate::s3;
 
-/// One ledger's objects. Names are paths with `/` between their parts.
+/// How long a store may be silent. A long listing takes any time, while names keep coming.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The objects of a cluster's ledgers.
 pub struct Store {
     objects: Box<dyn ObjectStore>,
     /// The folder as it was opened, unless it is a bucket.
@@ -26,41 +33,57 @@ impl Store {
     /// Opens a folder that exists. A write is on its disk before it is answered.
     pub fn in_folder(dir: &Path) -> Result<Self> {
         let folder = File::open(dir).with_context(|| format!("can't use {}", dir.display()))?;
-        // A writer that was killed may have left a name that can be read, and is not yet durable.
-        rustix::fs::syncfs(&folder).with_context(|| format!("can't use {}", dir.display()))?;
         let objects = Box::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true));
         Ok(Self { objects, folder: Some((dir.into(), folder)) })
     }
 
-    /// The ledger with this `number`, of the cluster with this key. It makes no request.
-    pub fn in_bucket(access: &Access, cluster_key: &[u8], number: u64) -> Result<Self> {
-        let prefix = format!("{}/ledger-{number:016x}", s3::cluster_prefix(cluster_key));
+    /// The part of a bucket that is for the cluster with this key. It makes no request.
+    pub fn in_bucket(access: &s3::Access, cluster_key: &[u8]) -> Result<Self> {
+        let prefix = format!("{}/ledger", s3::cluster_prefix(cluster_key));
         Ok(Self { objects: Box::new(PrefixStore::new(access.client()?, prefix)), folder: None })
     }
 
-    /// Stores an object, in place of any of that name.
-    pub async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.check_in_place()?;
-        self.objects.put(&name.into(), bytes.into()).await.map_err(io::Error::other)?;
-        self.check_in_place()
-    }
-
-    /// `None` only if the store says that it has no such object.
-    pub async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let read = async { self.objects.get(&name.into()).await?.bytes().await };
-        let found = match read.await {
-            Err(Error::NotFound { .. }) if self.folder.is_some() => None,
-            result => s3::unless_absent(result)?,
+    /// Carries an operation out. It needs a runtime.
+    pub async fn run(&self, op: Op) -> LedgerResult {
+        let attempt = async {
+            self.check_in_place()?;
+            let reply = match op {
+                Op::Put { name, bytes } => timeout(PATIENCE, self.put(&name, bytes)).await??,
+                Op::Get { name } => timeout(PATIENCE, self.get(&name)).await??,
+                Op::List { folder, after } => self.list(&folder, &after).await?,
+            };
+            self.check_in_place().map(|()| reply)
         };
-        self.check_in_place().map(|()| found)
+        attempt.await.map_err(|error| cause(&error))
     }
 
-    /// The names under `prefix`, which is made of whole parts, in order.
-    pub async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        let listing = self.objects.list(Some(&prefix.into())).map_ok(|it| it.location.into());
-        let mut names: Vec<String> = listing.try_collect().await.map_err(io::Error::other)?;
-        names.sort();
-        self.check_in_place().map(|()| names)
+    async fn put(&self, name: &str, bytes: Bytes) -> io::Result<Reply> {
+        let stored = self.objects.put(&name.into(), bytes.into()).await;
+        stored.map(|_| Reply::Stored).map_err(io::Error::other)
+    }
+
+    /// An object is missing only if the store says so.
+    async fn get(&self, name: &str) -> io::Result<Reply> {
+        let read = async { self.objects.get(&name.into()).await?.bytes().await };
+        match read.await {
+            Err(Error::NotFound { .. }) if self.folder.is_some() => Ok(Reply::Object(None)),
+            result => s3::unless_absent(result).map(Reply::Object),
+        }
+    }
+
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Reply> {
+        let (prefix, offset) = (folder.into(), format!("{folder}{after}").into());
+        let mut listing = match after {
+            "" => self.objects.list(Some(&prefix)),
+            _ => self.objects.list_with_offset(Some(&prefix), &offset),
+        };
+        let mut names = Vec::new();
+        while let Some(object) =
+            timeout(PATIENCE, listing.try_next()).await?.map_err(io::Error::other)?
+        {
+            names.extend(object.location.as_ref().strip_prefix(folder).map(String::from));
+        }
+        Ok(Reply::Names(names))
     }
 
     /// A folder that has gone would otherwise seem empty, and the next write would make it anew.
@@ -74,8 +97,23 @@ impl Store {
     }
 }
 
+/// The library's own text names one object, and so differs for each shard.
+fn cause(error: &io::Error) -> String {
+    let mut cause: &dyn std::error::Error = error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    let text = cause.to_string();
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+    code.map_or(text.chars().take(200).collect(), |(code, _)| {
+        format!("the store answers {code:.60}")
+    })
+}
+
 #[cfg(test)]
 mod tests {
+    use lanternpost_backup::Mark;
+
     use super::*;
 
     #[tokio::test]
@@ -84,11 +122,12 @@ mod tests {
         let dir = top.path().join("ledger");
         std::fs::create_dir(&dir).unwrap();
         let store = Store::in_folder(&dir).unwrap();
-        store.put("0/claims/1", Bytes::new()).await.unwrap();
+        store.run(Mark::Begun.put(1)).await.unwrap();
         std::fs::rename(&dir, top.path().join("moved")).unwrap();
-        assert!(store.list("0/claims").await.is_err() && store.get("0/claims/1").await.is_err());
-        assert!(store.put("0/claims/2", Bytes::new()).await.is_err() && !dir.exists());
+        for op in [Mark::list(), Op::Get { name: "any".into() }, Mark::Begun.put(2)] {
+            assert!(store.run(op).await.unwrap_err().ends_with("moved or deleted"));
+        }
         std::fs::create_dir(&dir).unwrap();
-        assert!(store.list("0/claims").await.is_err());
+        assert!(store.run(Mark::list()).await.is_err());
     }
 }

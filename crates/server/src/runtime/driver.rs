@@ -246,7 +246,8 @@ impl Driver {
                     self.changes.remove(&token).map(|answer| answer.send(result));
                 }
                 Output::Wakeup(job) => super::wakeups::post(&self.shared, job),
-                Output::Ledger(_) | Output::NoteLedger(_) => unreachable!("nothing names a ledger"),
+                Output::Ledger(request) => super::ledger::send(&self.shared, *request),
+                Output::NoteLedger(word) => self.shared.ledger.note(word),
                 Output::Fatal(error) => {
                     bail!("stopping, since {error} ({})", self.shared.settings.data.display())
                 }

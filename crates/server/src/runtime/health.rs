@@ -169,6 +169,8 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup: visit(shared, |node| node.backup_lag()).await?,
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
+        ledger: visit(shared, Node::ledger_status).await?,
+        ledger_holders: shared.ledger.holders(),
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
         backups_skip_bucket: !shared.settings.files.are_backed_up(),
@@ -195,7 +197,9 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
         let shards = map.placement.len();
         let leaderless =
             (0..shards).filter(|&shard| node.host().leader(shard as u16).is_none()).count();
-        match map.nodes.get(&me).map(|member| member.state) {
+        let state = map.nodes.get(&me).map(|member| member.state);
+        let led = node.ledger_status().shards;
+        match state {
             None | Some(NodeState::Reserved) => Some("it has not joined the cluster yet".into()),
             Some(NodeState::Removed) => Some("it has been removed from the cluster".into()),
             _ if node.host().is_disk_hung() => {
@@ -203,6 +207,9 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
             }
             _ if node.host().is_lagging() => {
                 Some("it is too busy for its replicas to keep up; give it more CPU".into())
+            }
+            _ if 2 * led.values().filter(|it| !it.serves).count() > led.len() => {
+                Some("its shards wait for the ledger; see `cluster status`".into())
             }
             _ => (2 * leaderless >= shards)
                 .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use lanternpost_node::{LedgerStage, ShardLedger};
 use lanternpost_replica::{Cause, Liveness, Role};
 pub(super) use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use prometheus_client::encoding::prometheus_text::encode;
@@ -55,6 +56,9 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
     let peers = |liveness| status.peers.iter().filter(|peer| peer.1 == liveness).count() as u64;
     let is_slow = |cause| status.slow.iter().any(|it| it.node == status.node && it.cause == cause);
+    let of_ledger = |counts: fn(&ShardLedger) -> bool| {
+        report.ledger.shards.values().filter(|it| counts(it)).count() as u64
+    };
     #[rustfmt::skip]
     let figures = [
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
@@ -121,6 +125,10 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("backup_slowest_seconds", "The age of the last whole cut of the slowest follower that runs.", slowest_follower_ms / 1000),
         ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
         ("backup_files_behind", "Whether a follower lacks files that it should have by now.", report.backup_lacks_files.into()),
+        ("ledger_named", "Whether the cluster has a ledger.", report.ledger.choice.iter().any(|it| !it.is_retired).into()),
+        ("ledger_incomplete_shards", "Shards led here whose changes are not all in a ledger.", of_ledger(|it| it.stage != LedgerStage::Whole)),
+        ("ledger_down_shards", "Shards led here that can't use the ledger, and so take no changes.", of_ledger(|it| it.outage.is_some() || matches!(it.stage, LedgerStage::Halted(_)))),
+        ("ledger_waiting_shards", "Shards led here that take no messages until they have opened the ledger.", of_ledger(|it| !it.serves)),
         ("peak_memory_bytes", "The most resident memory so far.", report.peak_memory_bytes),
     ];
     let mut registry = Registry::default();

@@ -2,7 +2,7 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | front | Accepting, dialling and handshakes; operators, metrics and health checks |
+//! | front | Accepting, dialling and handshakes; operators, the ledger, metrics and health checks |
 //! | hub | The [`Node`](lanternpost_node::Node), the links to its peers, and every core while it has the time |
 //! | core | Some [`Core`](lanternpost_node::Core)s, with their devices' sockets and signature checks |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
@@ -28,6 +28,7 @@ mod headroom;
 mod health;
 mod http;
 mod input;
+mod ledger;
 mod link;
 mod links;
 mod listen;
@@ -122,6 +123,7 @@ struct Shared {
     wire: bad_link::Wire,
     counters: Counters,
     wakeups: wakeups::Wakeups,
+    ledger: ledger::Routes,
 }
 
 /// Runs the node in `dir` until it is told to stop.
@@ -170,7 +172,8 @@ fn serve(dir: &Path) -> Result<()> {
         0 => cpus.min(settings.limits.memory_share(BYTES_PER_CORE)).clamp(1, MOST_CORES),
         chosen => chosen.min(devices::MAX_CORES),
     };
-    let (node, cores) = open::node(dir, &settings, cores)?;
+    let (mut node, cores) = open::node(dir, &settings, cores)?;
+    let ledger = ledger::Routes::open(dir, &mut node)?;
 
     let (hub, hub_poll) = Mailbox::new()?;
     let (crew, polls) = crew::Crew::new(cores.len())?;
@@ -197,6 +200,7 @@ fn serve(dir: &Path) -> Result<()> {
         offsets: Default::default(),
         wire: Default::default(),
         counters: Counters::default(),
+        ledger,
         wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(
             InvitationKey::load(dir)?.0,
         )),

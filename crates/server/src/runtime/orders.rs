@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use lanternpost_node::{Inquiry, Node};
 use lanternpost_store::Closure;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use super::backup::Backup;
 use super::health::{probe_disk, report, wait_until};
 use super::input::visit;
-use super::{Input, Shared};
+use super::{Input, Shared, ledger};
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
 use crate::pki::node_behind;
 
@@ -33,6 +33,10 @@ pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Res
             return Ok(());
         }
         let reply = match serde_json::from_str(&line) {
+            Ok(Order::HoldLedger(holder)) if ledger::admits(&shared, &holder).await? => {
+                send(&mut tls, &Reply::Done).await?;
+                return ledger::attach(&shared, holder, tls).await;
+            }
             Ok(order) => obey(&shared, order, &mut backup, &mut closures).await,
             Err(_) => Err(anyhow!(
                 "the node doesn't know that order; upgrade it, or this program if that is older"
@@ -99,6 +103,8 @@ async fn obey(
             visit(shared, move |node| node.retire_follower(&folder)).await?;
             probe_disk(shared).await?;
         }
+        Order::Ledger(order) => ledger::obey(shared, order).await?,
+        Order::HoldLedger(_) => bail!("this node is not in that backup's cluster"),
         Order::Found(disk) => {
             visit(shared, move |node| node.host_mut().found(disk)).await?;
             probe_disk(shared).await?;

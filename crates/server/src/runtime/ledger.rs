@@ -1,0 +1,200 @@
+//! Carries the node's operations to its ledger, and an operator's word on the ledger to the node.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use lanternpost_backup::{Choice, LedgerId, Mark, Op, Survey};
+use lanternpost_node::{LedgerRequest, LedgerResult, Node};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Shared;
+use super::input::{Input, visit};
+use crate::control::{Holder, LedgerOrder};
+use crate::ledger::link::{Asker, PULSE};
+use crate::ledger::{Access, Place, Store, note};
+use crate::token::InvitationKey;
+
+/// How long the node waits for one operation.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The ways from this node to ledgers.
+pub(super) struct Routes {
+    dir: PathBuf,
+    cluster_key: InvitationKey,
+    runtime: Handle,
+    notes: mpsc::Sender<Choice>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// By the identity of their ledgers' folders.
+    followers: BTreeMap<u64, (Place, Arc<Asker>)>,
+    /// By their places, each with why it can't be opened, if it can't.
+    stores: BTreeMap<String, Result<Arc<Store>, String>>,
+}
+
+impl Known {
+    fn places_at(&self, path: &str) -> Vec<Place> {
+        let places = self.followers.values().map(|(place, _)| place);
+        places.filter(|it| it.name() == path).cloned().collect()
+    }
+}
+
+impl Routes {
+    /// Gives `node` the last word that was noted in `dir`. Needs a runtime.
+    pub fn open(dir: &Path, node: &mut Node) -> Result<Self> {
+        let routes = Self {
+            dir: dir.into(),
+            cluster_key: InvitationKey::load(dir)?,
+            runtime: Handle::current(),
+            notes: note::start_writer(dir)?,
+            known: Mutex::default(),
+        };
+        Access::load_all(dir)?.iter().for_each(|access| routes.add(access));
+        note::read(dir).into_iter().for_each(|word| node.learn_ledger(word));
+        Ok(routes)
+    }
+
+    fn add(&self, access: &Access) {
+        let store = access.open(&self.cluster_key.0).map_err(|error| format!("{error:#}"));
+        self.known().stores.insert(access.place().text(), store.map(Arc::new));
+    }
+
+    /// The identities of the folders whose followers are connected.
+    pub fn holders(&self) -> Vec<u64> {
+        self.known().followers.keys().copied().collect()
+    }
+
+    pub fn note(&self, word: Choice) {
+        self.notes.send(word).ok();
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn run(&self, place: &str, op: Op) -> LedgerResult {
+        if let Some(identity) = Place::parse(place).identity() {
+            let follower = self.known().followers.get(&identity).map(|it| it.1.clone());
+            return in_time(follower.ok_or("its follower is not connected")?.ask(op)).await;
+        }
+        let store = self.known().stores.get(place).cloned();
+        let store = store.ok_or("this node has no key to it; repeat `cluster ledger`")??;
+        in_time(store.run(op)).await
+    }
+}
+
+async fn in_time(operation: impl Future<Output = LedgerResult>) -> LedgerResult {
+    timeout(PATIENCE, operation).await.map_err(|_| "it does not answer in time")?
+}
+
+/// Never waits.
+pub(super) fn send(shared: &Arc<Shared>, request: LedgerRequest) {
+    let (LedgerRequest { ticket, place, op, .. }, own) = (request, shared.clone());
+    shared.ledger.runtime.spawn(async move {
+        let result = own.ledger.run(&place, op).await;
+        own.hub.send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
+    });
+}
+
+pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()> {
+    match order {
+        LedgerOrder::Grant(access) => {
+            let own = shared.clone();
+            let store = access.open(&shared.ledger.cluster_key.0)?;
+            in_time(store.run(Mark::list())).await.map_err(anyhow::Error::msg)?;
+            spawn_blocking(move || access.save(&own.ledger.dir).map(|()| own.ledger.add(&access)))
+                .await?
+        }
+        LedgerOrder::Name(place) => {
+            tracing::warn!(place, "an operator names the ledger");
+            let named = visit(shared, move |node| node.name_ledger(&place)).await?;
+            named.map(drop).context("a ledger needs protocol version 6; run `cluster upgrade`")
+        }
+        LedgerOrder::NameFollower(path) => {
+            let places = shared.ledger.known().places_at(&path);
+            let [place] = <[_; 1]>::try_from(places).map_err(|found| match found.len() {
+                0 => anyhow!("no follower of {path:?} is running"),
+                _ => anyhow!("several followers have a folder at {path:?}; stop all but one"),
+            })?;
+            let place = visit(shared, move |node| as_first_named(node, &place)).await?;
+            Box::pin(obey(shared, LedgerOrder::Name(place))).await
+        }
+        LedgerOrder::Learn(word) => {
+            tracing::warn!(word.place, word.is_retired, "an operator gives a word on the ledger");
+            let learn = move |node: &mut Node| {
+                node.learn_ledger(word);
+                node.ledger_status().choice
+            };
+            let (word, dir) = (visit(shared, learn).await?, shared.ledger.dir.clone());
+            spawn_blocking(move || word.iter().try_for_each(|it| note::write(&dir, it))).await?
+        }
+    }
+}
+
+/// A follower that has outlived a restore holds no ledger of this cluster.
+pub(super) async fn admits(shared: &Shared, holder: &Holder) -> Result<bool> {
+    Ok(visit(shared, |node| node.host().map().map(|map| map.era)).await? == Some(holder.era))
+}
+
+/// Sends operations to a follower over `stream`, and keeps offering its folder to the node.
+pub(super) async fn attach(
+    shared: &Shared,
+    Holder { path, identity, folder, .. }: Holder,
+    stream: impl AsyncRead + AsyncWrite,
+) -> Result<()> {
+    let (place, (asker, linking)) = (Place::Follower { path, identity }, Asker::on(stream));
+    shared.ledger.known().followers.insert(identity, (place.clone(), asker.clone()));
+    let offering = async {
+        loop {
+            // A folder that fails stays linked, so that the shards can give the cause.
+            let listed = timeout(PATIENCE, asker.ask(Mark::list())).await?;
+            let mut pause = PULSE;
+            if let Ok(marks) = listed {
+                let (place, found) = (place.clone(), Survey::of(&marks).live());
+                let is_alone = shared.ledger.known().followers.len() == 1;
+                let offer = move |node: &mut Node| offer(node, &place, found, folder, is_alone);
+                pause = if visit(shared, offer).await? { PULSE / 10 } else { PULSE };
+            }
+            tokio::time::sleep(pause).await;
+        }
+    };
+    let ended =
+        tokio::select! { ended = linking => ended.map_err(Into::into), ended = offering => ended };
+    asker.close();
+    shared.ledger.known().followers.retain(|_, (_, it)| !Arc::ptr_eq(it, &asker));
+    ended
+}
+
+/// Only a cluster's sole follower becomes its ledger unasked. Returns whether that is now due.
+fn offer(
+    node: &mut Node,
+    place: &Place,
+    found: Option<LedgerId>,
+    folder: u64,
+    is_alone: bool,
+) -> bool {
+    let place = as_first_named(node, place);
+    if let Some(id) = found {
+        node.learn_ledger(Choice { id, is_retired: false, place: place.clone(), previous: None });
+    }
+    let is_sole = is_alone && node.followers().iter().all(|(it, _)| it.number == folder);
+    if is_sole {
+        node.offer_ledger(&place, found);
+    }
+    let is_due = is_sole && node.host().active_version() >= lanternpost_backup::LEDGER_VERSION;
+    is_due && node.ledger_status().choice.is_none_or(|it| it.is_retired)
+}
+
+/// A folder that has moved keeps the text under which it became the ledger.
+fn as_first_named(node: &mut Node, place: &Place) -> String {
+    let named = node.ledger_status().choice.filter(|it| !it.is_retired).map(|it| it.place);
+    named.filter(|it| Place::parse(it).identity() == place.identity()).unwrap_or(place.text())
+}
