@@ -4,6 +4,7 @@
 
 mod archive;
 mod commands;
+mod ledger_store;
 mod operator;
 mod restore;
 
@@ -11,6 +12,7 @@ pub use archive::{BackupSummary, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, FollowerStatus,
-    InvitationStatus, Issued, NodeStatus, Operator, RestoreOptions, Restoring, Risk, Site,
+    InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus, Operator, RestoreOptions,
+    Restoring, Risk, Site,
 };
 pub use restore::restore;

@@ -3,21 +3,27 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use lanternpost_backup::{LEDGER_VERSION, Op};
+use lanternpost_node::backup::LedgerReplay;
 use lanternpost_replica::DiskError;
 use lanternpost_server::files;
+use lanternpost_server::ledger::{Place, Store};
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
-use lanternpost_server::token::Restore;
+use lanternpost_server::token::Token;
 
-use crate::archive::{Backup, Pieces};
+use crate::archive::{Backup, LedgerFolder, Pieces};
+use crate::ledger_store::LedgerStore;
 
 /// Says which backup a data folder is loaded from, in which era, and for which node.
 const LOADED_FOR: &str = "loaded-for";
 
 /// Loads a founder's share of `backup` into its empty data folder, unless an earlier try has.
-pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path) -> Result<()> {
+pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) -> Result<()> {
+    let restore = token.restore.as_ref().context("this token restores nothing")?;
     let (from, backup, mut unreadable) = (backup, Backup::open_as(backup, &restore.backup)?, 0);
     Pieces::of(from).check_link()?;
+    let ledger = open_ledger(token, from)?;
     let data = dir.join(&settings.data);
     let note = data.join(LOADED_FOR);
     let purpose = format!("{} {} {}", restore.backup, restore.era, settings.node.id);
@@ -31,7 +37,7 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
             &config,
             &store_config(settings, settings.cluster.shards),
             restore.era,
-            backup.active_version(),
+            backup.active_version().max(ledger.is_some().then_some(LEDGER_VERSION)),
             chunks,
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
@@ -43,7 +49,18 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
             unreadable += pieces.copy_to(shard, &folder).map_err(failed)?;
             unreadable += lost.iter().filter(|name| name.shard == shard).count();
         }
-        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era), None)
+        let mut get = |op: &Op| match &ledger {
+            Some(store) => {
+                store.run(op.clone()).map_err(|it| format!("can't read the ledger: {it}"))
+            }
+            None => Err("the token names no ledger".into()),
+        };
+        let replay = token.ledger.sealed.as_ref().map(|(sealed, _)| LedgerReplay {
+            sealed,
+            goes_on: token.ledger.choice.clone(),
+            get: &mut get,
+        });
+        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era), replay)
     });
     if let Err(error) = backup.check_file_lists() {
         eprintln!("Files may have been left out, because {error:#}.");
@@ -56,4 +73,18 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
         );
     }
     restored.with_context(|| format!("can't restore into {}", data.display()))
+}
+
+/// The ledger that the restore has sealed, or the copy of it in `backup`.
+fn open_ledger(token: &Token, backup: &Path) -> Result<Option<LedgerStore>> {
+    let Some((_, place)) = &token.ledger.sealed else { return Ok(None) };
+    let store = match (&token.ledger.access, Place::parse(place).identity()) {
+        (Some(access), _) => access.open(&token.invitation_key.0)?,
+        (None, identity) => {
+            let folder = LedgerFolder::of(backup, identity.context("the token is damaged")?);
+            Store::in_folder(&folder.path)
+                .context("this copy of the backup lacks the ledger; copy the whole folder again")?
+        }
+    };
+    LedgerStore::new(store).map(Some)
 }

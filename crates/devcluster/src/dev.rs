@@ -59,7 +59,7 @@ impl DevArgs {
         options.shards = self.shards.unwrap_or(options.shards);
         options.invitations = self.invitations;
         options.push_stub = self.push_stub;
-        options.lasts = true;
+        (options.lasts, options.has_ledger) = (true, true);
         let mut cluster = LocalCluster::start(options)?;
         let mut running: Vec<usize> =
             (0..cluster.nodes().len()).filter(|&index| cluster.is_running(index)).collect();

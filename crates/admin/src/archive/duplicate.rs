@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost_replica::{ShardId, sync_path};
 use lanternpost_server::files;
 
-use super::{Backup, BackupSummary, MANIFEST, Manifest, Pieces, log, verify_backup};
+use super::{Backup, BackupSummary, LedgerFolder, MANIFEST, Manifest, Pieces, log, verify_backup};
 
 /// Copies the latest cut in `from` to the new folder `to`, and verifies the copy. That gets its name
 /// last, so a copy that was interrupted can be repeated.
@@ -63,8 +63,8 @@ impl Backup {
         // Tokens name a backup of 0.2.0 by its manifest, so that stays as it is.
         let first =
             (self.manifest.version == 1).then(|| files::read_text(&self.dir.join(MANIFEST)));
-        // The cluster confirms later changes without waiting for the copy.
-        self.set_followed(false);
+        // After the messages, so that it has every change that they depend on.
+        LedgerFolder::all(&self.dir)?.iter().try_for_each(|ledger| ledger.copy_into(to))?;
         let (era, copy) = (self.latest_era(), Self { dir: to.into(), ..self });
         if era != copy.latest_era() {
             copy.note_restore(era)?;

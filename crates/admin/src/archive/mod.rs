@@ -7,6 +7,7 @@
 //! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
 //! | `files/` | The [pieces] of files, with a list for each shard. The manifest says only how far those reach. |
+//! | `ledger-N/` | The cluster's [ledger], if this folder keeps it. The manifest does not name it. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
 //! | `addresses.json` | Where the nodes last were. It may be missing. |
 //! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
@@ -17,6 +18,7 @@
 mod chunks;
 mod copy;
 mod duplicate;
+mod ledger;
 mod legacy;
 mod log;
 mod needed;
@@ -38,6 +40,7 @@ use self::chunks::{ChunkFile, unreadable};
 
 pub(crate) use self::chunks::{read_chunk, write_chunk};
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
+pub(crate) use self::ledger::LedgerFolder;
 pub(crate) use self::pieces::{Coverage, ListEnd, Pieces};
 pub(crate) use self::writer::Writer;
 pub use duplicate::copy_backup;
@@ -48,8 +51,6 @@ const MANIFEST: &str = "backup.json";
 const ADDRESSES: &str = "addresses.json";
 /// How many restores a folder's notes can add to the count. Rehearsals must not use the count up.
 const MOST_NOTED: u64 = 16;
-/// A follower's cut that is older is more likely to have been left behind than to mark the outage.
-const FRESH_S: u64 = 24 * 3600;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Manifest {
@@ -113,8 +114,10 @@ impl Manifest {
         }
     }
 
+    /// A follower of version 5 could still change `is_followed` after the cluster had stopped.
     fn id(&self) -> String {
-        digest(&(self.catalog.folder, &self.catalog.cut))
+        let cut = self.catalog.cut.clone().map(|it| ConsistentCut { is_followed: false, ..it });
+        digest(&(self.catalog.folder, cut))
     }
 
     /// The files that are needed for the log, and for the copies of the shards that `shards` accepts.
@@ -177,6 +180,7 @@ pub struct BackupSummary {
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
+    LedgerFolder::all(dir)?.iter().try_for_each(LedgerFolder::verify)?;
     Backup::open(dir)?.verify_pieces(summary)
 }
 
@@ -211,40 +215,18 @@ impl Backup {
             let (dir, copied, all) = (dir.display(), manifest.catalog.copied(), heads.len());
             format!("{dir} holds no finished backup: {copied} of {all} shards are copied so far")
         })?;
+        // Only a ledger spares a restore the quarantine.
+        let cut = ConsistentCut { is_followed: false, ..cut };
         let is_listed = |point: &Point| manifest.copies.contains_key(&point.copy);
         ensure!(cut.points.iter().all(is_listed), "{} is damaged", dir.join(MANIFEST).display());
         Ok(Self { dir: dir.into(), manifest, cut, id })
     }
 
-    /// Opens the cut that a token names. Its copies can differ in whether they are followed, and the
-    /// token decides that, so that all nodes begin a quarantine or none does.
+    /// Opens the cut that a token names.
     pub fn open_as(dir: &Path, id: &str) -> Result<Self> {
-        let mut backup = Self::open(dir)?;
-        if backup.id != id {
-            backup.set_followed(!backup.cut.is_followed);
-        }
+        let backup = Self::open(dir)?;
         ensure!(backup.id == id, "this token was made for another backup");
         Ok(backup)
-    }
-
-    /// Notes in the folder that the cluster goes on without it, unless a backup is being written there.
-    pub fn retire(dir: &Path) -> Result<()> {
-        let folder = std::fs::File::open(dir)?;
-        folder.try_lock()?;
-        let mut backup = Self::open(dir)?;
-        if backup.cut.is_followed {
-            backup.set_followed(false);
-            backup.manifest.save(&folder, dir)?;
-        }
-        Ok(folder.unlock()?)
-    }
-
-    /// Takes it for a single backup if the cluster may have gone on without it: it is old at `now_s`,
-    /// or the cluster was seen to serve later, at `left_s`.
-    pub fn doubt_if_left_behind(&mut self, now_s: u64, left_s: Option<u64>) {
-        if self.manifest.taken_at_s < left_s.unwrap_or(0).max(now_s.saturating_sub(FRESH_S)) {
-            self.set_followed(false);
-        }
     }
 
     /// The number that its folder shares with that folder's copies.
@@ -252,12 +234,8 @@ impl Backup {
         self.manifest.catalog.folder
     }
 
-    pub fn set_followed(&mut self, is_followed: bool) {
-        if self.cut.is_followed != is_followed {
-            self.cut.is_followed = is_followed;
-            self.manifest.catalog.cut = Some(self.cut.clone());
-            self.id = self.manifest.id();
-        }
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// Where the nodes last were, if the folder says.

@@ -277,26 +277,19 @@ fn a_copy_moves_on_when_the_files_of_its_cut_are_deleted() {
 }
 
 #[test]
-fn a_copied_or_retired_follower_begins_a_quarantine_and_the_token_decides_for_all_nodes() {
+fn a_token_names_a_cut_in_all_its_copies_and_none_spares_the_quarantine() {
     let (dir, to) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (dir, to) = (dir.path(), to.path());
     let mut writer = written(dir);
+    let id = Backup::open(dir).unwrap().id;
     let mut catalog = writer.catalog().clone();
     catalog.cut.as_mut().unwrap().is_followed = true;
     writer.save(catalog, true).unwrap();
     Backup::open(dir).unwrap().copy_to(to).unwrap();
-    assert!(Backup::retire(dir).is_err(), "its follower runs");
-    for (restored, is_followed) in [(dir, true), (to, false)] {
-        let id = Backup::open(restored).unwrap().id;
-        for at_node in [dir, to] {
-            assert_eq!(Backup::open_as(at_node, &id).unwrap().cut.is_followed, is_followed);
-        }
+    for at_node in [dir, to] {
+        assert!(!Backup::open_as(at_node, &id).unwrap().cut.is_followed);
     }
     assert!(Backup::open_as(to, "another").is_err());
-    drop(writer);
-    Backup::retire(dir).unwrap();
-    verify_backup(dir).unwrap();
-    assert!(!Backup::open(dir).unwrap().cut.is_followed);
 }
 
 #[test]
@@ -345,28 +338,16 @@ fn a_folder_from_after_trust_disk_has_the_higher_era_although_it_has_fewer_entri
 }
 
 #[test]
-fn a_cut_that_the_cluster_has_gone_on_from_begins_a_quarantine_and_keeps_its_era() {
+fn a_cut_that_the_cluster_has_gone_on_from_keeps_its_era() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = written(dir.path());
     let mut catalog = writer.catalog().clone();
-    let cut = catalog.cut.as_mut().unwrap();
-    (cut.is_followed, cut.points[0].term) = (true, Some(1));
+    catalog.cut.as_mut().unwrap().points[0].term = Some(1);
     catalog.trusted_era = Some(1 << ERA_SHIFT | 7);
     writer.save(catalog, true).unwrap();
     let kept = Backup::open(&writer.set_aside().unwrap().unwrap()).unwrap();
-    assert_eq!((kept.cut.is_followed, kept.summary().era), (false, kept.era()));
+    assert_eq!(kept.summary().era, kept.era());
     assert_eq!(kept.latest_era() >> ERA_SHIFT, 1);
-    let at_s = kept.summary().taken_at_s;
-    for (age_s, left_s, is_followed) in [
-        (60, None, true),
-        (60, Some(at_s - 9), true),
-        (60, Some(at_s + 9), false),
-        (FRESH_S + 1, None, false),
-    ] {
-        let mut backup = Backup::open(dir.path()).unwrap();
-        backup.doubt_if_left_behind(at_s + age_s, left_s);
-        assert_eq!(Backup::open_as(dir.path(), &backup.id).unwrap().cut.is_followed, is_followed);
-    }
 }
 
 #[test]

@@ -259,10 +259,7 @@ impl Writer {
         }
         let folder = File::open(kept)?;
         folder.sync_all()?;
-        // The cluster goes on without it.
-        let mut manifest = self.saved.clone();
-        manifest.catalog.cut.iter_mut().for_each(|cut| cut.is_followed = false);
-        manifest.save(&folder, kept)?;
+        self.saved.save(&folder, kept)?;
         Ok(self.folder.sync_all()?)
     }
 }

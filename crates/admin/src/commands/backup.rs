@@ -8,7 +8,7 @@ use anyhow::Result;
 use lanternpost_server::runtime::{LAST_WAIT, StopSignals, exit_soon};
 use serde_json::json;
 
-use super::{remark, say};
+use super::{remark, say, sentence};
 use crate::{BackupEvent, BackupSummary, Operator};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
@@ -75,6 +75,12 @@ fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
         BackupEvent::Ready => {
             let text = format!("{place} holds all that is saved, and follows the cluster.");
             say(json, json!({"event": "ready"}), text)
+        }
+        BackupEvent::Ledger(state) => {
+            if !json {
+                remark(sentence(&state));
+            }
+            Ok(())
         }
         BackupEvent::Behind(reason) => {
             let text = format!("The backup is behind: {reason}.");

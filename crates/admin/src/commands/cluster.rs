@@ -9,14 +9,18 @@ use clap::{Args, Subcommand};
 use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
-use super::{backup, remark, say};
-use crate::{ClusterStatus, Operator, RestoreOptions, Restoring, Site};
+use super::{backup, ledger, remark, say, sentence};
+use crate::{ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
 
-/// The exit code of `status` when a shard is unavailable or short of a replica, or the backup has failed.
+/// The exit code of `status` when a shard is unavailable or short of a replica, or the backup or the ledger has failed.
 const UNHEALTHY: u8 = 4;
 const FOUND: &str = "Once they all run, found the cluster from here with: lanternpost cluster wait";
-const FOLLOW: &str =
-    "Then keep this running, on a machine that is no node: lanternpost cluster backup --follow DIR";
+const FOLLOW: &str = "Then keep this running, on a machine that is no node, to keep the backup and the \
+                      ledger: lanternpost cluster backup --follow DIR";
+const FOLLOW_ANEW: &str = "Then start a follower on a new folder.";
+const LOSSY: &str = "Without the ledger, shards that wait begin a quarantine: their groups, and their \
+                     accounts with several devices, get no messages until enough devices have \
+                     connected, for three days at most.";
 
 /// Found, inspect, grow and shrink a cluster
 #[derive(Args, Debug)]
@@ -108,17 +112,22 @@ enum Command {
     Backup {
         /// The folder
         dir: PathBuf,
-        // While it keeps up, a restore loses at most 2 s of messages and no confirmed removal. It
-        // raised p99 by 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off
-        // because the command then never ends, and removals wait for it. Turn it on, as a service,
-        // for any cluster in real use. See journal/following-backup.md.
-        /// Go on for good, adding all that is saved. Removals are then confirmed once the backup has them
+        // While it keeps up, a restore loses at most 2 s of messages and no change. It raised p99 by
+        // 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off because the
+        // command then never ends, and changes wait for it. Turn it on, as a service, for any
+        // cluster in real use. See journal/following-backup.md.
+        /// Go on for good, adding all that is saved. A cluster's first follower also keeps its ledger, for which changes wait
         #[arg(long)]
         follow: bool,
     },
-    /// Give up a follower that has stopped, so that shards no longer wait for it after a power cut
+    /// Move the ledger to a bucket or to another follower's folder, or give the nodes a new key to its bucket
+    #[command(
+        after_help = "Example:\n  lanternpost cluster ledger https://s3.example.com/chat --region eu-1 --credentials s3.key"
+    )]
+    Ledger(ledger::Naming),
+    /// Give up a stopped follower or a lost ledger for good, so that nothing waits for it
     RetireBackup {
-        /// Its folder, as `cluster status` names it
+        /// Its folder or bucket, as `cluster status` names it
         dir: PathBuf,
     },
     /// Check that a backup is whole. It needs no cluster, and the backup may be following one
@@ -153,6 +162,11 @@ enum Command {
         /// Nodes that are off, and stay so until they reach the others. Needed if those out of reach could serve a shard
         #[arg(long, value_name = "NAMES", value_delimiter = ',')]
         off: Vec<String>,
+        // It ends the wait for a ledger that is lost. It is off because a ledger that is only out of
+        // reach has confirmed removals. See journal/operating-the-ledger.md.
+        /// Retire the ledger first. Changes that the disks lack are lost, and a quarantine begins
+        #[arg(long)]
+        without_ledger: bool,
         /// Don't ask first. It asks only at a terminal
         #[arg(long)]
         yes: bool,
@@ -220,6 +234,7 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
+                    && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()
                     && (*give_up_files
@@ -242,10 +257,21 @@ impl ClusterArgs {
                 say(json, result, lines.join("\n"))?;
             }
             Command::Upgrade => {
-                let (before, active) = open()?.upgrade()?;
+                let operator = open()?;
+                let (before, active) = operator.upgrade()?;
+                operator.adopt_ledger()?;
+                let ledger = operator.wait_for_ledger(ledger::COPYING)?;
                 let since = if before < active { "now" } else { "already" };
-                let text = format!("Protocol version {active} is {since} active.");
-                say(json, json!({"status": "done", "active_version": active}), text)?;
+                let mut text =
+                    format!("Protocol version {active} is {since} active.\n{}", sentence(&ledger));
+                if ledger.place.is_some() {
+                    text += " Changes to accounts and groups wait for it, so keep it running.";
+                }
+                say(
+                    json,
+                    json!({"status": "done", "active_version": active, "ledger": ledger}),
+                    text,
+                )?;
             }
             Command::Drain { node } => {
                 open()?.drain(node)?;
@@ -262,12 +288,18 @@ impl ClusterArgs {
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
             Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
+            Command::Ledger(naming) => naming.run(&open()?, json)?,
             Command::RetireBackup { dir } => {
-                open()?.retire_backup(dir)?;
-                done(format!(
-                    "Shards no longer wait for the silent follower of {}.",
-                    dir.display()
-                ))?;
+                let operator = open()?;
+                let status = operator.status()?;
+                if !json && status.unavailable > 0 && status.ledger.has_failed() {
+                    super::confirm(format!("{}\n{LOSSY} Go on?", sentence(&status.ledger)))?;
+                }
+                operator.retire_backup(dir)?;
+                let ledger = operator.wait_for_ledger(ledger::COPYING)?;
+                let text =
+                    format!("Nothing waits for {} now. {}", dir.display(), sentence(&ledger));
+                say(json, json!({"status": "done", "ledger": ledger}), text)?;
             }
             Command::Verify { backup, skip_bucket } => {
                 let summary = crate::verify_backup(backup)?;
@@ -280,15 +312,21 @@ impl ClusterArgs {
                 backup::describe(to, &crate::archive::copy_backup(backup, to)?, json)?;
             }
             Command::Restore { backup, nodes, options } => {
-                let Restoring { tokens, is_noted, begins_quarantine } =
+                let Restoring { tokens, is_noted, begins_quarantine, unused_ledger } =
                     open()?.restore_with(backup, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
-                remark(FOUND);
+                remark(format!("{FOUND}\n{FOLLOW_ANEW}"));
                 if begins_quarantine {
                     remark(
-                        "This backup may lack removals, so the restore begins a quarantine of up to three \
-                         days. Ask everyone to connect all their devices.",
+                        "Without a whole ledger this backup may lack removals, so the restore begins a \
+                         quarantine of up to three days. Ask everyone to connect all their devices.",
                     );
+                }
+                if let Some(place) = unused_ledger {
+                    remark(format!(
+                        "The cluster's ledger was in {place:?}, and this restore does without it. If that \
+                         still exists, restore from it instead. Never do so once this restore is founded."
+                    ));
                 }
                 if !is_noted {
                     remark(format!(
@@ -298,21 +336,26 @@ impl ClusterArgs {
                     ));
                 }
             }
-            Command::TrustDisk { node, off, yes } => {
+            Command::TrustDisk { node, off, without_ledger, yes } => {
                 let operator = open()?;
                 let status = operator.status()?;
                 let evidence = status.evidence();
                 say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
                 operator.ensure_gone_are_off(&status, off)?;
-                if !json {
-                    eprintln!(
-                        "This begins a quarantine in shards that wait, or that have been \
-                         through a power cut: their groups, and their accounts with several devices, get no \
-                         messages until enough devices have connected, for three days at most."
+                let is_lossy = *without_ledger
+                    || status.ledger.place.is_none()
+                    || matches!(
+                        status.ledger.state,
+                        LedgerState::Incomplete | LedgerState::InQuarantine
                     );
+                if !json && is_lossy {
+                    remark(LOSSY);
                 }
                 if !yes && !json {
                     super::confirm("Go on from the disks that answer?")?;
+                }
+                if *without_ledger {
+                    operator.retire_ledger(&status)?;
                 }
                 if let Some(node) = node {
                     operator.trust_disk(&status, node)?;

@@ -6,6 +6,7 @@ mod backup;
 mod cluster;
 mod front;
 mod join;
+mod ledger;
 mod node;
 
 use std::io::{ErrorKind, IsTerminal, Write};
@@ -37,4 +38,11 @@ fn confirm(question: impl std::fmt::Display) -> anyhow::Result<()> {
 /// Prints progress or advice for people. The command goes on even if that fails.
 pub fn remark(text: impl std::fmt::Display) {
     writeln!(std::io::stderr(), "{text}").ok();
+}
+
+/// A line of `cluster status`, to stand alone.
+fn sentence(line: &impl std::fmt::Display) -> String {
+    let mut text = format!("{line}.");
+    text.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
+    text
 }

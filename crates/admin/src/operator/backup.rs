@@ -21,7 +21,9 @@ use rustls::ClientConfig;
 
 use super::backup_pieces::PieceCopier;
 use super::headway::Headway;
-use super::{Line, ORDER_TIMEOUT, Operator};
+use super::ledger_links::LedgerLinks;
+use super::whereabouts::Whereabouts;
+use super::{LedgerState, Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, Coverage, NewCopy, Pieces, Writer, read_chunk,
     write_chunk,
@@ -42,8 +44,10 @@ pub enum BackupEvent {
         /// How many there are.
         of: usize,
     },
-    /// The folder holds all that was saved, and changes wait for it from now on.
+    /// The folder holds all that was saved, and the ledger is as whole as it can get.
     Ready,
+    /// What keeps the ledger from being whole. It comes just before [`BackupEvent::Ready`].
+    Ledger(String),
     /// The backup has had no cut for a while, or its cuts leave shards behind. It says why.
     Behind(String),
     /// That is over.
@@ -88,6 +92,7 @@ struct Driver<'a> {
     inputs: Sender<Input>,
     /// A thread for each node.
     askers: BTreeMap<NodeId, Sender<Question>>,
+    whereabouts: Whereabouts,
     copying: usize,
     /// When a copy last ended well or the log grew, and when there last was a whole cut.
     moved: Headway,
@@ -150,6 +155,9 @@ impl Operator {
         let mut writer = Writer::open(dir, &self.credentials.authority, empty)?;
         ensure!(writer.catalog().era == status.era, outdated(dir));
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
+        let mut links = (goal == Goal::Follow)
+            .then(|| LedgerLinks::start(dir, writer.catalog(), self.tls.clone()))
+            .transpose()?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
         let mut reports = status.nodes.iter().flat_map(|node| &node.report);
         let has_files = reports.clone().any(|it| it.files.has_files);
@@ -181,6 +189,7 @@ impl Operator {
             writer,
             inputs,
             askers: BTreeMap::new(),
+            whereabouts: Whereabouts::default(),
             copying: 0,
             moved: Headway::made(started),
             cut: started,
@@ -195,8 +204,10 @@ impl Operator {
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
-        let (mut is_ready, mut owes_ready) = (false, false);
+        let (mut is_ready, mut owes_ready, mut awaited_ledger) = (false, false, None);
         loop {
+            let addresses = Vec::from_iter(driver.follower.addresses().cloned());
+            links.iter_mut().for_each(|it| it.reach(&addresses));
             if is_ready && watcher.take_if(|it| it.try_recv() == Ok(true)).is_some() {
                 driver.pieces = Some(PieceCopier::start(dir, self.tls.clone(), copier)?);
                 driver.inherited_s = Some(0);
@@ -214,9 +225,6 @@ impl Operator {
                     driver.note_files_caught_up()?;
                     return driver.pieces.iter().try_for_each(PieceCopier::check_readable);
                 }
-                if matches!(action, Action::Ready) {
-                    self.note_ready(dir, driver.writer.catalog().folder, &status.followers)?;
-                }
                 driver.act(action)?;
             }
             for node in driver.follower.silent(now_ms()) {
@@ -229,6 +237,15 @@ impl Operator {
                 owes_ready = true;
             }
             if !driver.lacks_unreadable() && std::mem::take(&mut owes_ready) {
+                awaited_ledger = links
+                    .as_ref()
+                    .map(|it| Self::open(&self.dir).map(|own| it.watch(own)))
+                    .transpose()?;
+            }
+            if let Some(ledger) = awaited_ledger.as_ref().and_then(|it| it.try_recv().ok()) {
+                if ledger.state != LedgerState::Whole {
+                    (driver.tell)(BackupEvent::Ledger(ledger.to_string()))?;
+                }
                 (driver.tell)(BackupEvent::Ready)?;
             }
             let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
@@ -251,7 +268,7 @@ impl Operator {
                 };
                 (driver.tell)(event)?;
             }
-            keeper.try_send(driver.follower.addresses().cloned().collect()).ok();
+            keeper.try_send(addresses).ok();
             // Nodes that have all moved at once can't say where to.
             if lags && let Ok(roster) = self.roster() {
                 for node in roster.current().filter(|it| listed.current().all(|old| old != *it)) {
@@ -287,6 +304,7 @@ impl Driver<'_> {
                     self.marked = Instant::now();
                 }
                 let addr = self.address(node);
+                self.whereabouts.ask(node, &addr);
                 let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
                 self.askers.entry(node).or_insert_with(start).send((
                     addr,
@@ -337,7 +355,7 @@ impl Driver<'_> {
             Action::Stopped(shards) => bail!(
                 "{shards} shards have lost entries that {} has, and have been told to stop. That \
                  backup keeps its last cut: restore from it with `cluster restore`. `cluster \
-                 trust-disk` would give those entries up, and could let removed devices back in",
+                 trust-disk` would give those entries up, and without a ledger could let removed devices back in",
                 self.dir.display()
             ),
             Action::Ready => {
@@ -377,6 +395,7 @@ impl Driver<'_> {
     fn take(&mut self, input: Input, now_ms: u64) -> Result<()> {
         match input {
             Input::Answered(node, Ok(answer), took) => {
+                self.whereabouts.answered(node);
                 self.slowest_answer = took.max(self.slowest_answer);
                 self.pieces.iter().for_each(|it| it.set_node(node, Some(self.address(node))));
                 self.follower.answered(node, answer, now_ms)
@@ -384,6 +403,9 @@ impl Driver<'_> {
             Input::Answered(node, Err(error), _) => {
                 self.pieces.iter().for_each(|it| it.set_node(node, None));
                 self.follower.unanswered(node);
+                if let Some(addr) = self.whereabouts.unanswered(node) {
+                    self.follower.set_address(node, addr);
+                }
                 self.last_error = Some(error.context(format!("node {node}")));
             }
             Input::Pinned(node, at) => self.follower.pinned(node, at),

@@ -75,7 +75,7 @@ impl fmt::Display for BackupStatus {
                     f,
                     "{} shards have lost entries that the backup has, and have stopped. Restore from \
                      the backup with `cluster restore`. `cluster trust-disk` would give those \
-                     entries up, and could let removed devices back in",
+                     entries up, and without a ledger could let removed devices back in",
                     self.forked_shards
                 );
             }

@@ -44,18 +44,21 @@ impl Operator {
     }
 
     /// Gives every decision to the nodes that answer, so that no shard serves in `era` without them.
-    pub(super) fn brief(&self, status: &ClusterStatus, era: u64, serving: &[u16]) -> Result<()> {
+    pub(super) fn brief(
+        &self,
+        status: &ClusterStatus,
+        era: u64,
+        serving: &[u16],
+        unfounded: &[u64],
+    ) -> Result<()> {
         let all = self.closures()?;
         for node in status.nodes.iter().filter(|it| it.report.is_some()) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
                 let (closures, serving) = (some.into(), serving.into());
-                line.ask(&Order::Brief(lanternpost_node::Briefing {
-                    era,
-                    closures,
-                    serving,
-                    unfounded: None,
-                }))?;
+                let unfounded = (!unfounded.is_empty()).then(|| unfounded.into());
+                let briefing = lanternpost_node::Briefing { era, closures, serving, unfounded };
+                line.ask(&Order::Brief(briefing))?;
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
 use anyhow::{Result, bail, ensure};
+use lanternpost_backup::Choice;
 use lanternpost_replica::{ClusterMap, NodeInfo, NodeState, Role};
 use lanternpost_server::control::{Order, Report};
 use lanternpost_wire::era_rank;
@@ -73,10 +74,19 @@ impl Contact {
         reports.map(|it| it.era).max_by_key(|era| era_rank(*era))
     }
 
-    /// Whether any shard has a leader, and so may be saving messages.
+    /// The latest word on the ledger that any node of the cluster has.
+    fn ledger(&self) -> Option<Choice> {
+        let members = self.map.as_ref()?.nodes.values();
+        members.filter_map(|it| self.report(&it.info).ok()?.ledger.choice.clone()).max()
+    }
+
+    /// Whether any shard has a leader that the ledger has not stopped, and so may be saving messages.
     fn is_serving(&self) -> bool {
-        let mut shards = self.answers.values().flatten().flat_map(|it| &it.status.shards);
-        self.map.is_some() && shards.any(|shard| shard.role == Role::Leader)
+        let serves = |report: &Report| {
+            let mut led = report.status.shards.iter().filter(|it| it.role == Role::Leader);
+            led.any(|it| report.ledger.shards.get(&it.shard).is_none_or(|it| it.serves))
+        };
+        self.map.is_some() && self.answers.values().flatten().any(serves)
     }
 
     fn has_map_from(&self, node: &NodeInfo) -> bool {
@@ -116,7 +126,6 @@ impl Operator {
             (contact, roster) = self.survey()?;
         }
         let first = contact.status(&roster);
-        self.note_if_serving(&first);
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
         // Replicas answer at different moments, so a busy cluster's never agree within one look.
         std::thread::sleep(holdings::HEARING);
@@ -198,8 +207,10 @@ impl Operator {
 
     /// Asks the nodes of `roster`, brings it up to date, and asks those that were news to it.
     pub(super) fn contact(&self, roster: &mut Roster) -> Result<Contact> {
-        let answers = self.ask_all(roster.listed().map(|node| &node.addr));
+        let (answers, era_before) = (self.ask_all(roster.listed().map(|it| &it.addr)), roster.era);
         let mut contact = Contact::of(answers, roster);
+        let answered =
+            Vec::from_iter(roster.current().filter(|it| contact.report(it).is_ok()).cloned());
         while let Some(map) = &contact.map {
             let heard = map.nodes.values().filter(|it| contact.has_map_from(&it.info));
             roster.follow(map, &Vec::from_iter(heard.map(|it| it.info.id)));
@@ -209,7 +220,15 @@ impl Operator {
             }
             contact = Contact::of(contact.answers.into_iter().chain(more).collect(), roster);
         }
+        // The map can't learn of a move while its keepers wait, as they do after a power cut.
+        for node in answered {
+            roster.set_address_if(node, |mapped| contact.report(mapped).is_err());
+        }
         contact.era().into_iter().for_each(|era| roster.see_era(era));
+        // The nodes of a restore that goes on with the ledger name it from their start.
+        let left = roster.ledger.clone().filter(|_| roster.era != era_before);
+        let word = contact.ledger().or(left.map(|it| Choice { is_retired: true, ..it }));
+        word.into_iter().for_each(|word| roster.see_ledger(word));
         if contact.is_serving() {
             roster.cancel_restore();
             roster.place = Some(self.place()?);

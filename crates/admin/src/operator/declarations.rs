@@ -1,8 +1,7 @@
 //! What only the operator can know: that silent nodes are off, and what a copy of the folder has missed.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lanternpost_replica::NodeInfo;
@@ -14,20 +13,6 @@ use super::{Operator, ROSTER, Roster, lock};
 const COPYING: Duration = Duration::from_millis(50);
 /// What earlier releases made at `init` beside the authority's key, and never replaced.
 const OTHER_KEYS: [&str; 4] = ["authority.crt", "tls.crt", "tls.key", "invitation.key"];
-
-/// What an operator says to [`Operator::restore_with`].
-#[derive(Clone, Debug, Default, clap::Args)]
-pub struct RestoreOptions {
-    /// Go on although pieces of files are damaged or missing in the backup
-    #[arg(long)]
-    pub give_up_files: bool,
-    /// Old nodes that are off for good. Needed for each whose address no new node takes
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    pub off: Vec<String>,
-    /// With a copy of the operator's folder: at most how many restores and `trust-disk`s it has missed
-    #[arg(long, value_name = "COUNT")]
-    pub missed: Option<u8>,
-}
 
 /// Nodes that reach none of the present ones can't know that they were given up.
 pub(super) fn ensure_off<'a>(
@@ -47,15 +32,18 @@ pub(super) fn ensure_off<'a>(
 impl Operator {
     /// Tells this folder from its copies.
     pub(super) fn place(&self) -> Result<u64> {
-        let found = self.dir.metadata()?;
-        let made = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(u64::from(made.unwrap_or_default().subsec_nanos()) << 20 ^ found.ino())
+        lanternpost_server::files::identity(&self.dir)
     }
 
     /// Whether `roster` was copied here, and has not met its cluster since.
     pub(super) fn is_unproven_copy(&self, roster: &Roster) -> Result<bool> {
         let here = self.place()?;
         Ok(roster.place.is_some_and(|place| place != here))
+    }
+
+    /// The eras of restores that came to nothing. Only the folder that began them can tell.
+    pub(super) fn unfounded(&self, roster: &Roster) -> Result<Vec<u64>> {
+        Ok(if self.is_unproven_copy(roster)? { Vec::new() } else { roster.unfounded.clone() })
     }
 
     /// Whether another copy of this folder may have begun eras that `roster` does not know of.

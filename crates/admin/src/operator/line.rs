@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use lanternpost_dial::{Proxies, connect, within};
+use lanternpost_dial::{Proxies, within};
 use lanternpost_server::control::{MAX_LINE_BYTES, Order, Reply};
 use lanternpost_server::pki::Holder;
 use rustls::AlertDescription::{DecryptError, UnknownCA};
 use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 /// Long enough to get past a proxy or an address that accepts and then says nothing.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -69,16 +70,22 @@ impl Line {
 
 fn dial(tls: Arc<ClientConfig>, addr: &str) -> std::io::Result<(TcpStream, ClientConnection)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let connector = TlsConnector::from(tls);
-    let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
     let dialled = runtime.block_on(async {
-        let dialling = connect(Proxies::from_env(), addr, greet);
-        let (socket, tls) = within(CONNECT_TIMEOUT, dialling).await?.into_inner();
+        let (socket, tls) = connect(tls, addr).await?.into_inner();
         Ok((socket.into_std()?, tls))
     });
     // A look-up that hangs can't be cancelled.
     runtime.shutdown_background();
     dialled
+}
+
+pub(super) async fn connect(
+    tls: Arc<ClientConfig>,
+    addr: &str,
+) -> std::io::Result<TlsStream<tokio::net::TcpStream>> {
+    let connector = TlsConnector::from(tls);
+    let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
+    within(CONNECT_TIMEOUT, lanternpost_dial::connect(Proxies::from_env(), addr, greet)).await
 }
 
 fn explain(error: std::io::Error) -> anyhow::Error {

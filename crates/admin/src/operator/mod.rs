@@ -14,13 +14,19 @@ mod headway;
 mod holdings;
 mod init;
 mod invitations;
+mod ledger;
+mod ledger_links;
+mod ledger_status;
 mod line;
+mod restore;
 mod roster;
+mod sealing;
 mod states;
 mod status;
 mod trust;
 mod upgrade;
 mod wait;
+mod whereabouts;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -36,32 +42,22 @@ use rustls::ClientConfig;
 pub use self::accounts::AccountInfo;
 pub use self::backup::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
-pub use self::declarations::RestoreOptions;
 pub use self::follower_status::FollowerStatus;
 pub use self::invitations::{InvitationStatus, Issued};
+pub use self::ledger_status::{LedgerState, LedgerSummary};
 use self::line::Line;
+pub use self::restore::{RestoreOptions, Restoring};
 use self::roster::{ROSTER, Roster};
 pub use self::status::{ClusterStatus, NodeStatus, Risk};
-use crate::archive::Backup;
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
 use lanternpost_server::pki::{Authority, CONTROL_PROTOCOL, Credentials};
 use lanternpost_server::settings::Plan;
-use lanternpost_server::token::{InvitationKey, Restore, Token};
+use lanternpost_server::token::{InvitationKey, Token};
 
 const DEFAULT_PORT: u16 = 7400;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A restore that waits for its nodes.
-pub struct Restoring {
-    /// A token for each of them.
-    pub tokens: Vec<Token>,
-    /// Whether the backup's folder now has a note of this restore, as the operator's has.
-    pub is_noted: bool,
-    /// Whether the backup may lack confirmed changes, so that accounts and groups will wait for devices.
-    pub begins_quarantine: bool,
-}
 
 /// Where a node is to run. Written `NAME=HOST[:PORT][/ZONE]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -205,72 +201,6 @@ impl Operator {
         Ok(self.roster()?.removed.contains(&node))
     }
 
-    /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
-    /// present nodes are given up.
-    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
-        self.restore_with(backup, sites, &RestoreOptions::default())
-    }
-
-    /// The same, with the operator's word for what it would refuse.
-    pub fn restore_with(
-        &self,
-        backup: &Path,
-        sites: &[Site],
-        RestoreOptions { give_up_files, off, missed }: &RestoreOptions,
-    ) -> Result<Restoring> {
-        let mut backup = Backup::open(backup)?;
-        let left_s = self.left_behind_s(backup.folder());
-        backup.doubt_if_left_behind(std::time::UNIX_EPOCH.elapsed()?.as_secs(), left_s);
-        ensure!(
-            backup.authority() == self.credentials.authority,
-            "that is a backup of another cluster"
-        );
-        let _lock = lock(&self.dir)?;
-        let mut roster = self.roster()?;
-        if lanternpost_wire::era_rank(roster.present_era())
-            > lanternpost_wire::era_rank(backup.summary().era)
-        {
-            backup.set_followed(false);
-        }
-        let mut addresses = backup.addresses();
-        addresses.extend(sites.iter().map(|site| site.addr.clone()));
-        self.ensure_stopped(&roster, &addresses)?;
-        let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
-        declarations::ensure_off(roster.current().filter(is_left), off)?;
-        ensure!(
-            missed.is_some() || !self.may_have_missed_eras(&roster)?,
-            "this is a copy of the operator's folder, and has not met the cluster. Repeat this with \
-             --missed COUNT, which says how often another copy has restored the cluster or run \
-             `trust-disk` since this one was made. If in doubt, say more, since too few would give \
-             two messages one `seq`"
-        );
-        backup.verify()?;
-        if !give_up_files && let Err(error) = backup.check_pieces_for_restore() {
-            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
-        }
-        // That can take hours, in which nodes may have come back.
-        self.ensure_stopped(&roster, &addresses)?;
-        roster.spend_missed(missed.unwrap_or(0), backup.latest_era())?;
-        roster.place = Some(self.place()?);
-        let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
-        self.save(&roster)?;
-        // A backup that can't be written must still restore.
-        let is_noted = backup.note_restore(era).is_ok();
-        let restore = Some(Restore { backup: backup.id.clone(), era, closures: self.closures()? });
-        let issue = |node| {
-            let token = self.issue(&roster, node, era, founders.clone())?;
-            Ok(Token { restore: restore.clone(), ..token })
-        };
-        let begins_quarantine = !backup.cut.is_followed
-            && backup.active_version() >= Some(lanternpost_store::ROLL_CALL_VERSION);
-        Ok(Restoring {
-            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
-            is_noted,
-            begins_quarantine,
-        })
-    }
-
     fn issue(
         &self,
         roster: &Roster,
@@ -286,6 +216,7 @@ impl Operator {
             credentials: Authority::load(&self.dir)?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
+            ledger: self.ledger_for_token(roster)?,
         })
     }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_backup::Choice;
 use lanternpost_replica::{ClusterMap, NodeId, NodeInfo, NodeState};
 use lanternpost_server::files;
+use lanternpost_server::ledger::Place;
 use lanternpost_wire::{ERA_SHIFT, era_rank};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,18 @@ pub(super) struct Roster {
     /// The copy of the folder that last met the cluster, or began its founding.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub place: Option<u64>,
+    /// The latest word on the ledger that it has heard or given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger: Option<Choice>,
+    /// What `era` was when it first heard of that ledger. Earlier backups don't lead up to it.
+    #[serde(default)]
+    pub ledger_era: u64,
+    /// The latest era in which nodes may have served, even if those that answer have gone back.
+    #[serde(default)]
+    latest_era: u64,
+    /// The eras of the restores that it has begun, and never ordered to be founded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfounded: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -84,6 +98,10 @@ impl Roster {
             retired: BTreeSet::new(),
             restore: None,
             place: None,
+            ledger: None,
+            ledger_era: 0,
+            latest_era: 0,
+            unfounded: Vec::new(),
         };
         roster.nodes = roster.founders(sites)?;
         Ok(roster)
@@ -155,6 +173,13 @@ impl Roster {
         Ok(node)
     }
 
+    /// Gives a node the address in `node`, if its present entry `is_wrong`.
+    pub fn set_address_if(&mut self, node: NodeInfo, is_wrong: impl Fn(&NodeInfo) -> bool) {
+        if let Some(entry) = self.nodes.iter_mut().find(|it| it.id == node.id && is_wrong(it)) {
+            entry.addr = node.addr;
+        }
+    }
+
     fn last(&self) -> NodeId {
         self.nodes.iter().chain(self.awaited()).map(|node| node.id).max().unwrap_or(0)
     }
@@ -201,6 +226,7 @@ impl Roster {
         self.restore =
             Some(PendingRestore { era, founders: founders.clone(), is_cancelled: false });
         self.founding = Founding::Due;
+        self.unfounded.push(era);
         Ok((era, founders))
     }
 
@@ -216,6 +242,7 @@ impl Roster {
     pub fn begin_era(&mut self, now_s: u64) -> Result<u64> {
         self.cancel_restore();
         self.seen_era = self.next_era(now_s.max(halves(self.spent_era).1 + 1))?;
+        self.may_have_served(self.seen_era);
         Ok(self.seen_era)
     }
 
@@ -231,7 +258,8 @@ impl Roster {
         Ok(self.spent_era)
     }
 
-    fn spend(&mut self, era: u64) {
+    /// Makes sure that every later era is above this one.
+    pub fn spend(&mut self, era: u64) {
         let (old, new) = (halves(self.spent_era), halves(era));
         self.spent_era = old.0.max(new.0) << ERA_SHIFT | old.1.max(new.1);
     }
@@ -244,7 +272,32 @@ impl Roster {
     /// Takes the cluster's word for the era that it is in.
     pub fn see_era(&mut self, era: u64) {
         self.seen_era = era;
+        self.may_have_served(era);
+    }
+
+    /// Notes an era in which nodes may have served.
+    pub fn may_have_served(&mut self, era: u64) {
+        self.latest_era = std::cmp::max_by_key(self.latest_era, era, |it| era_rank(*it));
+        self.unfounded.retain(|it| *it != era);
         self.spend(era);
+    }
+
+    /// Whether nodes may have served in a later era than this.
+    pub fn knows_later_era(&self, era: u64) -> bool {
+        era_rank(self.latest_era) > era_rank(era)
+    }
+
+    /// Where the ledger was last known to be, unless it is retired.
+    pub fn live_ledger(&self) -> Option<Place> {
+        self.ledger.as_ref().filter(|it| !it.is_retired).map(|it| Place::parse(&it.place))
+    }
+
+    /// Takes a word on the ledger, unless it has a later one.
+    pub fn see_ledger(&mut self, word: Choice) {
+        if self.ledger.as_ref().is_none_or(|known| known.id < word.id) {
+            self.ledger_era = self.era;
+        }
+        self.ledger = self.ledger.take().max(Some(word));
     }
 
     /// The node that is to found the cluster, unless that has been seen done.
@@ -256,6 +309,11 @@ impl Roster {
     pub fn allow_founding(&mut self, disk: u32) -> bool {
         if self.founding == Founding::Due {
             self.founding = Founding::Ordered(disk);
+            self.restore
+                .as_ref()
+                .map(|it| it.era)
+                .into_iter()
+                .for_each(|it| self.may_have_served(it));
         }
         self.founding == Founding::Ordered(disk)
     }
@@ -278,6 +336,7 @@ impl Roster {
             self.founding = Founding::Done;
         }
         self.spend(self.era);
+        self.may_have_served(map.era);
         (self.era, self.is_met) = (map.era, true);
         self.plan.shards = map.placement.len() as u16;
         self.nodes.retain(|node| !map.nodes.contains_key(&node.id));
@@ -380,6 +439,7 @@ mod tests {
         let first = roster.begin_era(900).unwrap();
         roster.see_era(0);
         assert_eq!(roster.present_era(), 0);
+        assert!(roster.knows_later_era(0));
         let second = roster.begin_era(100).unwrap();
         let restored = roster.begin_restore(&sites, 0, 100).unwrap().0;
         assert_eq!([first, second, restored].map(halves), [(1, 900), (2, 901), (3, 901)]);

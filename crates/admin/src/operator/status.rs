@@ -16,7 +16,7 @@ use serde::Serialize;
 pub struct ClusterStatus {
     /// How many shards there are.
     pub shards: usize,
-    /// Shards that refuse sends: no leader hears a majority whose disks take writes.
+    /// Shards that refuse sends: no leader hears a majority whose disks take writes, or it waits for the ledger.
     pub unavailable: usize,
     /// The shards that serve, and most of whose voters have answered.
     #[serde(skip)]
@@ -37,6 +37,8 @@ pub struct ClusterStatus {
     pub backup: Option<super::BackupStatus>,
     /// The followers that shards wait for after a reboot.
     pub followers: Vec<super::FollowerStatus>,
+    /// The ledger, or that there is none.
+    pub ledger: super::LedgerSummary,
     /// Every node that has a token or has joined, in order of number.
     pub nodes: Vec<NodeStatus>,
 }
@@ -264,7 +266,16 @@ impl ClusterStatus {
         map: Option<&ClusterMap>,
         mut nodes: BTreeMap<NodeId, NodeStatus>,
     ) -> Self {
+        let (mut leaders, mut risks) = (leaders(nodes.values()), BTreeMap::new());
+        let with_ledger = Vec::from_iter((0..shards as ShardId).map(|shard| {
+            nodes.get(&leaders.get(&shard)?.0)?.report.as_ref()?.ledger.shards.get(&shard)
+        }));
+        let closed = Vec::from_iter(with_ledger.iter().map(|it| it.is_some_and(|it| !it.serves)));
         let mut status = Self {
+            ledger: super::LedgerSummary::of(
+                nodes.values().flat_map(|it| &it.report),
+                &with_ledger,
+            ),
             shards,
             unavailable: shards,
             serving: Vec::new(),
@@ -286,7 +297,6 @@ impl ClusterStatus {
             nodes.entry(slow.node).and_modify(|node| node.slow = Some(slow));
         }
         let votes: BTreeSet<_> = nodes.values().flat_map(NodeStatus::votes).collect();
-        let (mut leaders, mut risks) = (leaders(nodes.values()), BTreeMap::new());
         for (shard, claim) in out_of_reach(&nodes) {
             leaders.entry(shard).or_insert(claim);
         }
@@ -300,7 +310,7 @@ impl ClusterStatus {
                 voters().filter(|node| node.has_full_disk() || node.has_hung_disk()).count();
             let writing = shard.healthy_voters.min(shard.voters.len() - stuck);
             let is_majority = |count: usize| count * 2 > shard.voters.len();
-            if !is_majority(writing) {
+            if !is_majority(writing) || closed.get(usize::from(shard.shard)) == Some(&true) {
                 continue;
             }
             status.unavailable = status.unavailable.saturating_sub(1);
@@ -461,7 +471,10 @@ impl ClusterStatus {
         let repairs =
             damaged.map(|node| format!("{}: {}", node.info.name, node.problems().join("; ")));
         let repairs = repairs.chain(self.stranded_files(&[]).filter(|_| self.unavailable == 0));
-        Vec::from_iter([self.summary()].into_iter().chain(silent).chain(repairs)).join("; ")
+        let ledger =
+            (self.unavailable > 0 && self.ledger.has_failed()).then(|| self.ledger.to_string());
+        let all = [self.summary()].into_iter().chain(ledger).chain(silent).chain(repairs);
+        Vec::from_iter(all).join("; ")
     }
 
     pub(crate) fn summary(&self) -> String {
@@ -544,6 +557,7 @@ impl fmt::Display for ClusterStatus {
             writeln!(f, "{}", cells.join("  ").trim_end())?;
         }
         write!(f, "\n{}", self.summary())?;
+        write!(f, "\n{}", self.ledger)?;
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;

@@ -22,12 +22,12 @@ impl ClusterStatus {
         silent.filter(move |node| !is_heard(node.info.id))
     }
 
-    fn present_era(&self) -> u64 {
+    pub(super) fn present_era(&self) -> u64 {
         let eras = self.nodes.iter().flat_map(|node| &node.report).map(|report| report.era);
         eras.max_by_key(|era| lanternpost_wire::era_rank(*era)).unwrap_or(0)
     }
 
-    /// Whether trusting the disks would put every shard in quarantine, although all serve.
+    /// Whether trusting the disks would doubt every shard, although all serve.
     fn doubts_all(&self) -> bool {
         let trusted_era = Some(self.present_era()).filter(|era| *era != self.era);
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -45,7 +45,7 @@ impl ClusterStatus {
         });
         let advice = self.backup.map(|backup| match backup.forked_shards {
             0 => "A backup has followed this cluster. If it kept up until the fault, \
-                  `cluster restore` loses no confirmed change, and this command may"
+                  `cluster restore` loses at most 2 s of messages, and this command may lose more"
                 .into(),
             _ => backup.to_string(),
         });
@@ -54,7 +54,8 @@ impl ClusterStatus {
              have lost data"
                 .into()
         });
-        [self.summary()].into_iter().chain(waits).chain(gone).chain(advice).chain(doubt).collect()
+        let first = [self.summary(), self.ledger.to_string()];
+        first.into_iter().chain(waits).chain(gone).chain(advice).chain(doubt).collect()
     }
 }
 
@@ -76,7 +77,8 @@ impl Operator {
         self.wait(ELECTIONS, |status| {
             let hint = "Shards with no replica left need a restore";
             if status.unavailable > 0 {
-                return Some(format!("{}. {hint}", status.summary()));
+                let ledger = status.ledger.has_failed().then(|| status.ledger.to_string());
+                return Some(format!("{}. {}", status.summary(), ledger.unwrap_or(hint.into())));
             }
             let is_busy = |node: &&NodeStatus| node.report.iter().any(|it| it.acting_on_trust);
             let busy = status.nodes.iter().find(is_busy)?;
@@ -155,6 +157,7 @@ impl Operator {
                 node.info.name
             );
         }
+        self.ensure_ledger_answers(status)?;
         // The operator may have taken long over the evidence.
         let spares_none = status.serving.is_empty() || status.doubts_all();
         let mut serving = if spares_none { Vec::new() } else { self.status()?.serving };
@@ -164,9 +167,10 @@ impl Operator {
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         roster.see_era(status.present_era());
+        let unfounded = self.unfounded(&roster)?;
         let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
         self.save(&roster)?;
-        self.brief(status, era, &serving)?;
+        self.brief(status, era, &serving, &unfounded)?;
         let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
         lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
     }

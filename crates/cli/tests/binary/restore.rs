@@ -171,7 +171,8 @@ fn a_device_that_stays_connected_gives_a_lost_block_back() -> Result<()> {
 }
 
 #[test]
-fn each_kind_of_removal_says_when_the_backup_has_stopped() -> Result<()> {
+fn no_removal_is_confirmed_while_the_ledger_is_down_and_each_says_when_there_is_none() -> Result<()>
+{
     let World { mut stage, alice, shares, .. } = world()?;
     let phone = stage.link("alice", "phone", &[&alice])?.device()?;
     alice.run(&["group", "create", "club", "@bob"])?.done()?;
@@ -197,6 +198,11 @@ fn each_kind_of_removal_says_when_the_backup_has_stopped() -> Result<()> {
 
     stage.cluster.follow(Duration::from_secs(60))?;
     stage.cluster.kill_follower()?;
+    for removal in [&["group", "remove", "club", "@bob"][..], &["device", "remove", &phone]] {
+        let ran = alice.run(&[&["--timeout", "5"], removal].concat())?;
+        assert!(ran.code == 4 && ran.stderr.contains("ledger"), "{}", ran.stderr);
+    }
+    stage.cluster.operator().retire_backup(&stage.cluster.backup_dir())?;
     let (backed_up, shares) = remove_all(&shares)?;
     assert_eq!(backed_up, [Some(false); 3]);
     stage.cluster.follow(Duration::from_secs(60))?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lanternpost_admin::BackupState;
 use lanternpost_server::Settings;
 use rustix::process::Signal;
@@ -34,14 +34,22 @@ impl LocalCluster {
         let started = Instant::now();
         loop {
             let waited_ms = started.elapsed().as_millis() as u64;
-            let backup = self.status().ok().and_then(|status| status.backup);
+            let status = self.status().ok();
+            let has_ledger = status
+                .as_ref()
+                .is_some_and(|it| !it.ledger.is_on_its_way() && !it.ledger.is_returning());
+            let backup = status.as_ref().and_then(|status| status.backup);
             let fresh = backup.filter(|backup| backup.age_ms.is_some_and(|ms| ms < waited_ms));
-            if fresh.is_some_and(|backup| backup.state == BackupState::Following) {
+            if has_ledger && fresh.is_some_and(|backup| backup.state == BackupState::Following) {
                 return Ok(());
             }
             let said = || std::fs::read_to_string(&log).unwrap_or_default();
             ensure!(self.follower.is_running(), "the backup stopped:\n{}", said());
-            ensure!(started.elapsed() < timeout, "the backup does not keep up: {backup:?}");
+            ensure!(
+                started.elapsed() < timeout,
+                "the backup does not keep up: {backup:?}, {:?}",
+                status.map(|it| it.ledger)
+            );
             std::thread::sleep(5 * POLL);
         }
     }
@@ -80,10 +88,10 @@ impl LocalCluster {
         let options = lanternpost_admin::RestoreOptions { missed: Some(0), ..Default::default() };
         for token in self.operator.restore_with(&backup, &sites, &options)?.tokens {
             let index = self.install(&token)?;
-            founders.push((self.node_dir(index), token.restore.context("it restores nothing")?));
+            founders.push((self.node_dir(index), token));
         }
-        let load = |(dir, restore): &(PathBuf, _)| {
-            lanternpost_admin::restore(dir, &Settings::load(dir)?, restore, &backup)
+        let load = |(dir, token): &(PathBuf, _)| {
+            lanternpost_admin::restore(dir, &Settings::load(dir)?, token, &backup)
         };
         std::thread::scope(|scope| {
             let threads: Vec<_> = founders.iter().map(|it| scope.spawn(move || load(it))).collect();

@@ -12,6 +12,7 @@ mod process;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,7 @@ use self::process::Process;
 use lanternpost_admin::{ClusterStatus, Operator, Site};
 use lanternpost_server::Plan;
 use lanternpost_server::Usage;
+use lanternpost_server::ledger::Access;
 use lanternpost_server::settings::{Limits, Settings};
 use lanternpost_server::token::Token;
 use lanternpost_server::{Report, files};
@@ -34,6 +36,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const UNFINISHED: &str = "unfinished.json";
 /// How long the nodes of a cluster that was dropped or killed may take to end.
 const PREDECESSOR: Duration = Duration::from_secs(5);
+const LEDGER: &str = "ledger";
 const POLL: Duration = Duration::from_millis(20);
 
 /// How to start a [`LocalCluster`].
@@ -62,6 +65,10 @@ pub struct LocalOptions {
     // journal/bug-new-dev-counts-its-end-as-a-reboot.md.
     /// Whether it is meant to be resumed. If not, its end counts as a reboot of every node's machine.
     pub lasts: bool,
+    // It lets the cluster notice disks that are put back, and costs each change a write. It is off so
+    // that a test can choose where the ledger is. `dev` turns it on. See journal/operating-the-ledger.md.
+    /// Whether it keeps a ledger in its own folder.
+    pub has_ledger: bool,
     /// Each node's bounds.
     pub limits: Limits,
     /// Each node's bounds on what accounts ask of it.
@@ -88,6 +95,7 @@ impl LocalOptions {
             cpus_each: 0,
             invitations: false,
             lasts: false,
+            has_ledger: false,
             limits: Limits::default(),
             accounts: Default::default(),
             load: Default::default(),
@@ -145,10 +153,27 @@ impl LocalCluster {
         } else {
             Self::found(options)?
         };
+        let has_ledger = cluster.options.has_ledger;
+        if has_ledger {
+            cluster.share_ledger_folder()?;
+        }
         cluster.restart_all()?;
         fs::remove_file(cluster.dir().join(UNFINISHED)).ok();
         cluster.wait_ready(START_TIMEOUT)?;
+        if has_ledger {
+            cluster.operator.adopt_ledger()?;
+            cluster.operator.wait_for_ledger(START_TIMEOUT)?;
+        }
         Ok(cluster)
+    }
+
+    /// At each start, since the cluster's folder may have been moved or copied.
+    fn share_ledger_folder(&self) -> Result<()> {
+        let folder = self.dir().join(LEDGER);
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        let nodes = (0..self.nodes.len()).filter(|index| !self.nodes[*index].removed);
+        let mut dirs = nodes.map(|index| self.node_dir(index)).chain([self.dir().join("operator")]);
+        dirs.try_for_each(|dir| Access::SharedFolder(folder.clone()).save(&dir))
     }
 
     fn found(options: LocalOptions) -> Result<Self> {
@@ -342,7 +367,11 @@ impl LocalCluster {
         for index in awake.iter().copied().chain(self.outsiders.clone()) {
             loop {
                 let why = match self.operator.report(&self.nodes[index].addr) {
-                    Ok(report) if report.unready.is_empty() && report.status.leaderless == 0 => {
+                    Ok(report)
+                        if report.unready.is_empty()
+                            && report.status.leaderless == 0
+                            && report.ledger.shards.values().all(|it| it.serves) =>
+                    {
                         break;
                     }
                     Ok(Report { unready, status, founding_disk, .. }) => {

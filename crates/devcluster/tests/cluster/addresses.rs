@@ -46,6 +46,31 @@ fn a_node_listens_at_its_new_address() {
 }
 
 #[test]
+fn nodes_that_all_move_in_a_power_cut_are_found_by_their_follower() {
+    let mut cluster = Cluster::new(3);
+    cluster.follow(PATIENCE).unwrap();
+    cluster.kill_follower().unwrap();
+    let roster = cluster.dir().join("operator/roster.json");
+    let mut listed = std::fs::read_to_string(&roster).unwrap();
+    let moves = Vec::from_iter(cluster.nodes().iter().map(|it| (it.addr.clone(), free_addr())));
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    for (node, (old, new)) in moves.iter().enumerate() {
+        cluster.reboot(node).unwrap();
+        let move_it = |settings: &mut Settings| {
+            (settings.node.addr, settings.listen) = (new.clone(), new.parse().unwrap());
+            settings.seeds.iter_mut().zip(&moves).for_each(|(seed, it)| seed.addr = it.1.clone());
+        };
+        cluster.configure(node, move_it).unwrap();
+        listed = listed.replace(old, new);
+    }
+    std::fs::write(roster, listed).unwrap();
+    cluster.restart_all().unwrap();
+    cluster.wait_for_status("all answer", |it| it.nodes.iter().all(|node| node.report.is_some()));
+    cluster.follow(PATIENCE).unwrap();
+    cluster.wait_settled(PATIENCE).unwrap();
+}
+
+#[test]
 fn a_node_whose_name_has_an_ipv6_address_listens_on_both_families() {
     let mut cluster = Cluster::new(1);
     let port = free_addr().parse::<std::net::SocketAddr>().unwrap().port();

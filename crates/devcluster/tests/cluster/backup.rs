@@ -252,8 +252,7 @@ fn a_single_backup_that_finds_a_fork_fails_and_stops_the_shards() {
         ada.sign_up(SignUp::new("ada", "phone")).await.unwrap();
         ada.close().await;
     });
-    cluster.follow(PATIENCE).unwrap();
-    cluster.kill_follower().unwrap();
+    crate::founding::back_up(&cluster, &dir);
     let entries = || lanternpost_admin::verify_backup(&dir).unwrap().entries;
     let before = entries();
     for node in 0..3 {
@@ -261,7 +260,6 @@ fn a_single_backup_that_finds_a_fork_fails_and_stops_the_shards() {
         cluster.reboot(node).unwrap();
     }
     cluster.restart_all().unwrap();
-    wait_until("the follower is retired", || cluster.operator().retire_backup(&dir).is_ok());
     cluster.wait_ready(PATIENCE).unwrap();
 
     shell.fails(&format!("{operator} backup {}", dir.display()), "`cluster restore`");

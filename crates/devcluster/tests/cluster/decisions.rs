@@ -112,11 +112,8 @@ fn a_follower_that_was_retired_after_a_power_cut_is_restored_with_a_quarantine()
     let begins_quarantine = |operator: &Operator| {
         operator.restore_with(&away, &sites, &options).unwrap().begins_quarantine
     };
-    // Changes wait for it from its third cut.
-    (0..3).for_each(|_| cluster.follow(PATIENCE).unwrap());
-    let manifest = || std::fs::read_to_string(folder.join("backup.json")).unwrap();
+    cluster.follow(PATIENCE).unwrap();
     cluster.kill(0).unwrap();
-    wait_until("it has seen the stop", || manifest().contains("is_followed"));
     cluster.kill_follower().unwrap();
     std::fs::rename(&folder, &away).unwrap();
     assert!(!begins_quarantine(&copy_operator(&cluster, &shell.path("other"))));

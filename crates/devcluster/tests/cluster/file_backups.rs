@@ -35,6 +35,10 @@ fn a_backup_takes_the_files_of_a_history_that_reused_its_positions() {
     let folders = fs::read_dir(cluster.backup_dir()).unwrap().map(|it| it.unwrap().path());
     let kept = Vec::from_iter(folders.filter(|it| it.join("backup.json").exists()));
     verify_backup(&kept[0]).unwrap();
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    uploader.check(&cluster, new[0]).unwrap();
 }
 
 #[test]

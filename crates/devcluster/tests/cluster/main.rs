@@ -19,7 +19,7 @@ mod growth;
 mod health;
 mod identity;
 mod input;
-mod ledger_store;
+mod ledger;
 mod limits;
 mod neighbours;
 mod pending_restores;

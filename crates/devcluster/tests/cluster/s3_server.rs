@@ -11,6 +11,8 @@ use crate::commands::free_addr;
 use crate::world::wait_until;
 
 const KEY_ID: &str = "GK0123456789abcdef01234567";
+const MINIO_HEALTH: &[u8] =
+    b"GET /minio/health/cluster HTTP/1.1\r\nHost: minio\r\nConnection: close\r\n\r\n";
 
 #[derive(Clone, Copy)]
 enum Make {
@@ -115,7 +117,7 @@ impl S3Server {
         wait_until("the S3 server serves", || {
             std::net::TcpStream::connect(self.addr()).is_ok_and(|socket| match self.make {
                 Make::Garage => self.ask_garage("status").is_ok(),
-                Make::Minio => crate::raw::get(socket, "/minio/health/cluster").contains(" 200 "),
+                Make::Minio => crate::raw::exchange(socket, MINIO_HEALTH).contains(" 200 "),
             })
         });
     }

@@ -1,0 +1,120 @@
+//! The ledger in a follower's folder.
+//!
+//! Its folder is named after its own [identity](files::identity). So a copy, by whatever tool, is known
+//! for one: it can be read, but a claim in it would stop no one.
+
+use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost_replica::sync_path;
+use lanternpost_server::files;
+use walkdir::WalkDir;
+
+const PREFIX: &str = "ledger-";
+const UNNAMED: &str = ".ledger";
+
+/// A ledger's folder, or a copy of one.
+pub(crate) struct LedgerFolder {
+    pub path: PathBuf,
+    /// That of the original.
+    pub identity: u64,
+}
+
+impl LedgerFolder {
+    /// Where `backup` has the ledger with this identity, or a copy of it.
+    pub fn of(backup: &Path, identity: u64) -> Self {
+        Self { path: backup.join(format!("{PREFIX}{identity:016x}")), identity }
+    }
+
+    /// The one in `backup` that is no copy.
+    pub fn original(backup: &Path) -> Result<Option<Self>> {
+        let is_original = |it: &Self| files::identity(&it.path).is_ok_and(|own| own == it.identity);
+        Ok(Self::all(backup)?.into_iter().find(is_original))
+    }
+
+    /// Finds or makes the original. It needs the lock of the backup's writer.
+    pub fn for_follower(backup: &Path) -> Result<Self> {
+        if let Some(found) = Self::original(backup)? {
+            return Ok(found);
+        }
+        let unnamed = backup.join(UNNAMED);
+        let make = || -> Result<Self> {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&unnamed)?;
+            let folder = Self::of(backup, files::identity(&unnamed)?);
+            fs::rename(&unnamed, &folder.path)?;
+            sync_path(&folder.path)?;
+            ensure!(
+                files::identity(&folder.path)? == folder.identity,
+                "its file system does not keep the numbers of its files"
+            );
+            Ok(folder)
+        };
+        make().with_context(|| format!("can't keep a ledger in {}", backup.display()))
+    }
+
+    pub(super) fn all(backup: &Path) -> Result<Vec<Self>> {
+        let identity = |entry: fs::DirEntry| {
+            u64::from_str_radix(entry.file_name().to_str()?.strip_prefix(PREFIX)?, 16).ok()
+        };
+        let entries = backup.read_dir().with_context(|| format!("can't read {}", backup.display()));
+        Ok(entries?.flatten().filter_map(identity).map(|it| Self::of(backup, it)).collect())
+    }
+
+    /// The names of its objects. A name with `#` is that of a write that has not ended.
+    fn names(&self) -> impl Iterator<Item = Result<String>> {
+        let entries = WalkDir::new(&self.path).into_iter();
+        let entries = entries.filter_entry(|it| {
+            it.depth() == 0 || !it.file_name().as_encoded_bytes().contains(&b'#')
+        });
+        entries
+            .filter(|it| !it.as_ref().is_ok_and(|it| it.file_type().is_dir()))
+            .map(|entry| Ok(entry?.path().strip_prefix(&self.path)?.to_string_lossy().into_owned()))
+    }
+
+    pub(super) fn verify(&self) -> Result<()> {
+        self.names().try_for_each(|name| {
+            let (name, path) = name.map(|name| (name.clone(), self.path.join(name)))?;
+            let bytes =
+                fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
+            ensure!(
+                lanternpost_backup::is_sound(&name, bytes.into()),
+                "{} is damaged",
+                path.display()
+            );
+            Ok(())
+        })
+    }
+
+    pub(super) fn copy_into(&self, backup: &Path) -> Result<()> {
+        let copy = Self::of(backup, self.identity).path;
+        fs::create_dir(&copy)?;
+        for name in self.names() {
+            let (from, to) = name.map(|name| (self.path.join(&name), copy.join(name)))?;
+            to.parent().iter().try_for_each(fs::create_dir_all)?;
+            fs::copy(&from, to).with_context(|| format!("can't copy {}", from.display()))?;
+        }
+        // One sync for each of so many small files would take hours.
+        Ok(rustix::fs::syncfs(File::open(copy)?)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_stays_the_ledger_when_it_is_moved_and_no_copy_is_one() -> Result<()> {
+        let top = tempfile::tempdir()?;
+        let [first, moved, copied] = ["first", "moved", "copied"].map(|it| top.path().join(it));
+        fs::create_dir(&first)?;
+        let identity = LedgerFolder::for_follower(&first)?.identity;
+        fs::rename(first, &moved)?;
+        assert_eq!(LedgerFolder::for_follower(&moved)?.identity, identity);
+        files::copy_dir(&moved, &copied)?;
+        assert!(LedgerFolder::original(&copied)?.is_none());
+        assert_ne!(LedgerFolder::for_follower(&copied)?.identity, identity);
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Naming the cluster's ledger, and giving it up.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_backup::{Choice, LEDGER_VERSION, Mark};
+use lanternpost_replica::NodeState;
+use lanternpost_server::control::{LedgerOrder, Order};
+use lanternpost_server::ledger::{Access, Place, Store};
+use lanternpost_server::token::{InvitationKey, TokenLedger};
+
+use super::{ClusterStatus, LedgerState, LedgerSummary, ORDER_TIMEOUT, Operator, Roster, lock};
+use crate::archive::LedgerFolder;
+use crate::ledger_store::LedgerStore;
+
+/// How long a ledger may seem down after it has come back.
+pub(super) const RETURN: Duration = Duration::from_secs(8);
+
+impl Operator {
+    /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.
+    pub fn keep_ledger_in(&self, access: &Access) -> Result<()> {
+        let place = access.place();
+        let works = self.open_ledger(access)?.run(Mark::list());
+        works.with_context(|| format!("can't use {place}"))?;
+        // Even if no node answers, since `restore` may need it.
+        lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
+        let status = self.status_for_naming()?;
+        for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
+            let (name, is_dead) = (&node.info.name, node.state == Some(NodeState::Dead));
+            if node.report.is_some() || !is_dead {
+                self.order_ledger(&node.info.addr, LedgerOrder::Grant(access.clone()))
+                    .with_context(|| {
+                        format!("the ledger is unchanged, since {name} can't take the key")
+                    })?;
+            }
+        }
+        self.order_ledger(status.best_addr()?, LedgerOrder::Name(place.text()))
+    }
+
+    /// Has the follower that runs on `dir` keep the ledger.
+    pub fn keep_ledger_with(&self, dir: &Path) -> Result<()> {
+        let status = self.status_for_naming()?;
+        let path = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
+        let order = LedgerOrder::NameFollower(path.to_string_lossy().into());
+        self.order_ledger(status.best_addr()?, order)
+    }
+
+    /// Naming a ledger retires the last one, which must not happen unasked while that is needed.
+    fn status_for_naming(&self) -> Result<ClusterStatus> {
+        let status = self.status()?;
+        ensure!(
+            status.active_version >= Some(LEDGER_VERSION),
+            "a ledger needs protocol version {LEDGER_VERSION}; first run `cluster upgrade`"
+        );
+        self.ensure_latest(&status)?;
+        Ok(status)
+    }
+
+    /// Nodes that a later recovery has left behind would confirm changes beside its cluster.
+    fn ensure_latest(&self, status: &ClusterStatus) -> Result<()> {
+        ensure!(
+            status.ledger.state != LedgerState::Superseded
+                && !self.roster()?.knows_later_era(status.present_era()),
+            "nothing was changed, since the nodes that answer are from before a later restore or \
+             `trust-disk`. If they are to replace its nodes, switch those off, and run `cluster \
+             trust-disk`, with --without-ledger if the ledger is lost"
+        );
+        Ok(())
+    }
+
+    /// Waits for as long as the ledger is getting nearer to whole.
+    pub fn wait_for_ledger(&self, patience: Duration) -> Result<LedgerSummary> {
+        let mut ledger = self.status()?.ledger;
+        self.wait(patience, |status| {
+            ledger = status.ledger.clone();
+            let is_due =
+                ledger.is_on_its_way() && (ledger.live().is_some() || !ledger.holders.is_empty());
+            is_due.then(|| ledger.to_string())
+        })
+        .ok();
+        Ok(ledger)
+    }
+
+    /// Names the store that this folder has a key to, if the cluster has never had a ledger.
+    pub fn adopt_ledger(&self) -> Result<()> {
+        let status = self.status()?;
+        let is_due = status.ledger.state == LedgerState::None && status.ledger.choice.is_none();
+        let access = Access::load_all(&self.dir)?.pop().filter(|_| is_due);
+        access.iter().try_for_each(|access| self.keep_ledger_in(access))
+    }
+
+    /// Retires the ledger if `name` is its bucket, or the folder of its stopped follower. Says whether it has.
+    pub(super) fn retire_ledger_at(&self, status: &ClusterStatus, name: &Path) -> Result<bool> {
+        let Some(place) = status.ledger.live().filter(|it| is_named(it, name)) else {
+            return Ok(false);
+        };
+        let is_held = place.identity().is_some_and(|it| status.ledger.holders.contains(&it));
+        ensure!(!is_held, "the follower of {name:?} is connected; stop it, and then try again");
+        self.ensure_latest(status)?;
+        self.retire_ledger(status)?;
+        // The nodes write this too, if its follower ever runs again. The folder may be on another machine.
+        if let (Some(identity), Some(word)) = (place.identity(), &status.ledger.choice) {
+            let folder = Store::in_folder(&LedgerFolder::of(name, identity).path);
+            folder
+                .and_then(LedgerStore::new)
+                .and_then(|it| it.run(Mark::Retired.put(word.id)))
+                .ok();
+        }
+        Ok(true)
+    }
+
+    /// This folder notes it first, so that it never again takes that ledger for whole.
+    pub(crate) fn retire_ledger(&self, status: &ClusterStatus) -> Result<()> {
+        let Some(word) = status.ledger.choice.clone() else { return Ok(()) };
+        let word = Choice { is_retired: true, ..word };
+        let lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        roster.see_ledger(word.clone());
+        self.save(&roster)?;
+        drop(lock);
+        let mut answering = status.nodes.iter().filter(|node| node.report.is_some());
+        answering
+            .try_for_each(|it| self.order_ledger(&it.info.addr, LedgerOrder::Learn(word.clone())))
+    }
+
+    /// Fails unless shards could open the ledger, since a recovery has each wait for that.
+    pub(super) fn ensure_ledger_answers(&self, status: &ClusterStatus) -> Result<()> {
+        let trouble = |ClusterStatus { ledger, .. }: &ClusterStatus| {
+            let is_damaged = ledger.state == LedgerState::Damaged;
+            let is_down = ledger.cause.is_some().then_some(LedgerState::Down);
+            let state = is_damaged.then_some(ledger.state).or(is_down)?;
+            Some(LedgerSummary { state, ..ledger.clone() }.to_string())
+        };
+        if trouble(status).is_some()
+            && self.wait(RETURN, trouble).is_err()
+            && let Some(trouble) = trouble(&self.status()?)
+        {
+            bail!("nothing was changed, since {trouble}");
+        }
+        Ok(())
+    }
+
+    /// What a node that joins needs.
+    pub(super) fn ledger_for_token(&self, roster: &Roster) -> Result<TokenLedger> {
+        let access = roster.live_ledger().map(|it| Access::load(&self.dir, &it)).transpose()?;
+        Ok(TokenLedger { access: access.flatten(), ..Default::default() })
+    }
+
+    pub(super) fn open_ledger(&self, access: &Access) -> Result<LedgerStore> {
+        LedgerStore::new(access.open(&InvitationKey::load(&self.dir)?.0)?)
+    }
+
+    fn order_ledger(&self, addr: &str, order: LedgerOrder) -> Result<()> {
+        self.call(addr, ORDER_TIMEOUT)?.ask(&Order::Ledger(order)).map(drop)
+    }
+}
+
+/// Whether an operator who types `name` means `place`.
+pub(super) fn is_named(place: &Place, name: &Path) -> bool {
+    let here = name.canonicalize().or_else(|_| std::path::absolute(name));
+    let is_there = |identity| {
+        LedgerFolder::original(name).is_ok_and(|it| it.is_some_and(|it| it.identity == identity))
+    };
+    let named = Path::new(place.name());
+    named == name || here.is_ok_and(|it| it == named) || place.identity().is_some_and(is_there)
+}

@@ -1,0 +1,123 @@
+//! Beginning a restore: the checks, the new era, and the new nodes' tokens.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_replica::NodeInfo;
+use lanternpost_server::token::{Restore, Token, TokenLedger};
+
+use super::{Operator, Site, declarations, lock};
+use crate::archive::Backup;
+
+const DO_WITHOUT: &str = "can't recover from the ledger. If it is lost for good, repeat this with \
+    --without-ledger, which loses the changes that the backup lacks, and begins a quarantine";
+
+/// What an operator says to [`Operator::restore_with`].
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct RestoreOptions {
+    /// Go on although pieces of files are damaged or missing in the backup
+    #[arg(long)]
+    pub give_up_files: bool,
+    /// Old nodes that are off for good. Needed for each whose address no new node takes
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub off: Vec<String>,
+    // It restores beside a ledger that is lost, and leaves a live cluster's alone in a rehearsal. It is
+    // off because a ledger that is only out of reach has confirmed removals. See
+    // journal/operating-the-ledger.md.
+    /// Neither read nor claim the ledger. Changes that the backup lacks are lost, and a quarantine begins
+    #[arg(long)]
+    pub without_ledger: bool,
+    /// With no ledger and a copy of the operator's folder: at most how many restores and `trust-disk`s that has missed
+    #[arg(long, value_name = "COUNT")]
+    pub missed: Option<u8>,
+}
+
+/// A restore that waits for its nodes.
+pub struct Restoring {
+    /// A token for each of them.
+    pub tokens: Vec<Token>,
+    /// Whether the backup's folder now has a note of this restore, as the operator's has.
+    pub is_noted: bool,
+    /// Whether confirmed changes may be lost, so that accounts and groups will wait for devices.
+    pub begins_quarantine: bool,
+    /// Where the cluster's ledger was last known to be, if this restore does without it.
+    pub unused_ledger: Option<String>,
+}
+
+impl Operator {
+    /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
+    /// present nodes are given up.
+    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
+        self.restore_with(backup, sites, &RestoreOptions::default())
+    }
+
+    /// The same, with the operator's word for what it would refuse.
+    pub fn restore_with(
+        &self,
+        backup: &Path,
+        sites: &[Site],
+        RestoreOptions { give_up_files, off, without_ledger, missed }: &RestoreOptions,
+    ) -> Result<Restoring> {
+        let backup = Backup::open(backup)?;
+        ensure!(
+            backup.authority() == self.credentials.authority,
+            "that is a backup of another cluster"
+        );
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        let mut addresses = backup.addresses();
+        addresses.extend(sites.iter().map(|site| site.addr.clone()));
+        self.ensure_stopped(&roster, &addresses)?;
+        let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
+        declarations::ensure_off(roster.current().filter(is_left), off)?;
+        roster.unfounded = self.unfounded(&roster)?;
+        let ledger = match without_ledger {
+            true => None,
+            false => self.find_ledger(&backup, &roster).context(DO_WITHOUT)?,
+        };
+        // A ledger knows of every era in which its cluster has served.
+        ensure!(
+            ledger.is_some() || missed.is_some() || !self.may_have_missed_eras(&roster)?,
+            "this is a copy of the operator's folder, and has not met the cluster. Repeat this with \
+             --missed COUNT, which says how often another copy has restored the cluster or run \
+             `trust-disk` since this one was made. If in doubt, say more, since too few would give \
+             two messages one `seq`"
+        );
+        backup.verify()?;
+        if !give_up_files && let Err(error) = backup.check_pieces_for_restore() {
+            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
+        }
+        // That can take hours, in which nodes may have come back.
+        self.ensure_stopped(&roster, &addresses)?;
+        ledger.iter().for_each(|it| roster.spend(it.claimed_era));
+        roster.spend_missed(missed.unwrap_or(0), backup.latest_era())?;
+        roster.place = Some(self.place()?);
+        let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
+        let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
+        self.save(&roster)?;
+        let sealed = ledger.map(|it| it.seal(era, &roster.unfounded)).transpose();
+        let ledger: TokenLedger = sealed.context(DO_WITHOUT)?.unwrap_or_default();
+        if let Some(word) = ledger.choice.clone() {
+            roster.see_ledger(word);
+            self.save(&roster)?;
+        }
+        // A backup that can't be written must still restore.
+        let is_noted = backup.note_restore(era).is_ok();
+        let restore = Some(Restore { backup: backup.id.clone(), era, closures: self.closures()? });
+        let issue = |node| {
+            let token = self.issue(&roster, node, era, founders.clone())?;
+            Ok(Token { restore: restore.clone(), ledger: ledger.clone(), ..token })
+        };
+        let is_whole = ledger.sealed.as_ref().is_some_and(|(it, _)| it.is_whole);
+        Ok(Restoring {
+            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
+            is_noted,
+            begins_quarantine: !is_whole
+                && backup.active_version() >= Some(lanternpost_store::ROLL_CALL_VERSION),
+            unused_ledger: roster
+                .live_ledger()
+                .filter(|_| ledger.sealed.is_none())
+                .map(|it| it.name().into()),
+        })
+    }
+}
