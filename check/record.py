@@ -280,6 +280,7 @@ class Followed:
 
     t: float
     state: Literal["starting", "ready", "stopping", "dead"]
+    keeps_ledger: bool = True
 
 
 @dataclass(slots=True)

@@ -128,10 +128,10 @@ class Cluster(Operator):
         self.mark("fault", "restore")
         kill_together(self.nodes)
 
-    def restore(self, backup: Path, backup_t: float) -> None:
+    def restore(self, backup: Path, backup_t: float, *options: str) -> None:
         self.record.add(Restored(now(), backup_t))
         founders = [f"{node.name}={node.addr}" for node in self.nodes]
-        self.operate("restore", str(backup), *founders).check_returncode()
+        self.operate("restore", str(backup), *founders, *options).check_returncode()
         for node in self.nodes:
             node.found_anew(self.credentials / f"{node.name}.token", backup)
             node.start()

@@ -1,9 +1,11 @@
 """`cluster backup --follow`, and `cluster verify` on its folder."""
 
+import json
 import shutil
 import subprocess
 import time
 from pathlib import Path
+from typing import Literal
 
 from check.drive.cluster import Operator
 from check.drive.device import search
@@ -19,6 +21,7 @@ class Follower:
         self._operator, self._record, self.folder = operator, operator.record, folder
         self._log = folder.with_suffix(".log")
         self._process: subprocess.Popen[bytes] | None = None
+        self._keeps_ledger = False
 
     def start(self) -> None:
         """Returns once it is ready. As a supervisor would, it tries again if no node answers."""
@@ -32,7 +35,17 @@ class Follower:
                     self._process = subprocess.Popen(argv, stdout=log, stderr=log)
             time.sleep(0.1)
         self._record.add(Task(now(), began, "start a following backup", ready))
-        self._record.add(Followed(now(), "ready"))
+        self._note("ready")
+
+    def take_the_ledger(self) -> None:
+        self._operator.operate("ledger", str(self.folder)).check_returncode()
+        self._note("ready")
+
+    def _note(self, state: Literal["ready", "dead"]) -> None:
+        if state == "ready":
+            ledger = json.loads(self._operator.operate("status").stdout or "{}").get("ledger", {})
+            self._keeps_ledger = ledger.get("place") == str(self.folder.resolve())
+        self._record.add(Followed(now(), state, self._keeps_ledger))
 
     def kill(self) -> None:
         if self._process:
@@ -43,15 +56,14 @@ class Follower:
             self._process.kill()
             self._process.wait()
             self._process = None
-            self._record.add(Followed(now(), "dead"))
+            self._note("dead")
 
-    def outlast(self) -> None:
-        """Kills it once it has seen the cluster stop, so that a restore begins no quarantine."""
-        began, manifest = now(), self.folder / "backup.json"
-        while not (noted := "is_followed" in manifest.read_text()) and now() < began + WHOLE_S:
-            time.sleep(0.1)
-        self._record.add(Task(now(), began, "have the follower see the cluster stop", noted))
+    def retire(self) -> None:
+        """Kills it, and lets changes go on without it."""
         self.kill()
+        if self._keeps_ledger:
+            self._operator.operate("retire-backup", str(self.folder)).check_returncode()
+            self._record.add(Followed(now(), "stopping"))
 
     def verify(self) -> None:
         """The folder passes while it grows. A copy with one bit of its log flipped does not."""
@@ -59,7 +71,7 @@ class Follower:
         self._record.expect("a growing backup verifies", (ran.returncode, ran.stderr), (0, ""))
         copy = self.folder.with_suffix(".damaged")
         copy.mkdir()
-        for path in [self.folder / "backup.json", *self.folder.glob("[ls]*-*")]:
+        for path in [self.folder / "backup.json", *self.folder.glob("log-*"), *self.folder.glob("shard-*")]:
             shutil.copy(path, copy)
         self._record.expect(
             "its copy verifies", self._operator.operate("verify", str(copy)).returncode, 0
@@ -70,7 +82,7 @@ class Follower:
         log.write_bytes(content)
         code = self._operator.operate("verify", str(copy)).returncode
         self._record.expect("a damaged backup does not verify", code, 1)
-        self._record.add(search("the backup", copy.iterdir()))
+        self._record.add(search("the backup", [*copy.iterdir(), *self.folder.glob("ledger-*/**/*")]))
         shutil.rmtree(copy)
 
     def _readies(self) -> int:

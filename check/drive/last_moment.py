@@ -51,7 +51,7 @@ class LastMoment:
             answers.append(ann.do("device", "remove", self._stolen.id))
             lost_t = now()
             cluster.lose()
-            follower.outlast()
+            follower.kill()
         finally:
             stream.process.kill()
         for thread in threads:

@@ -40,6 +40,7 @@ def mishaps_under_churn(setting: Setting, world: World, cluster: Cluster, seed: 
                     pause = pool.submit(mishaps.stop_the_backup, follower)
                     mishaps.inject(seed)
                     pause.result()
+                    follower.take_the_ledger()
                     follower.verify()
                 with world.restoring():
                     last.lose_and_restore(cluster, follower)

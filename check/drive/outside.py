@@ -23,5 +23,6 @@ def watch_from_outside(setting: Setting, credentials: Path, seconds: float) -> N
             time.sleep(max(0, began + seconds - now()))
         operator.await_whole()
         follower.verify()
+        follower.retire()
     finally:
         follower.kill()

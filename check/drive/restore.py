@@ -25,7 +25,7 @@ def restore_under_churn(setting: Setting, world: World, cluster: Cluster, second
                 time.sleep(seconds / 3)
             with world.restoring():
                 cluster.lose()
-                cluster.restore(backup, backup_t)
+                cluster.restore(backup, backup_t, "--without-ledger")
             with world.churning():
                 circle.come_back()
                 time.sleep(seconds / 3)

@@ -36,7 +36,7 @@ class Rollback:
         kept = self._change_and_put_back()
         self._expect_a_stop()
         self._cluster.lose()
-        follower.outlast()
+        follower.kill()
         self._cluster.restore(follower.folder, now())
         ann, bob, _ = self._people
         self._expect_both_out("after the restore", must_save=True)

@@ -71,7 +71,6 @@ def voteless_accomplice(ann: Bystander, _bob: Bystander, cluster: Cluster) -> No
     try:
         follower.start()
         cluster.lose()
-        follower.outlast()
     finally:
         follower.kill()
     cluster.restore(follower.folder, began)
@@ -88,7 +87,7 @@ def second_voter(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:
     phone = ann.link(thief)
     cluster.operate("backup", str(backup)).check_returncode()
     cluster.lose()
-    cluster.restore(backup, now())
+    cluster.restore(backup, now(), "--without-ledger")
     ann.live = [thief]
     code = ann.insist(ann.new_device(), "link", ann.name, *ann.cluster(), "--no-wait")["code"]
     codes = [thief.run("device", *args).code for args in (("approve", code), ("remove", phone.id))]

@@ -14,14 +14,17 @@ ROUND_S = 0.5
 """Allowed for a last report that was on its way when the backup died."""
 
 
-def _stretches(story: Story, state: str) -> list[tuple[float, float]]:
+def _stretches(
+    story: Story, state: str, keeps_ledger: bool | None = None
+) -> list[tuple[float, float]]:
     changes = [*story.all(Followed), Followed(inf, "dead")]
-    return [(a.t, b.t) for a, b in pairwise(changes) if a.state == state]
+    return [(a.t, b.t) for a, b in pairwise(changes) if a.state == state and keeps_ledger in (None, a.keeps_ledger)]
 
 
 def removals_say_if_backed_up(story: Story) -> Iterator[str]:
-    """Backups: a removal says `backed_up: false` if the backup is dead, not if it follows."""
-    dead, ready = _stretches(story, "dead"), _stretches(story, "ready")
+    """Backups: no removal is confirmed while the ledger's follower is dead. All others are in it."""
+    dead = _stretches(story, "dead", keeps_ledger=True)
+    ready = _stretches(story, "ready") + _stretches(story, "dead", keeps_ledger=False)
     calms = [(healed + SETTLED_S, ended) for healed, ended, _ in story.phases("healed")]
     for removal in story.all(Confirmed):
         # A restored cluster has no backup, and so promises none.
@@ -30,8 +33,8 @@ def removals_say_if_backed_up(story: Story) -> Iterator[str]:
         within = [
             any(a < removal.began and removal.t < b for a, b in s) for s in (dead, ready, calms)
         ]
-        if removal.backed_up and within[0]:
-            yield f"{removal.name} was confirmed at {removal.t:.2f} as if a dead backup had it"
+        if within[0]:
+            yield f"{removal.name} was confirmed at {removal.t:.2f}, though the ledger was down"
         elif not removal.backed_up and within[1] and within[2]:
             yield f"{removal.name} was not backed up at {removal.t:.2f}, though all was well"
 

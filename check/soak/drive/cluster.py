@@ -88,10 +88,10 @@ class SoakCluster(Cluster):
             time.sleep(0.1)
         return True
 
-    def restore(self, backup: Path, backup_t: float) -> None:
+    def restore(self, backup: Path, backup_t: float, *options: str) -> None:
         for node in self.nodes:
             shutil.rmtree(node.data.parent)
-        super().restore(backup, backup_t)
+        super().restore(backup, backup_t, *options)
         if not self.whole():
             raise SetupError("the restored cluster did not become whole")
 

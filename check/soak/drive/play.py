@@ -168,6 +168,7 @@ def upgrade_from_the_old_release(world: World) -> None:
             time.sleep(OLD_RELEASE_SECS)
         say("upgrade")
         upgrades.upgrade(world, world.dice("upgrade"), follower)
+        follower.retire()
     finally:
         follower.kill()
     world.faults = set(world.plan.faults)

@@ -47,7 +47,7 @@ def backed_up(world: World, name: str, follow: bool) -> Iterator[Callable[[], No
                 node.kill()
             facts["until"] = now()
             if follow:
-                follower.outlast()
+                follower.kill()
             cluster.restore(folder, facts["since"])
 
         yield lose_and_restore
