@@ -71,7 +71,7 @@ impl Story {
         self.world.restart(who);
         let (deadline_ms, timeout_ms) = (self.world.now_ms() + RESUME_MS, self.world.timeout_ms);
         self.world.timeout_ms = RESUME_MS;
-        let sent = self.send_everywhere(user, who)?;
+        let sent = self.send_everywhere(user, who, true)?;
         self.world.timeout_ms = timeout_ms;
         if self.world.now_ms() > deadline_ms {
             return Err(format!("P4: d{} took too long to send", who.0));
@@ -87,7 +87,7 @@ impl Story {
         self.world.run_for(5_000);
         let mut sent = Vec::new();
         for user in 0..self.users.len() {
-            sent.extend(self.send_everywhere(user, self.users[user].first)?);
+            sent.extend(self.send_everywhere(user, self.users[user].first, false)?);
         }
         for who in honest {
             let synced = self.world.call(who, Command::Sync);
@@ -117,8 +117,21 @@ impl Story {
         self.removals.iter().filter(|it| *it.1).map(|it| *it.0).collect()
     }
 
+    /// Whether the group's admin is someone else, with a removal that was never confirmed. That can stop
+    /// the group until the admin connects, with no loss at all.
+    fn awaits_admin(&self, chat: &str, user: usize) -> bool {
+        let admin = self.groups.iter().find(|it| it.0.to_string() == chat && it.1 != user);
+        let mut unconfirmed = self.removals.iter().filter(|it| !it.1).map(|it| self.keys[it.0].0);
+        admin.is_some_and(|it| unconfirmed.any(|account| account == self.users[it.1].account))
+    }
+
     /// To each of its groups, and to every user.
-    fn send_everywhere(&mut self, user: usize, who: Who) -> Checked<Vec<(ChatId, MessageId)>> {
+    fn send_everywhere(
+        &mut self,
+        user: usize,
+        who: Who,
+        is_alone: bool,
+    ) -> Checked<Vec<(ChatId, MessageId)>> {
         // A removed device's last messages wait for their chain's end, which only its account can write.
         match self.world.call(who, Command::Sync) {
             Ok(_) => {}
@@ -143,7 +156,10 @@ impl Story {
                 Ok(Reply::Chat(reply)) => format!("{reply:?}"),
                 other => format!("{other:?}"),
             };
-            return Err(format!("P4: d{} can't send to {chat}: {why}", who.0));
+            if !(is_alone && self.awaits_admin(&chat, user) && why.contains("has not finished")) {
+                return Err(format!("P4: d{} can't send to {chat}: {why}", who.0));
+            }
+            self.mark("a removal that was never confirmed stopped a group");
         }
         Ok(sent)
     }

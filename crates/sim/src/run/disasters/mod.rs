@@ -199,9 +199,14 @@ impl Story {
         }
         let may_fork = kind > 3;
         let mut has_opened = self.await_opening(if may_fork { 15_000 } else { RESUME_MS })?;
+        if has_opened && may_fork && self.world.run_until(10_000, has_follower_stopped_a_shard) {
+            self.mark("the follower found lost messages after the opening");
+            has_opened = false;
+        }
         if !has_opened && may_fork {
             self.mark("the disks were trusted");
             self.world.trust_disks(&[]);
+            self.world.run_for(100);
             has_opened = self.await_opening(RESUME_MS)?;
         } else if may_fork {
             self.mark("a rollback passed for a power cut");
@@ -271,4 +276,9 @@ impl Story {
         self.world.note(format_args!("* {what}"));
         *self.marks.entry(what).or_default() += 1;
     }
+}
+
+fn has_follower_stopped_a_shard(world: &mut World) -> bool {
+    let mut nodes = world.node_ids().into_iter().filter_map(|id| world.node(id));
+    nodes.any(|it| !it.host().status().forked.is_empty())
 }
