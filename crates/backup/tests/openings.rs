@@ -99,6 +99,23 @@ fn a_ledger_that_has_lost_an_object_is_neither_read_as_whole_nor_filled_again() 
 }
 
 #[test]
+fn a_writer_that_has_gone_back_with_its_claim_overwrites_nothing() {
+    let (mut store, next) = ledger();
+    let (before, [first, last]) = (store.clone(), [0, 1].map(|number| Place { number, ..next }));
+    for (writing, applied, outcome) in [
+        (Writing::record(CHAIN, last, b"rows"), 0..1, Ok(true)),
+        (Writing::record(CHAIN, last, b"other rows"), 0..1, Err(Halt::Forked)),
+        (Writing::record(CHAIN, first, b"rows"), 0..0, Err(Halt::Forked)),
+        (Writing::poll(CHAIN, next.claim), 0..1, Err(Halt::Forked)),
+    ] {
+        let mut writing = writing.after(applied);
+        let mut steps = std::iter::repeat_with(|| writing.handle(&store.run(&writing.op())));
+        assert_eq!(steps.find(|it| *it != Ok(false)), Some(outcome));
+        assert_eq!(store, before);
+    }
+}
+
+#[test]
 fn a_record_is_refused_with_a_flipped_bit_or_under_another_name() {
     let (mut store, next) = ledger();
     let [first, second] = [0, 1].map(|number| Place { number, ..next });

@@ -357,6 +357,13 @@ impl World {
         }
     }
 
+    /// Puts every node back on one of these disks, as when their machines go back with their memory, so
+    /// that nothing shows a loss. No time passes.
+    pub fn resume_on(&mut self, disks: Vec<MemoryDisk>) {
+        self.boot_on(disks);
+        self.node_ids().into_iter().for_each(|node| self.operate(node, Node::reuse_places));
+    }
+
     /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the
     /// operator retires those that the disks would wait for.
     ///

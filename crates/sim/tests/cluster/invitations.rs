@@ -196,6 +196,18 @@ fn limit_an_invitation_stays_used_after_all_disks_are_put_back() {
 }
 
 #[test]
+fn with_a_ledger_an_invitation_stays_used_after_all_disks_are_put_back() {
+    let mut world = cluster();
+    world.use_bucket_ledger();
+    let code = world.invite();
+    put_back(&mut world, |world| sign_up_and_leave(world, &code));
+    assert!(sign_up(&mut world, "bob", &code).is_err());
+    world.trust_disks(&[]);
+    world.await_whole_ledger();
+    assert!(sign_up(&mut world, "bob", &code).is_err());
+}
+
+#[test]
 fn a_removed_nodes_receipt_makes_no_account() {
     assert_no_account_is_forged(remove_a_node);
 }

@@ -281,3 +281,75 @@ fn a_cluster_takes_a_ledger_only_once_version_6_is_active_and_serves_meanwhile()
     assert!(is_whole);
     it.remove_laptop(&mut world);
 }
+
+#[test]
+fn machines_that_go_back_with_their_memory_stop_once_they_look_at_the_ledger() {
+    let mut world = World::with(13, Setup { shards: 1, ..Setup::default() });
+    world.use_bucket_ledger();
+    let it = cast(&mut world);
+    let disks = world.copy_disks();
+    it.remove_laptop(&mut world);
+    let (is_out, before) = (it.switch_off(&mut world), world.ledger_store(BUCKET).clone());
+    world.resume_on(disks);
+    reaches(&mut world, LedgerStage::Halted(Halt::Forked));
+    assert_eq!(*world.ledger_store(BUCKET), before);
+    world.trust_disks(&[]);
+    reaches(&mut world, LedgerStage::Whole);
+    assert!(is_out(&mut world) && it.phone_alone_sends(&mut world));
+}
+
+#[test]
+fn whole_machines_from_before_the_ledger_wait_for_it_if_their_settings_name_it() {
+    let mut world = World::with(14, Setup { shards: 1, ..Setup::default() });
+    let it = cast(&mut world);
+    let disks = world.copy_disks();
+    world.use_bucket_ledger();
+    let (_, choice) = (it.switch_off(&mut world), world.ledger_choice().unwrap());
+    world.set_ledger_up(BUCKET, false);
+    world.node_ids().into_iter().for_each(|id| world.cut_power(id));
+    for (id, disk) in (1..).zip(disks) {
+        world.put_machine_back(id, disk);
+        let choice = choice.clone();
+        world.operate(id, move |node| node.learn_ledger(choice));
+    }
+    assert!(!world.run_until(20_000, |world| !none_serves(world)), "old machines serve");
+    world.set_ledger_up(BUCKET, true);
+    reaches(&mut world, LedgerStage::Halted(Halt::Forked));
+}
+
+#[test]
+fn a_majority_that_was_given_up_stops_although_it_reaches_only_the_ledger() {
+    let (mut world, it) = with_ledger(15);
+    world.partition(&[3]);
+    world.run_for(10_000);
+    let era = world.brief_nodes();
+    world.operate(3, move |node| node.trust_disk(&[1, 2], era));
+    world.set_reachable(3, false);
+    world.run_for(10_000);
+    world.restart(it.phone);
+    assert_ne!(world.send(it.phone, "@bob", "lost").status, SendStatus::Saved);
+    world.set_reachable(3, true);
+    [1, 2].into_iter().for_each(|id| world.kill_node(id));
+    reaches(&mut world, LedgerStage::Whole);
+    assert!(it.phone_alone_sends(&mut world));
+}
+
+#[test]
+fn a_closed_account_is_never_served_by_disks_from_before_its_closing() {
+    let (mut world, it) = with_ledger(16);
+    let (disks, (account, keys)) = (world.copy_disks(), world.keys(it.bob));
+    assert!(world.set_closed(account, "bob", true));
+    let _ = it.switch_off(&mut world);
+    world.boot_on(disks);
+    for is_trusted in [false, true] {
+        for id in (1..=3).cycle().take(300) {
+            let answer = world.ask_all(id, (account, &keys), Vec::new(), 20).pop();
+            assert!(!matches!(answer, Some(Ok(_))), "it is let in, with trust: {is_trusted}");
+            world.run_for(10);
+        }
+        if !is_trusted {
+            world.trust_disks(&[]);
+        }
+    }
+    reaches(&mut world, LedgerStage::Whole);
+}

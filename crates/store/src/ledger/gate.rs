@@ -62,13 +62,16 @@ pub enum GateStep {
         #[n(1)]
         claim: Claim,
     },
-    /// It is behind the ledger, or has been claimed by someone else.
+    /// It is behind the ledger, or has been claimed by someone else. A new leader may have yet to apply
+    /// what the last has written, so this counts only if the shard still has the same `holding`.
     #[n(3)]
     Halt {
         #[n(0)]
         round: u64,
         #[n(1)]
         halt: Halt,
+        #[n(2)]
+        holding: Option<Holding>,
     },
     /// Ends an opening in `era`, with a ledger that `has_shard`. A recovery begins a quarantine unless
     /// the ledger `is_whole`.

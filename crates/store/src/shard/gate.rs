@@ -59,8 +59,10 @@ impl Shard {
             GateStep::Follow(choice) if gate.choice.as_ref() < Some(&choice) => gate.follow(choice),
             GateStep::Close { is_recovery } => gate.close(self.holding(), is_recovery),
             GateStep::Claim { round, claim } if round == gate.round => gate.claim = Some(claim),
-            GateStep::Halt { round, halt } if round == gate.round => {
-                gate.close(self.holding(), false);
+            GateStep::Halt { round, halt, holding }
+                if (round, holding) == (gate.round, self.holding()) =>
+            {
+                gate.close(holding, false);
                 gate.halt = Some(halt);
             }
             GateStep::Serve { round, era, has_shard, is_whole } if round == gate.round => {

@@ -39,8 +39,10 @@ pub(super) struct Duty<'a> {
 
 #[derive(Debug, Default)]
 pub(super) struct Keeper {
-    /// The gate's, when the task began.
+    /// The gate's.
     round: u64,
+    /// The shard's, when the task began.
+    holding: Option<Holding>,
     task: Task,
     pub line: Line,
     /// The last of its proposals. Nothing goes on until that has ended.
@@ -64,7 +66,7 @@ enum Task {
     /// The records from this place on, if any, are yet to be installed.
     Replay(Opened, Option<Place>),
     /// With what is logged once the write counts, and what has been audited then.
-    Write(Writing, Option<Command>, Option<(u64, u64)>),
+    Write(Box<Writing>, Option<Box<Command>>, Option<(u64, u64)>),
 }
 
 /// The shard, as of this turn.
@@ -196,7 +198,7 @@ impl Keeper {
             }
             match halt {
                 Halt::Superseded | Halt::Forked => {
-                    Next::log(it.gate(GateStep::Halt { round, halt }))
+                    Next::log(it.gate(GateStep::Halt { round, halt, holding: self.holding }))
                 }
                 Halt::Damaged | Halt::Dead => {
                     (self.trouble, self.checked_ms) = (Some(halt), None);
@@ -236,7 +238,7 @@ impl Keeper {
                 let Some(task) = self.choose_task(cx, duty, it, chain) else {
                     return Ok(Next::Wait);
                 };
-                self.task = task;
+                (self.task, self.holding) = (task, it.holding);
             }
             Task::Open(opening) => match opening.progress() {
                 Progress::Asks(op) => match self.line.ask(cx, to, || op) {
@@ -283,7 +285,7 @@ impl Keeper {
                 if counts? {
                     (self.checked_ms, self.audited, self.trouble) =
                         (Some(cx.now_ms), audited, None);
-                    return Ok(then.map_or(Next::GoOn, Next::log));
+                    return Ok(then.map_or(Next::GoOn, |it| Next::log(*it)));
                 }
             }
         }
@@ -322,13 +324,18 @@ impl Keeper {
             return None;
         };
         self.alarms = alarms;
+        let then = then.map(Box::new);
         Some(match self.audited {
             Some((at_ms, _)) if cx.now_ms < at_ms + AUDIT_MS => {
-                Task::Write(writing, then, self.audited)
+                Task::Write(writing.into(), then, self.audited)
             }
             last => {
                 let first = last.map_or(next.number, |(_, count)| count).saturating_sub(1);
-                Task::Write(writing.after(first..next.number), then, Some((cx.now_ms, next.number)))
+                Task::Write(
+                    writing.after(first..next.number).into(),
+                    then,
+                    Some((cx.now_ms, next.number)),
+                )
             }
         })
     }

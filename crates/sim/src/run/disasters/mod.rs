@@ -203,7 +203,11 @@ impl Story {
             self.mark("the follower found lost messages after the opening");
             has_opened = false;
         }
-        if !has_opened && may_fork {
+        if !has_opened && may_fork && self.world.chance(0.3) {
+            self.mark("a cluster that had forked was restored");
+            self.restore()?;
+            has_opened = self.await_opening(RESUME_MS)?;
+        } else if !has_opened && may_fork {
             self.mark("the disks were trusted");
             self.world.trust_disks(&[]);
             self.world.run_for(100);

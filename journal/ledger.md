@@ -1,0 +1,70 @@
+# A ledger ahead of every fact
+
+## The problem
+
+Twenty of the 44 known ways to lose data or answer wrongly in 0.5.0 needed a restore or a rollback, and two rounds of patches had not ended them. They had one cause. A change to an account or a group
+took effect before anything outside the nodes had it, and only the reply waited for the follower. With the follower paused, a contact read a message under an epoch that no backup had. After a loss, the
+cluster therefore had to learn the truth from sleeping devices, and to guess how long to wait for them. Each guess had its own bug.
+
+So a change is now prepared in its shard, written to a ledger, and only then applied. This page is about the ledger's side: claims, openings and what a leader does. The rules were checked beforehand by an
+exhaustive model of one shard's chain, which fails if any of them is left out.
+
+## Why claims
+
+Garage ignores conditional writes, so "create if absent" can't stop an old cluster. With plain PUTs, two things do. A name holds its writer's claim, so that a late PUT can't replace another era's record.
+And a writer lists the claims after its PUT, while a claimant lists the records after its claim, so one of them sees the other. The base then names exactly what was taken. Without it, a record that one
+recovery had dropped would land late, and the next recovery would adopt it.
+
+## Where the opening runs
+
+| Option | Verdict |
+|---|---|
+| The operator's command opens the ledger, and hands the result to the nodes. | A power cut has no operator, and a folder's ledger is reached through the follower, which only nodes talk to. It would have been a second code path. |
+| Replicas open it before they vote, beside the follower's witness. | Three replicas would claim against each other, and nothing could be logged, since there is no leader yet. |
+| **The leader opens it, while the shard is closed.** | Chosen. `trust-disk`, a power cut and a first use are then one path. A restore runs the same machine for all shards, because its nodes must serve before any follower runs. |
+
+The leader keeps nothing that the next one needs. The shard logs which ledger it follows, whether it is closed, and what it had when it closed, and the next step follows from that.
+
+The shard closes by itself when it takes a skip or a jump, which it already logged after every possible loss. A marker of its own would have been due in every shard at the upgrade, and would have looked like a recovery.
+
+## What the model did not have
+
+- **Leaders change during an opening.** A deposed leader could list its successor's claim, make a higher one, and stop its own shard. So a claim is logged before it is made. Each attempt has a new claim, since two attempts may seal different histories.
+- **Old disks can commit what the real history never did.** A snapshot may hold an entry that a later leader replaced. If that fixes a record, its PUT would overwrite a confirmed one. So a leader writes nothing while its skip is due.
+- **A claim that old disks have forgotten may still be on its way.** The count of starts is therefore at least the time. Safety does not rest on that.
+- **Polling costs money.** One LIST a second for each of 64 shards is 166 million a month. A recovery claims every shard, so a node looks at one shard each second, and the others look only if that one finds something.
+- **Whether the ledger is whole concerns all shards,** while each opens alone. Each shard leaves an empty mark once it has copied its rows, and an opening lists the marks.
+
+The model takes a move to a new ledger as a last record that names it, which a recovery follows. That was left out. A move is a retirement and a first use, which the model also covers, and it saves a kind of record and a second
+phase in every recovery. The price is a gap: until the new ledger is whole, changes say that they are not backed up, and a recovery begins a quarantine.
+
+The cluster's choice of ledger was first to be a set, merged like the list of followers. A node that heard of the new ledger before the old one's retirement would then have had to guess. It is now one value, and the greater wins.
+
+## What the simulator found
+
+The mode `disasters` destroys or puts back every node under churn, cuts each shard at a moment of its own, and recovers with every honest device off.
+
+| Finding | Cause | Cure |
+|---|---|---|
+| In 4 of the first 150 seeds, a chat was stuck on a removed device's epoch after a restore. | A restore replays before the shard's index is of the new era. A conversation's shard that was cut later held an older device set under a higher index, and kept it. | A replayed account is dated in the new era. |
+| In 1 of 400, readers held a removed device's messages for good. | The device was linked and removed within the replay, so the account saw no one go, and no chain end was asked for. | Any change in who is out reopens the removal. |
+| A ledger that had gone back was called whole. | The last record was checked only after a second without any answer, and polls came every second. | The latest records are listed once a second, whatever else happens. |
+
+Both of the first two need shards that are cut at different moments, which a backup with markers never gives. They would have come with the first backup that had none.
+
+That listing turned out to catch one more case. Machines that go back with their memory make no claim, which the design had left open. They now stop at their first look, if any change was recorded since.
+
+Two of our first suspicions were wrong. Ten seeds that seemed to leak to an expelled member came from the story, which added that person again. And a reader that holds a removed device's last messages until that
+account connects is as designed: only chain ends that name a group's fact are in the ledger.
+
+Applying a change before it is written fails 20 of the first 35 seeds.
+
+## What was not built
+
+**Backups still use markers.** With a whole ledger they need no common cut, as `disasters` shows. A cluster without one, or a copy that is restored without it, still does: a message must not name an epoch that its account's
+shard lacks. Copying messages first, then groups, accounts and names would give that without markers. But all four are in one log for each shard, and a group's change is an entry among its messages, so
+the follower would have to replay parts of a stretch. A backup that stores rows apart from messages would make it simple. The waits for files, and the follower's lag, count markers too.
+
+**Nothing is deleted from a ledger,** and a leader replays one record at a time. Disks from before the ledger therefore replay all of it.
+
+**A node's removal is not in the ledger.** The operator's folder still repeats it.
