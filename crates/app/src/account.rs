@@ -53,7 +53,7 @@ impl App {
         let offer =
             Ask::Link { name: bare(&link.name), label: self.use_cluster(link.joining).await? };
         let offer = ask!(self.device, offer, Reply::Linking(offer) => offer).await?;
-        let check_code = crate::pending::check_code(offer.device);
+        let check_code = crate::line::check_code(offer.device);
         out.emit(Line::Linking { device: offer.device, code: offer.code, check_code }).await?;
         if link.no_wait {
             return Ok(Outcome::Done);

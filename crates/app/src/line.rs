@@ -666,9 +666,7 @@ impl From<lanternpost_client::ProposalInfo> for Proposal {
     fn from(info: lanternpost_client::ProposalInfo) -> Self {
         let (removes, check_code) = match &info.change {
             ChangeInfo::Remove(devices) => (devices.clone(), None),
-            ChangeInfo::Add { device, .. } => {
-                (Vec::new(), Some(crate::pending::check_code(*device)))
-            }
+            ChangeInfo::Add { device, .. } => (Vec::new(), Some(check_code(*device))),
             _ => (Vec::new(), None),
         };
         Self {
@@ -692,6 +690,12 @@ impl From<lanternpost_client::Notice> for Event {
         let lanternpost_client::Notice { epoch, at_ms, labels, .. } = notice;
         Self::Account { epoch, change, approved_by, at_ms, labels }
     }
+}
+
+/// What a device that waits to be linked shows, and so does each device that is asked to sign for it.
+pub(crate) fn check_code(device: DeviceId) -> String {
+    let digits = device.to_string();
+    [0, 5, 10, 15].map(|at| &digits[at..at + 5]).join(" ")
 }
 
 /// Device ids, or `recovery`.

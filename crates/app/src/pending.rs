@@ -28,12 +28,6 @@ fn caution(info: &ProposalInfo) -> String {
     )
 }
 
-/// What a device that waits to be linked shows, and so does each device that is asked to sign for it.
-pub(crate) fn check_code(device: DeviceId) -> String {
-    let digits = device.to_string();
-    [0, 5, 10, 15].map(|at| &digits[at..at + 5]).join(" ")
-}
-
 /// Without this, someone who has signed on a second device could not tell why that changed nothing.
 fn exclude(info: &ProposalInfo) -> String {
     let ids = short_ids(&info.non_voters);

@@ -225,7 +225,7 @@ impl App {
                 )));
             }
         }
-        let shares = self.worded(shares).await?;
+        let shares = self.worded(shares).await;
         if let Some(path) = &new.kit {
             save_kit(path, &kit(&self.me().await?.name, &shares, need))?;
         }
@@ -261,9 +261,10 @@ impl App {
         Ok(noted.unwrap_or(Quorum { need, of: (2 * need).saturating_sub(1).min(MAX_SHARES) }))
     }
 
-    async fn worded(&self, shares: Vec<String>) -> Result<Vec<String>, Error> {
-        let may_reword = self.shares_info().await?.may_reword;
-        Ok(if may_reword { lanternpost_crypto::reworded(&shares) } else { shares })
+    /// In doubt they keep the wording that every program reads.
+    async fn worded(&self, shares: Vec<String>) -> Vec<String> {
+        let may_reword = self.shares_info().await.is_ok_and(|it| it.may_reword);
+        if may_reword { lanternpost_crypto::reworded(&shares) } else { shares }
     }
 
     async fn shares_info(&self) -> Result<SharesInfo, Error> {
@@ -277,7 +278,7 @@ impl App {
         let Quorum { need, of } = self.next_quorum(asked, &old).await?;
         let split = RecoverySecret::generate(&mut rand::rng()).split(need, of, &mut rand::rng());
         let new =
-            Prepared { shares: self.worded(split.map_err(invalid)?).await?, in_doubt: Vec::new() };
+            Prepared { shares: self.worded(split.map_err(invalid)?).await, in_doubt: Vec::new() };
         let keep = |prepared: &mut Prepared| {
             if prepared.in_doubt.contains(&in_force) {
                 return Err(invalid(MAY_BE_IN_FORCE));

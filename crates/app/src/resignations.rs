@@ -62,7 +62,7 @@ impl Resignations<'_> {
         let goings = self.goings(chat, leaves).await?;
         self.set(chat, Some(Resignation { leaves, due_ms: now_ms() + wait_ms, goings })).await?;
         let advice = format!(
-            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or run `lanternpost shares use` here, which removes all your other devices, and then repeat it here. `lanternpost group stay` calls it off.",
+            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off (`lanternpost group stay`).",
             if leaves { "in the group" } else { "an admin" },
             in_hours(wait_ms),
         );

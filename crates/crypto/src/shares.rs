@@ -44,7 +44,7 @@ pub enum ShareError {
     TooLong,
     #[error("no share was given; a share is {SHARE_WORDS} words")]
     NoShares,
-    #[error("this takes {need} different shares, and has {have} so far; add another")]
+    #[error("too few different shares: {have} so far, but {need} are needed; add another")]
     NotEnough { have: usize, need: usize },
     #[error("word {word} of share {share} is not in the word list; check its spelling")]
     UnknownWord { share: usize, word: usize },

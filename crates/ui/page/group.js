@@ -28,7 +28,10 @@ const SUCCESSION =
 export async function changeGroup(group) {
   /** @type {{chat: string} & Partial<import("./types").Change>} */
   const { chat, status, backed_up, advice } = await one({ group });
-  if (status === "pending" && advice) notice(usable(advice));
+  if (status === "pending" && advice) {
+    const stay = () => one({ group: { stay: { chat } } }).then(() => told.remove());
+    const told = notice(`${usable(advice)} `, button("Call it off", stay));
+  }
   if (backed_up === false) notice(NOT_BACKED_UP);
   if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
   return chat;

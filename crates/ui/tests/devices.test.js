@@ -8,6 +8,7 @@ import {
   message,
   openDevices,
   press,
+  readable,
   Stage,
   say,
   shot,
@@ -167,4 +168,20 @@ test("devices that share a label are told apart by their ids", async () => {
   await remove(page, twin);
   await page.getByLabel("Latest changes").getByText(`remove ${twin}`).waitFor();
   assert(!stage.run("eve", ["device", "list"]).includes(`"device":"${device}"`));
+});
+
+test("a removal lists what its device did lately, and what has been undone", async () => {
+  withThree("kai", "kai2", "robbed");
+  stage.signUp("kim");
+  stage.run("robbed", ["block", "kim"]);
+  const page = await stage.open("kai");
+  await openDevices(page);
+  await press(page, "Remove robbed");
+  await page.getByLabel("how many hours ago").fill("1");
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText("Removal confirmed").waitFor();
+  await press(page, "See them");
+  const act = page.getByRole("dialog").getByRole("listitem").filter({ hasText: "blocked @kim" });
+  await readable(act.getByText("Undone"));
+  await shot(page, "acts");
 });

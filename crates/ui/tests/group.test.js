@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { box, entry, message, press, Stage, say, shot, until } from "./harness.js";
+import { box, entry, message, press, readable, Stage, say, shot, until } from "./harness.js";
 
 const stage = new Stage();
 before(() => stage.start());
 after(() => stage.stop());
+
+/** @type {Map<string, string>} */
+const sharesOf = new Map();
 
 /**
  * Makes the group "club", which everyone accepts. Returns its id.
@@ -15,7 +18,7 @@ after(() => stage.stop());
  * @returns {string}
  */
 function club(admin, ...others) {
-  for (const name of [admin, ...others]) stage.signUp(name);
+  for (const name of [admin, ...others]) sharesOf.set(name, stage.signUp(name).join("\n"));
   const { chat } = JSON.parse(stage.run(admin, ["group", "create", "club", ...others]));
   for (const name of others) stage.run(name, ["accept", chat]);
   return chat;
@@ -37,6 +40,16 @@ test("an admin renames a group and hands it over, and every page and log tells i
   await press(ada, "Make admin");
   await ada.getByLabel("Hand over").check();
   await press(ada.getByLabel("Make @bo an admin?"), "Make admin");
+
+  // A founder's resignation waits, so it takes her shares to finish it now.
+  await readable(ada.getByText("You are still an admin"));
+  assert.doesNotMatch(await ada.locator(".toast").innerText(), /lanternpost/);
+  await press(ada, "Call it off");
+  await ada.getByText("You are still an admin").waitFor({ state: "detached" });
+  stage.run("ada", ["shares", "use"], sharesOf.get("ada"));
+  await ada.getByLabel("Search members").fill("@ada");
+  await press(ada, "Step down");
+  await press(ada.getByLabel("Step down as an admin?"), "Step down");
 
   // The dialog that was open all along now has an admin's controls.
   await press(bo.getByRole("listitem").filter({ hasText: "@cy" }), "Remove");
