@@ -50,6 +50,7 @@ test("an admin renames a group and hands it over, and every page and log tells i
   await ada.getByLabel("Search members").fill("@ada");
   await press(ada, "Step down");
   await press(ada.getByLabel("Step down as an admin?"), "Step down");
+  await bo.getByText("@ada stepped down as an admin").waitFor();
 
   // The dialog that was open all along now has an admin's controls.
   await press(bo.getByRole("listitem").filter({ hasText: "@cy" }), "Remove");

@@ -202,7 +202,7 @@ test("a closed account's page says so, and offers no way to write", async () => 
     "close",
     "gus",
   ]);
-  await readable(page.getByText("has closed this account"));
+  await readable(page.locator(".banner").getByText("has closed this account"));
   await box(page).waitFor({ state: "hidden" });
   assert.equal(await page.getByRole("button", { name: /Accept|Block|Send/ }).count(), 0);
   await readable(message(page, "hello").locator(".text"));
