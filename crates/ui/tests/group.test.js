@@ -46,10 +46,15 @@ test("an admin renames a group and hands it over, and every page and log tells i
   assert.doesNotMatch(await ada.locator(".toast").innerText(), /lanternpost/);
   await press(ada, "Call it off");
   await ada.getByText("You are still an admin").waitFor({ state: "detached" });
-  stage.run("ada", ["shares", "use"], sharesOf.get("ada"));
   await ada.getByLabel("Search members").fill("@ada");
-  await press(ada, "Step down");
-  await press(ada.getByLabel("Step down as an admin?"), "Step down");
+  const stepDown = async () => {
+    await press(ada, "Step down");
+    await press(ada.getByLabel("Step down as an admin?"), "Step down");
+    await ada.getByLabel("Step down as an admin?").waitFor({ state: "detached" });
+  };
+  await stepDown();
+  stage.run("ada", ["shares", "use"], sharesOf.get("ada"));
+  await stepDown();
   await bo.getByText("@ada stepped down as an admin").waitFor();
 
   // The dialog that was open all along now has an admin's controls.
