@@ -118,7 +118,9 @@ test("a removal names the mutes that its device leaves behind", async () => {
   await openDevices(page);
   await press(page, "Remove muter");
   await press(page.getByRole("dialog"), "Remove");
-  await page.getByText("removed device muted 1 of your chats").waitFor();
+  await press(page, "See them");
+  const act = page.getByRole("dialog").getByRole("listitem").filter({ hasText: "muted" });
+  await readable(act.getByText("It stands"));
 });
 
 test("a lone survivor is told what to do, chats meanwhile, and its link completes", async () => {
