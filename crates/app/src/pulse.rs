@@ -53,6 +53,8 @@ impl Pulse {
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
             Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
             Event::State(state) => {
+                let has_new_standing = state.blocker() != self.state.blocker();
+                self.account = self.account.wrapping_add(has_new_standing.into());
                 self.state = *state;
                 self.chats = self.chats.wrapping_add(state.is_caught_up().into());
             }

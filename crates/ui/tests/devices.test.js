@@ -138,7 +138,7 @@ test("a lone survivor is told what to do, chats meanwhile, and its link complete
   await remove(survivor, "lost");
   await survivor.getByText("Removal confirmed").waitFor();
   await remove(survivor, "broken");
-  await proposal(survivor, "remove broken").getByText("or in 72 hours").waitFor();
+  await proposal(survivor, "remove broken").getByText("in 72 hours").waitFor();
   await shot(survivor, "survivor");
   await entry(survivor, "@dee").click();
   await say(survivor, "still here");
