@@ -678,20 +678,25 @@ fn a_message_has_one_seq_on_devices_from_before_and_after_a_rollback() {
 
 #[test]
 fn a_message_has_one_seq_on_a_device_that_asks_while_slow_disks_are_booted() {
-    for seed in 0..6 {
+    for (seed, disk_ms) in (0..).zip([20, 60, 120]) {
         let (mut world, [ada, bob], _) = club(seed);
+        let groups = ["a", "b", "c", "d", "e", "f"];
+        groups.iter().for_each(|title| _ = world.create_group(ada, title, &["bob"]));
+        let say = |world: &mut World, text| {
+            groups.iter().for_each(|title| _ = world.say(ada, title, text))
+        };
+        say(&mut world, "before");
         let disks = world.copy_disks();
-        world.say(ada, "club", "lost");
+        say(&mut world, "lost");
         world.sync(bob);
-        world.roll_back_and_skip(disks);
-        let slow = lanternpost_sim::Drag { disk_ms: 150, ..Default::default() };
+        let slow = lanternpost_sim::Drag { disk_ms, ..Default::default() };
         world.node_ids().into_iter().for_each(|node| world.set_drag(node, slow));
-        world.run_for(20_000);
-        world.node_ids().into_iter().for_each(|node| world.set_drag(node, Default::default()));
-        world.say(ada, "club", "after");
+        world.roll_back_and_skip(disks);
+        say(&mut world, "after");
         let laptop = world.link(&[bob]);
-        let seqs = [ada, bob].map(|who| world.history(who, "club").pop().map(|it| it.seq));
-        assert_eq!(seqs, [world.history(laptop, "club").pop().map(|it| it.seq); 2]);
+        let [ada, bob, laptop] = [ada, bob, laptop]
+            .map(|who| groups.map(|title| world.history(who, title).pop().map(|it| it.seq)));
+        assert_eq!([ada, bob], [laptop; 2]);
     }
 }
 
