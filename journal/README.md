@@ -63,6 +63,10 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [What a group's name means](what-a-name-means.md)
 - [Exit 0 means that the thing was done](exit-0-means-done.md)
 - [What counts as read](read-marks.md)
+- [A message is read only if it has been shown](shown-is-read.md)
+- [What `watch` waits for](watch-looks-again.md)
+- [A push is printed with no call](pushes-need-no-call.md)
+- [One command for a try, and what a refusal says of its key](one-send-command.md)
 - [A version for each setting](versions-of-settings.md)
 - [Passing on missed edits and deletions](missed-edits.md)
 - [Slow name servers](name-servers.md)

@@ -1,6 +1,6 @@
 # After an unblock, a send leaves printed messages unread
 
-**Found by** a model that tested the command line's answers. It is open.
+**Found by** a model that tested the command line's answers. It is [fixed in 0.6.0](shown-is-read.md).
 
 **How it shows.** The last entry that a block hid is a reaction or an edit. After the unblock, `history` prints the hidden messages, and a send leaves them unread. That ended 7 of 70 random stories. A second `history` and send marks them.
 

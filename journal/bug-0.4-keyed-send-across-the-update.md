@@ -1,6 +1,6 @@
 # A keyed send of 0.4.0 can be refused when 0.5.0 repeats it
 
-**Found by** a model that tested the clients. It is open for files.
+**Found by** a model that tested the clients. In 0.6.0 [such a refusal names the saved message](one-send-command.md#a-used-key), and the second try is gone.
 
 **How it showed.** Version 0.4.0 saved `send --key K --file photo.jpg`. After the update, the same command said that the key had
 been used for another text. It takes a file with a place that only 0.5.0 removes, or a text with CRLF on standard input.

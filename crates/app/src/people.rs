@@ -215,7 +215,11 @@ impl App {
             }
         }
         self.store(Setting::Person { account, name: name.to_owned(), standing }).await?;
-        match self.tell_stances().await {
+        let (saved, told) = (lanternpost_platform::Instant::now(), self.tell_stances().await);
+        if standing == ContactStatus::Blocked || now == Some(ContactStatus::Blocked) {
+            self.outlast_leases(saved).await;
+        }
+        match told {
             // The devices hide what is blocked, and a later sync tells the cluster.
             Err(Error::Held) if standing == ContactStatus::Blocked => Ok(standing),
             told => told.map(|()| standing).map_err(after_acting),

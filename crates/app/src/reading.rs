@@ -116,8 +116,17 @@ impl App {
 
     /// Only the wait for the cluster has the time of `device`. The index outlives this call.
     pub(crate) async fn read_settings_by(&self, device: &Device) -> Result<OwnChatRead, Error> {
+        self.read_settings_with(device, ChatCommand::ReadOwnChat { anew: true }).await
+    }
+
+    /// Repeats `command` for as long as it makes progress.
+    pub(crate) async fn read_settings_with(
+        &self,
+        device: &Device,
+        command: ChatCommand,
+    ) -> Result<OwnChatRead, Error> {
         loop {
-            match ask_chat!(device, ChatCommand::ReadOwnChat { anew: true } => OwnChat).await {
+            match ask_chat!(device, command.clone() => OwnChat).await {
                 Err(Error::NotCurrent) => {}
                 Err(error) => return Err(error),
                 Ok(read) => return self.settings_with(&read.early).await.map(|_| read),

@@ -315,6 +315,7 @@ impl Device {
             Happening::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
                 chats.on_push(cx, stored)
             }
+            Happening::Notice(Notice::LeaseLapsed) => chats.on_unleased(),
             Happening::Notice(Notice::Signal(signal)) => chats.on_signal(cx, signal),
             Happening::Notice(notice) => account.on_notice(cx, notice),
         }

@@ -557,12 +557,20 @@ impl Node {
         if let Some(nodes) = self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster)) {
             self.cores.tell_all(move |it, cx| it.avoid(cx, nodes));
         }
-        while let Some((cores, leaders)) = self
+        while let Some((waiters, leaders)) = self
             .relay(|it, cluster, links| it.read_index_batches.next_ended(now_ms, cluster, links))
         {
-            cores
-                .into_iter()
-                .for_each(|it| self.cores.0[it].push(ToCore::ReadIndexBatch(leaders.clone())));
+            for waiter in waiters {
+                match waiter {
+                    gateway::BatchWaiter::Core(core) => {
+                        self.cores.0[core].push(ToCore::ReadIndexBatch(leaders.clone()))
+                    }
+                    gateway::BatchWaiter::Leases(began) => {
+                        let leases = self.relay.leases_after(began, &leaders);
+                        self.cores.tell_all(move |it, _| it.take_leases(leases));
+                    }
+                }
+            }
         }
     }
 
@@ -587,9 +595,12 @@ impl Node {
                 }
                 ToHub::Message(message) => self.links.send(self.links.me, message),
                 ToHub::Frames(frames) => self.links.absorb(frames),
-                ToHub::ReadIndexBatch { core, calls } => {
-                    self.relay.read_index_batches.join(core, calls, now_ms, &self.links)
-                }
+                ToHub::ReadIndexBatch { core, calls } => self.relay.read_index_batches.join(
+                    gateway::BatchWaiter::Core(core),
+                    calls,
+                    now_ms,
+                    &self.links,
+                ),
                 ToHub::ErrandEnded(errand, has_succeeded) => {
                     if let Some(shard) = errand.sender() {
                         self.tell_shard(shard, move |it, _| {
@@ -733,6 +744,8 @@ impl Node {
         self.naming(Naming::sweep);
         let now_ms = self.now_ms();
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
+        let unix_ms = self.time.clocks.unix_ms(self.time.now);
+        self.relay.renew_leases(gateway::Began { steady_ms: now_ms, unix_ms }, &self.links);
         self.time.sweep_running(&mut self.host, &mut self.links);
         let date_ms = self.time.clocks.date(self.time.now).ok();
         self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.review_all(cx, date_ms)));

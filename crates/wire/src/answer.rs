@@ -99,7 +99,17 @@ pub enum Notice {
     /// replaces its last one.
     #[n(140)]
     Silent(#[n(0)] crate::SomeShards),
+    /// The pushes that follow may have overtaken those of the account's chat with itself by more than
+    /// [`PUSH_LEASE_MS`]. A session is told so once after each time that it has opened that chat.
+    #[n(150)]
+    LeaseLapsed,
 }
+
+/// From this version on, nodes send [`Notice::LeaseLapsed`].
+pub const PUSH_LEASE_VERSION: Version = 6;
+/// Until that notice, an entry is pushed only after all that the reader's chat with itself had saved
+/// this long before the entry was sent.
+pub const PUSH_LEASE_MS: u64 = 900;
 
 /// A successful answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -174,6 +174,7 @@ impl Repeat {
             | Chat::SendKeys(_)
             | Chat::Abandon(_)
             | Chat::ReadOwnChat { .. }
+            | Chat::ReadOwnChatForInbox
             | Chat::ReadChat(_)
             | Chat::Backlogs
             | Chat::FindGroups

@@ -153,12 +153,14 @@ impl Model {
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
             }
-            ChatCommand::ReadOwnChat { .. } => ChatReply::OwnChat(OwnChatRead {
-                is_current: !self.is_held && !self.is_away,
-                is_held: self.is_held,
-                early: self.early.clone(),
-                inbox: self.inbox.len() as u64,
-            }),
+            ChatCommand::ReadOwnChat { .. } | ChatCommand::ReadOwnChatForInbox => {
+                ChatReply::OwnChat(OwnChatRead {
+                    is_current: !self.is_held && !self.is_away,
+                    is_held: self.is_held,
+                    early: self.early.clone(),
+                    inbox: self.inbox.len() as u64,
+                })
+            }
             ChatCommand::Submit(lanternpost_client::Outgoing {
                 id: lanternpost_client::SendId::Fresh(id),
                 content,

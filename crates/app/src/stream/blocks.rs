@@ -1,19 +1,38 @@
 //! Which blocks a reader goes by. A line can't be taken back, so the cluster must confirm them.
 //!
+//! A node confirms them with each push, as they were up to a lease's length earlier. So a command
+//! that begins or ends a block waits that long.
+//!
 //! They are in the settings. But no command calls a block or its end done before the account's
 //! shard has been told too, so that shard can stand in while the settings are out of reach.
 
 use std::time::Duration;
 
-use lanternpost_client::{AccountId, Error};
-use lanternpost_platform::Instant;
+use lanternpost_client::{AccountId, ChatCommand, Command, Error, Reply};
+use lanternpost_platform::{Instant, sleep_until};
+use lanternpost_wire::PUSH_LEASE_MS;
 
+use crate::device::ask;
 use crate::index::Index;
 use crate::stances::ToldBlocks;
 use crate::{App, Event, Out};
 
 /// How long settings that were out of reach a moment ago get to answer.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
+
+/// A lease, and room for the nodes' clocks to differ.
+const LEASE_WAIT: Duration = Duration::from_millis(PUSH_LEASE_MS + 100);
+
+impl App {
+    /// Waits until the account's other devices go by a block, or its end, that was `saved` then.
+    pub(crate) async fn outlast_leases(&self, saved: Instant) {
+        let devices =
+            ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.members.len());
+        if devices.await != Ok(1) {
+            sleep_until(saved + LEASE_WAIT).await;
+        }
+    }
+}
 
 pub(super) struct Blocks<'a> {
     app: &'a App,
@@ -60,13 +79,11 @@ impl<'a> Blocks<'a> {
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that
     /// would be hidden are set aside, since a gap in one sender's messages must delay no one else's.
     pub(super) async fn confirm(&mut self) -> Result<bool, Error> {
-        let read = match self.told.take() {
-            Some(_) => {
-                let hurried = self.app.until(Instant::now() + SECOND_CHANCE);
-                self.app.read_settings_by(&hurried.device).await?
-            }
-            None => self.app.read_settings().await?,
+        let device = match self.told.take() {
+            Some(_) => self.app.device.with_timeout(SECOND_CHANCE),
+            None => self.app.device.clone(),
         };
+        let read = self.app.read_settings_with(&device, ChatCommand::ReadOwnChatForInbox).await?;
         if !read.is_current && !read.is_held {
             self.told = self.app.told_blocks().await.ok();
         }

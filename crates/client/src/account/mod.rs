@@ -250,6 +250,7 @@ impl Account {
             | Notice::Home(_)
             | Notice::Closing(_)
             | Notice::Active(_)
+            | Notice::LeaseLapsed
             | Notice::Unknown(_) => {}
         }
     }

@@ -119,6 +119,10 @@ pub enum ChatCommand {
     ReadOwnChat {
         anew: bool,
     },
+    /// As `ReadOwnChat` with `anew`, for a caller who is to judge the inbox's messages by the settings
+    /// there. The store is asked only if its pushes may lack a setting that was saved
+    /// [`PUSH_LEASE_MS`](lanternpost_wire::PUSH_LEASE_MS) before one of those messages was sent.
+    ReadOwnChatForInbox,
     /// How many entries each conversation is known to have left to read, if any.
     Backlogs,
     /// Waits until the device has heard what has moved, and has found out which of that is a group and

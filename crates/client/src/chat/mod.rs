@@ -72,7 +72,7 @@ use self::schedule::namesakes::own_chat;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
 use self::sync::changes::Heads;
-use self::sync::one_chat::OneChat;
+use self::sync::one_chat::{Need, OneChat};
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
@@ -251,10 +251,14 @@ impl Chats {
     ) {
         match command {
             ChatCommand::ReadOwnChat { anew } => {
-                return self.await_end(cx, own_chat(cx), (id, deadline_ms), anew);
+                let need = if anew { Need::FreshHead } else { Need::KnownHead };
+                return self.await_end(cx, own_chat(cx), (id, deadline_ms), need);
+            }
+            ChatCommand::ReadOwnChatForInbox => {
+                return self.await_end(cx, own_chat(cx), (id, deadline_ms), Need::HeadForInbox);
             }
             ChatCommand::ReadChat(chat) => {
-                return self.await_end(cx, chat, (id, deadline_ms), true);
+                return self.await_end(cx, chat, (id, deadline_ms), Need::FreshHead);
             }
             ChatCommand::KeepSignalsFrom(accounts) => {
                 self.scheduler.shared.blocked = accounts.into();
@@ -290,9 +294,9 @@ impl Chats {
         self.commands.attempt(cx, &mut self.scheduler, names, open);
     }
 
-    fn await_end(&mut self, cx: &Ctx, chat: ChatId, caller: (CommandId, u64), anew: bool) {
+    fn await_end(&mut self, cx: &Ctx, chat: ChatId, caller: (CommandId, u64), need: Need) {
         let inbox = self.scheduler.shared.history.inbox.last();
-        self.awaited.entry(chat).or_insert(OneChat::new(chat)).wait(cx, inbox, caller, anew);
+        self.awaited.entry(chat).or_insert(OneChat::new(chat)).wait(cx, inbox, caller, need);
     }
 
     pub(crate) fn on_name(&mut self, cx: &mut Ctx, name: &str, found: Result<AccountId, Error>) {
@@ -314,11 +318,16 @@ impl Chats {
         self.heads.set_boundary(cx, &mut self.scheduler, boundary);
     }
 
+    /// Entries may come now that the node's lease does not cover.
+    pub(crate) fn on_unleased(&mut self) {
+        self.awaited.values_mut().for_each(OneChat::on_unleased);
+    }
+
     pub(crate) fn on_push(&mut self, cx: &mut Ctx, stored: Stored) {
         // A push can come before the device is online, and even before it has heard of a restore.
         // The round that follows that news finds the entry.
         if stored.seq >> ERA_SHIFT > cx.restores() {
-            return;
+            return self.on_unleased();
         }
         self.heads.note_era(cx, &mut self.scheduler);
         self.scheduler.update(cx, stored.entry.chat, |cx, conversation, around| {
@@ -345,6 +354,18 @@ impl Chats {
                     .iter_mut()
                     .for_each(|it| it.deny_all(&Error::Restricted(*limit)));
             });
+        }
+        let is_of_own_chat = matches!(tag, Tag::Conversation { chat, .. } if chat == own_chat(cx));
+        let brings_no_entry = matches!(
+            answer,
+            Ok(Answer::Done
+                | Answer::Saved(_)
+                | Answer::Chat(_)
+                | Answer::Shed(_)
+                | Answer::Signals(_))
+        );
+        if !(is_of_own_chat || brings_no_entry) {
+            self.on_unleased();
         }
         match tag {
             Tag::ChangesSince { resets } => {

@@ -102,6 +102,7 @@ impl Gateway {
         let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
         let mut to_confirm = Vec::new();
         for reader in readers {
+            self.check_leases(cx, reader, saved.at_ms);
             let wanted = |(conn, user): &(ConnId, &User)| {
                 user.takes_pushes() && !user.is_in_line && told != Some(*conn)
             };

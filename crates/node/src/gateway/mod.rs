@@ -11,6 +11,7 @@ mod allowance;
 mod avoid;
 mod calls;
 mod deliver;
+mod feed_lease;
 mod fitness;
 mod follow;
 mod gate;
@@ -39,9 +40,10 @@ pub(crate) use self::{
     addresses::{Addresses, retired},
     admission::Load,
     calls::WAITING_BYTES,
+    feed_lease::Began,
     follow::Heard,
     read_index_batches::Leaders,
-    relay::{Common, Relay},
+    relay::{BatchWaiter, Common, Relay},
     router::asking_core,
     sessions::Session,
 };
@@ -93,6 +95,7 @@ pub(crate) struct Gateway {
     sessions: Sessions,
     avoid: Avoid,
     silence: silence::Silence,
+    leasing: feed_lease::Leasing,
     homes: Homes,
     meter: Meter,
     lanes: Lanes,
@@ -136,6 +139,7 @@ impl Gateway {
             sessions: Sessions::default(),
             avoid: Avoid::new(),
             silence: Default::default(),
+            leasing: Default::default(),
             homes: Homes::new(place),
             meter: Meter::default(),
             lanes: Lanes::default(),
@@ -317,6 +321,7 @@ impl Gateway {
         self.close_idle_guests(cx);
         self.sweep_avoided(cx);
         self.tell_of_silence(cx);
+        self.sweep_leases(cx);
         self.sweep_homes(cx);
         self.sweep_signals(cx);
         self.tell_new_watchers(cx);

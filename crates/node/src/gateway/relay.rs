@@ -2,12 +2,18 @@
 //! which nodes devices should avoid. So peers see one gateway, however many cores there are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use lanternpost_wire::NodeId;
 
 use super::{
-    allowance::Allowances, fitness::Fitness, follow::Follower, read_index_batches::ReadIndexBatches,
+    Leaders,
+    allowance::Allowances,
+    feed_lease::{Began, FeedLeases, Renewal},
+    fitness::Fitness,
+    follow::Follower,
+    read_index_batches::ReadIndexBatches,
 };
 use crate::{Limits, links::Links, message::PeerMessage, view::ClusterView};
 
@@ -17,6 +23,8 @@ pub(crate) struct Common {
     follower: RwLock<Follower>,
     /// A guest on any core can bring an account's fact.
     allowances: Mutex<Allowances>,
+    /// Until when some gateway wants leases on the shards' feeds.
+    pub(super) leases_wanted_ms: AtomicU64,
 }
 
 impl Common {
@@ -29,10 +37,16 @@ impl Common {
     }
 }
 
+/// Who waits for a ReadIndex batch.
+pub(crate) enum BatchWaiter {
+    Core(usize),
+    Leases(Began),
+}
+
 pub(crate) struct Relay {
     pub common: Arc<Common>,
-    /// Each waiter is a core.
-    pub read_index_batches: ReadIndexBatches<usize>,
+    pub read_index_batches: ReadIndexBatches<BatchWaiter>,
+    pub renewal: Renewal,
     pub fitness: Fitness,
     /// How many accounts with each prefix have an active session.
     present: BTreeMap<[u8; 8], u32>,
@@ -42,8 +56,13 @@ impl Relay {
     pub fn new(limits: Limits) -> Self {
         let follower = Follower::new(limits.summary_bytes).into();
         Self {
-            common: Arc::new(Common { follower, allowances: Mutex::default() }),
+            common: Arc::new(Common {
+                follower,
+                allowances: Mutex::default(),
+                leases_wanted_ms: 0.into(),
+            }),
             read_index_batches: ReadIndexBatches::new(limits.round_questions_per_s),
+            renewal: Renewal::default(),
             fitness: Fitness::default(),
             present: BTreeMap::new(),
         }
@@ -86,6 +105,17 @@ impl Relay {
         self.common.allowances().sweep(now_ms);
         self.follower().sweep(cluster, links);
         self.fitness.is_due = true;
+    }
+
+    /// Renews the leases on the shards' feeds, if that is due.
+    pub fn renew_leases(&mut self, now: Began, links: &Links) {
+        if self.renewal.begins(now.steady_ms, self.common.leases_wanted_ms.load(Relaxed)) {
+            self.read_index_batches.join(BatchWaiter::Leases(now), 1, now.steady_ms, links);
+        }
+    }
+
+    pub fn leases_after(&mut self, began: Began, leaders: &Leaders) -> FeedLeases {
+        self.renewal.end(began, leaders, &self.common.follower())
     }
 
     /// The nodes to avoid, if those are due to be reviewed and this node can tell.

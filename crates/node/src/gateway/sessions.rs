@@ -70,6 +70,8 @@ pub(crate) struct User {
     pub home: Option<NodeId>,
     /// The conversations whose signals it is pushed, newest first.
     pub watched_chats: Vec<lanternpost_wire::ChatId>,
+    /// The shard of its own chat, while it counts on this node's lease on that.
+    pub leased_shard: Option<lanternpost_replica::ShardId>,
 }
 
 impl User {

@@ -21,6 +21,7 @@ mod limits;
 mod link_order;
 mod overload;
 mod peak;
+mod push_leases;
 mod renewal;
 mod requests;
 mod round_trips;

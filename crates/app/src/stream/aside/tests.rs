@@ -86,7 +86,7 @@ fn app_with(home: &Path, held: Arc<Mutex<Vec<Message>>>) -> App {
             ChatCommand::Received(_) => {
                 ChatReply::Received(Received { up_to: u64::MAX, held: Vec::new() })
             }
-            ChatCommand::ReadOwnChat { .. } => {
+            ChatCommand::ReadOwnChat { .. } | ChatCommand::ReadOwnChatForInbox => {
                 let (early, inbox) = (Vec::new(), all.len() as u64);
                 let is_held = all.last().is_some_and(|it| it.content.text() == Some(GAP));
                 ChatReply::OwnChat(OwnChatRead { is_current: !is_held, is_held, early, inbox })

@@ -385,7 +385,7 @@ async fn a_watch_that_has_waited_for_the_blocks_is_online_only_once_it_has_synce
                 ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
             }
             Ask::Chat(ChatCommand::History { .. }) => ChatReply::Messages(Vec::new()),
-            Ask::Chat(ChatCommand::ReadOwnChat { .. }) => {
+            Ask::Chat(ChatCommand::ReadOwnChatForInbox) => {
                 ChatReply::OwnChat(lanternpost_client::OwnChatRead {
                     is_current: is_healed.load(Ordering::Relaxed),
                     is_held: false,
@@ -456,7 +456,7 @@ async fn a_repaired_text_is_printed_as_an_event_and_not_as_a_second_message() {
                 ChatReply::Recorded(since(after).map(|it| (it.position, it)).collect())
             }
             Ask::Chat(ChatCommand::History { .. }) => ChatReply::Messages(Vec::new()),
-            Ask::Chat(ChatCommand::ReadOwnChat { .. }) => {
+            Ask::Chat(ChatCommand::ReadOwnChatForInbox) => {
                 let (early, inbox) = (Vec::new(), 3);
                 ChatReply::OwnChat(lanternpost_client::OwnChatRead {
                     is_current: true,
@@ -521,7 +521,7 @@ fn device_with_a_message(
                 Ask::Chat(ChatCommand::Recorded { after, .. }) => {
                     ChatReply::Recorded(Vec::from_iter(since(after).map(|it| (1, it))))
                 }
-                Ask::Chat(ChatCommand::ReadOwnChat { .. }) => own_chat(true),
+                Ask::Chat(ChatCommand::ReadOwnChatForInbox) => own_chat(true),
                 Ask::Chat(ChatCommand::Info(_)) => return Err(Error::NotFound("chat".into())),
                 _ => return Err(Error::Unreachable),
             }))
@@ -560,7 +560,7 @@ async fn a_watch_says_offline_in_time_while_its_printing_waits_for_the_cluster()
     let model = device_with_a_message(|_| None);
     let inner = model.device.clone();
     let device = Device::answered_by(move |command| {
-        let asks_cluster = matches!(command, Ask::Chat(ChatCommand::ReadOwnChat { .. }));
+        let asks_cluster = matches!(command, Ask::Chat(ChatCommand::ReadOwnChatForInbox));
         let reply = inner.call(command);
         async move { if asks_cluster { std::future::pending().await } else { reply.await } }
     });
@@ -573,7 +573,7 @@ async fn a_watch_prints_a_message_once_the_doubt_about_a_block_has_ended_with_no
     let healed = lanternpost_platform::Instant::now() + Duration::from_secs(5);
     let app = device_with_a_message(move |command| match command {
         _ if lanternpost_platform::Instant::now() >= healed => None,
-        Ask::Chat(ChatCommand::ReadOwnChat { .. }) => Some(Ok(Reply::Chat(own_chat(false)))),
+        Ask::Chat(ChatCommand::ReadOwnChatForInbox) => Some(Ok(Reply::Chat(own_chat(false)))),
         Ask::Acquaintances { after } => {
             let blocked = after.is_none().then_some((BOB, lanternpost_client::Stance::Blocked));
             Some(Ok(Reply::Stances(Vec::from_iter(blocked))))

@@ -169,6 +169,7 @@ impl Runner<'_> {
                 self.names.scheduler.shared.history.inbox.chats_after(&mut cx.db, *after),
             ),
             ChatCommand::ReadOwnChat { .. }
+            | ChatCommand::ReadOwnChatForInbox
             | ChatCommand::ReadChat(_)
             | ChatCommand::FindGroups
             | ChatCommand::KeepSignalsFrom(_)

@@ -1,7 +1,7 @@
 //! Reading one conversation to its end, for a caller who is about to act on it, as on the settings in
 //! the account's own. It asks that conversation's shard alone, so no other shard holds it up.
 
-use lanternpost_wire::{Answer, ChatId, Request};
+use lanternpost_wire::{Answer, ChatId, PUSH_LEASE_VERSION, Request};
 
 use crate::api::chat::{ChatReply, OwnChatRead};
 use crate::calls::{Purpose, Tag};
@@ -15,6 +15,17 @@ use crate::{CommandId, Ctx, Error, Lost, Reply};
 const PATIENCE_MS: u64 = 3_000;
 const MAX_RETRY_MS: u64 = 500;
 
+/// What a caller must know of the conversation's head.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// What pushes should have told.
+    KnownHead,
+    /// One that the node has vouched for beside each message of the inbox.
+    HeadForInbox,
+    /// What the store says from now on.
+    FreshHead,
+}
+
 /// Questions for the conversation's head are numbered from 1.
 #[derive(Default)]
 pub struct OneChat {
@@ -24,13 +35,15 @@ pub struct OneChat {
     answered: u64,
     /// The last question that was asked before pushes were last interrupted.
     outdated: u64,
+    /// The last that was asked before an entry came other than as a push under the node's lease.
+    unleased: u64,
     is_asking: bool,
     retry: Retry,
 }
 
 struct Caller {
     id: CommandId,
-    anew: bool,
+    need: Need,
     /// It needs the answer to a later question than this one.
     too_early: u64,
     inbox: u64,
@@ -51,17 +64,28 @@ impl OneChat {
 
     pub fn on_interruption(&mut self) {
         (self.outdated, self.retry) = (self.asked, Retry::default());
+        self.on_unleased();
+    }
+
+    pub fn on_unleased(&mut self) {
+        self.unleased = self.asked;
     }
 
     pub fn is_awaited(&self) -> bool {
         !self.callers.is_empty()
     }
 
-    pub fn wait(&mut self, cx: &Ctx, inbox: u64, (id, deadline_ms): (CommandId, u64), anew: bool) {
-        let too_early = if anew { self.asked } else { self.outdated };
+    pub fn wait(&mut self, cx: &Ctx, inbox: u64, (id, deadline_ms): (CommandId, u64), need: Need) {
+        let is_pushed =
+            cx.online() && !cx.session.is_in_line() && !cx.removed() && cx.shut_out().is_none();
+        let too_early = match need {
+            Need::KnownHead => self.outdated,
+            Need::HeadForInbox if is_pushed => self.unleased,
+            Need::HeadForInbox | Need::FreshHead => self.asked,
+        };
         let silent_ms = deadline_ms.min(cx.now_ms + PATIENCE_MS);
         let backlog = None;
-        self.callers.push(Caller { id, anew, too_early, inbox, silent_ms, deadline_ms, backlog });
+        self.callers.push(Caller { id, need, too_early, inbox, silent_ms, deadline_ms, backlog });
     }
 
     /// The store will let nothing be read, so the callers are answered with what the device has.
@@ -75,7 +99,7 @@ impl OneChat {
     pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         // No push keeps an answer true while the device waits in line.
         if cx.session.is_in_line() {
-            self.outdated = self.asked;
+            (self.outdated, self.unleased) = (self.asked, self.asked);
         }
         if self.callers.is_empty() {
             return;
@@ -90,7 +114,8 @@ impl OneChat {
         let (is_hiding, is_reported) = (own.holds.hide_something(), !own.reported.is_empty());
         let is_hopeless = cx.removed() || cx.shut_out().is_some();
         let (rewinds, head, tip_n) = (own.log.rewinds, own.log.head, own.log.tip.n);
-        let has_head = |it: &Caller| self.answered > it.too_early || knows_heads && !it.anew;
+        let has_head =
+            |it: &Caller| self.answered > it.too_early || knows_heads && it.need == Need::KnownHead;
         let (early, rest) = match is_hiding && is_read && self.callers.iter().any(has_head) {
             true => scheduler.update(cx, chat, |cx, it, around| it.receiver(around).read_early(cx)),
             false => (Vec::new(), Rest::Nothing),
@@ -120,6 +145,9 @@ impl OneChat {
         let lacks_head = self.callers.iter().any(|caller| caller.backlog.is_none());
         if lacks_head && cx.online() && !self.is_asking && alarm.is_due(cx, self.retry.due_ms) {
             (self.is_asking, self.asked) = (true, self.asked + 1);
+            if cx.session.versions.agreed() < PUSH_LEASE_VERSION {
+                self.on_unleased();
+            }
             let purpose = Purpose::Open { head, tip_n, for_outbox: false };
             cx.request(Tag::Head { chat, rewinds, purpose }, Request::Open(chat));
         }

@@ -51,6 +51,7 @@ impl Gateway {
             is_in_line: false,
             is_foreground: false,
             watched_chats: Vec::new(),
+            leased_shard: None,
             home: None,
         };
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);

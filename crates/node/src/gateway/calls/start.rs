@@ -347,7 +347,10 @@ impl Gateway {
                 account,
                 consent: Consent::Accept,
             }),
-            Request::Open(chat) => Step::current(Query::Open { chat, caller: who, asker }),
+            Request::Open(chat) => {
+                self.note_open(cx, caller.conn, chat, shards);
+                Step::current(Query::Open { chat, caller: who, asker })
+            }
             Request::Proof { chat, device, after_n, until } => {
                 Step::current(Query::Proof { account, asker, chat, device, after_n, until })
             }

@@ -96,6 +96,7 @@ fn connect(
         is_in_line: false,
         is_foreground: false,
         watched_chats: Vec::new(),
+        leased_shard: None,
         home: None,
     };
     gateway.connected(cx, conn);
