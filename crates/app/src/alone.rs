@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use futures_util::future::BoxFuture;
-use lanternpost_client::{Client, Command, MessageId, Options, Reply};
+use lanternpost_client::{Client, Command, Config, Event, MessageId, Options, Reply};
 use tokio::sync::watch;
 
 use crate::cursor::{Cursor, Edition, Noted};
-use crate::device::{Answer, Device, Guard, Handle, Pulse, start_client};
+use crate::device::{Answer, Device, Guard, Handle, Pulse, configure, start_client};
 use crate::home::Home;
 use crate::{App, Error, Protection, Spool};
 
@@ -24,9 +24,42 @@ impl App {
     ) -> Result<(Self, Client), Error> {
         let (beat, pulse) = watch::channel(Pulse::fresh());
         let client = start_client(options, beat)?;
+        let device = Device::new(client.clone(), pulse, Self::TIMEOUT);
+        Ok((Self::in_memory(device, protection, spool), client))
+    }
+
+    /// For a simulator, which runs the device itself. It is to start that with `config`, to take each
+    /// command and its time limit from `submit`, and to report each event to the function that it gets.
+    #[doc(hidden)]
+    pub fn driven(
+        config: &mut Config,
+        submit: impl Fn(Command, Duration) -> Answer + Send + Sync + 'static,
+        spool: Arc<dyn Spool>,
+    ) -> (Self, Report) {
+        configure(config);
+        let (beat, pulse) = watch::channel(Pulse::fresh());
+        let device = Device::new(Driven(submit), pulse, Self::TIMEOUT);
+        let report = move |event: &Event| beat.send_modify(|pulse| pulse.record(event));
+        (Self::in_memory(device, Protection::None, spool), Box::new(report))
+    }
+
+    fn in_memory(device: Device, protection: Protection, spool: Arc<dyn Spool>) -> Self {
         let (locks, trying, cursor) = Default::default();
-        let home = Memory { protection, spool, locks, trying, cursor };
-        Ok((Self::new(Device::new(client.clone(), pulse, Self::TIMEOUT), Arc::new(home)), client))
+        Self::new(device, Arc::new(Memory { protection, spool, locks, trying, cursor }))
+    }
+}
+
+type Report = Box<dyn Fn(&Event)>;
+
+struct Driven<F>(F);
+
+impl<F: Fn(Command, Duration) -> Answer + Send + Sync> Handle for Driven<F> {
+    fn submit(&self, command: Command, _: Option<MessageId>, limit: Duration) -> Answer {
+        self.0(command, limit)
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
     }
 }
 

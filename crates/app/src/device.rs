@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use lanternpost_client::{Client, Command, Error, MessageId, Options, Reply, WithBackup};
+use lanternpost_client::{Client, Command, Config, Error, MessageId, Options, Reply, WithBackup};
 use tokio::sync::watch;
 
 pub(crate) use crate::pulse::Pulse;
@@ -52,10 +52,12 @@ pub(crate) fn start_client(
     mut options: Options,
     pulse: watch::Sender<Pulse>,
 ) -> Result<Client, Error> {
-    options.config.hold_shares = true;
-    options.config.hold_warnings = true;
-    options.config.keeps_stances = true;
+    configure(&mut options.config);
     Client::open(options, move |event| pulse.send_modify(|pulse| pulse.record(&event)))
+}
+
+pub(crate) fn configure(config: &mut Config) {
+    (config.hold_shares, config.hold_warnings, config.keeps_stances) = (true, true, true);
 }
 
 impl Device {

@@ -1,7 +1,7 @@
 //! Queueing jobs, sending them in rounds, and ending them.
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingChainEnd, Outage, Request, Tip};
+use lanternpost_wire::{GroupFactId, MessageId, MissingChainEnd, Outage, Request, Tip};
 
 use super::compose::Stop;
 use super::job::{Draft, Job, Outcome, Task};
@@ -15,7 +15,6 @@ use crate::chat::common::tables::Table as ChatTable;
 use crate::chat::common::timing::Retry;
 
 use crate::calls::{Purpose, SentCopy};
-use crate::error::refusal;
 use crate::storage::{Key, Table};
 use crate::{CommandId, Ctx, Error, Reply};
 
@@ -172,7 +171,8 @@ impl Sender<'_> {
     /// Tells the callers of a job that has left the outbox.
     pub fn finish(&mut self, cx: &mut Ctx, job: Job, mut outcome: Outcome) {
         let chat = self.chat;
-        let mut cause = job.denied.clone().filter(|why| *why == settle::may_be_shown());
+        let mut cause =
+            (job.denied.is_some() && self.may_have_been_lost(cx, &job)).then(settle::may_be_shown);
         if let Outcome::Refused(why) = &outcome
             && self.may_be_saved(cx, &job, why)
         {
@@ -245,7 +245,7 @@ impl Sender<'_> {
             cx.db.put(key, &stay);
             return outcome;
         };
-        let has_left = *why == refusal(&Denial::NotInChat) && roster.has_quit(&cx.me().account);
+        let has_left = matches!(why, Error::Refused(_)) && roster.has_quit(&cx.me().account);
         if !has_left || cx.db.get(&key) != Some(stay) {
             return outcome;
         }

@@ -255,12 +255,15 @@ pub fn forget(db: &mut Db, told: &[Sent]) {
 impl Sender<'_> {
     /// Stops the message at `index` if a copy of it may have had a place in a log that is lost.
     pub(super) fn check_not_lost(&self, cx: &Ctx, index: usize) -> Result<(), Stop> {
-        let job = &self.outbox.jobs[index];
+        let is_lost = self.may_have_been_lost(cx, &self.outbox.jobs[index]);
+        if is_lost { Err(Stop::Denied(may_be_shown())) } else { Ok(()) }
+    }
+
+    pub(super) fn may_have_been_lost(&self, cx: &Ctx, job: &Job) -> bool {
         let has_crossed = |note: Note| note.losses < (cx.restores(), self.log.losses());
-        let may_be_lost = matches!(job.task, Task::Message { id: IdUse::None | IdUse::Try, .. })
+        matches!(job.task, Task::Message { id: IdUse::None | IdUse::Try, .. })
             && (job.maybe && cx.db.get(&key(self.chat, job.id)).is_some_and(has_crossed)
-                || is_unknowable(&cx.db, self.chat, job.id));
-        if may_be_lost { Err(Stop::Denied(may_be_shown())) } else { Ok(()) }
+                || is_unknowable(&cx.db, self.chat, job.id))
     }
 
     /// A noted job has left the outbox.

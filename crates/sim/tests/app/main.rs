@@ -1,0 +1,6 @@
+//! The app's commands on simulated devices, in virtual time.
+//!
+//! The app draws its ids from the system, so a seed fixes a story's faults and not every byte of it.
+
+mod blocks;
+mod stage;
