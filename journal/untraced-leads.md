@@ -9,7 +9,7 @@ Each may be a loss or a wrong answer. Unless a row says otherwise, we have not l
 |---|---|
 | tested the browser | In a rolling upgrade with one step back, 6 of 60 wake-ups that were owed across a node's restart did not come within 12 s, and one came twice. With only new nodes, all 36 came across `cluster upgrade`, a rolling restart and a pause. Across a kill 11 of 12 came, which [is known](wake-ups-on-every-replica.md). |
 | tested the browser | Reading a group in the page during a block marked the hidden messages as read, with a mention among them. It is [traced and fixed](shown-is-read.md). |
-| tested the browser | A forward that was tried offline said "It may still arrive", although nothing had been sent. |
+| tested the browser | A forward that was tried offline said "It may still arrive", although nothing had been sent. By reading, a forward has a key, and a device that has not found the chat can't rule out an earlier try under it. |
 | checked clients' records | While the shard of its settings was down, a stale device's `history` showed a blocked author, with a warning. Its `sync` hid that message. That is as designed: `history` shows what the device holds, and warns that it may be old. |
 | checked clients' records | With a timeout of 3 s in an outage, `download` took 7.2 s and `block` took 8.1 s. That was before [the second fix to settings](bug-0.4-slow-line-mutes-the-wrong-group.md#the-second-fix). |
 | checked clients' records | A soak with 28,053 saved messages called promise A1 broken, and A2 too, 23 times. The four cases of A1 that were read fit that checker's blindness to changes that are passed to a returned member. The rest were not traced. |

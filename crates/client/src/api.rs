@@ -5,7 +5,6 @@ pub(crate) mod attachment;
 pub(crate) mod chat;
 pub(crate) mod content;
 pub(crate) mod group_event;
-mod outgoing;
 pub(crate) mod state;
 pub(crate) mod undoing;
 

@@ -1,5 +1,7 @@
 //! Reading the inbox from a place, and printing each message that no block hides.
 
+mod unblocking;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +9,8 @@ use futures_util::FutureExt;
 use lanternpost_client::{Command as Ask, Error, Message};
 use lanternpost_platform::{Instant, sleep};
 
-use super::aside::{Aside, List, set_aside};
+use self::unblocking::List;
+use super::aside::{Aside, set_aside};
 use super::blocks::Blocks;
 use super::lines::LineMaker;
 use super::printing::{Lines, print, tell_missed};
@@ -23,23 +26,23 @@ use crate::{App, Event, Line, Out, Outcome, Resume, signers};
 const STUCK_POLL: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
-pub(super) struct Batch {
-    pub lines: Lines,
+struct Batch {
+    lines: Lines,
     /// What was set aside when these were judged, and what has to be before the place moves past them.
-    pub list: List,
-    pub aside: Aside,
+    list: List,
+    aside: Aside,
 }
 
 pub(super) struct Reader<'a> {
     pub app: &'a App,
     pub out: &'a Out,
     /// The caller's own place in the inbox. `None` shares the home's.
-    pub own: Option<u64>,
+    own: Option<u64>,
     /// What belongs to that place.
-    pub aside: Aside,
+    aside: Aside,
     /// The home's place. It stays open, so it is that home's even if the folder is moved.
     cursor: Option<Arc<dyn Cursor>>,
-    pub blocks: Blocks<'a>,
+    blocks: Blocks<'a>,
     /// Whether the next message waits for the cluster to confirm the blocks.
     pub is_stuck: bool,
     /// Whether the last batch was left empty, because a block has ended whose messages come first.
@@ -186,7 +189,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The home's place if this reader shares it, and the position that the reader has reached.
-    pub(super) async fn place(&self) -> Result<(Option<Shown>, u64), Error> {
+    async fn place(&self) -> Result<(Option<Shown>, u64), Error> {
         let Some(cursor) = self.cursor.clone() else { return Ok((None, self.own.unwrap_or(0))) };
         let (app, out) = (self.app, self.out);
         let tell = |doubted| tell_missed(app, doubted, out).boxed();
@@ -198,7 +201,7 @@ impl<'a> Reader<'a> {
     /// Neither printing a message nor passing it over can be undone, and the push that tells of a
     /// block or its end can come after the next message. So the batch ends before another account's
     /// message, unless the cluster has confirmed the settings since that came.
-    pub(super) async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
+    async fn batch(&mut self, after: u64) -> Result<Batch, Error> {
         let (messages, mut lines) = (inbox(self.app, after, BATCH).await?, Vec::new());
         (self.is_stuck, self.is_preceded) = (false, false);
         if messages.is_empty() {
@@ -251,7 +254,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The line of `message`, for a reader that has come as far as `last`.
-    pub(super) async fn line(
+    async fn line(
         &mut self,
         index: &mut Index,
         message: &Message,

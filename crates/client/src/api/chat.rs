@@ -1,5 +1,7 @@
 //! What a device is asked about conversations, what it answers, and what it reports unprompted.
 
+mod outgoing;
+
 use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
@@ -11,10 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+pub use self::outgoing::{Outgoing, SendId, Setback};
 pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
 pub use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, MemberChange, Named};
-pub use crate::api::outgoing::{Outgoing, SendId, Setback};
 pub use crate::api::undoing::GroupUndoing;
 
 /// A way to name a conversation.

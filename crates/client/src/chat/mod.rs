@@ -358,11 +358,12 @@ impl Chats {
         let is_of_own_chat = matches!(tag, Tag::Conversation { chat, .. } if chat == own_chat(cx));
         let brings_no_entry = matches!(
             answer,
-            Ok(Answer::Done
-                | Answer::Saved(_)
-                | Answer::Chat(_)
-                | Answer::Shed(_)
-                | Answer::Signals(_))
+            Err(_)
+                | Ok(Answer::Done
+                    | Answer::Saved(_)
+                    | Answer::Chat(_)
+                    | Answer::Shed(_)
+                    | Answer::Signals(_))
         );
         if !(is_of_own_chat || brings_no_entry) {
             self.on_unleased();

@@ -22,12 +22,13 @@ mod folder {
     }
 }
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
 
 use lanternpost_crypto::Secret;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 
+use self::generation::GENERATION;
 use super::{Batch, Direction, Range, Rows, Space, Storage};
 use crate::Error;
 
@@ -94,6 +95,7 @@ impl HomeStorage {
 
     fn copy(&self, copies: &mut [Database; 2]) -> Result<(), Error> {
         for (space, copy) in [Space::Vault, Space::Cache].into_iter().zip(copies) {
+            copy.set_generation(self.files[space as usize].generation()?)?;
             let mut start = Bound::Unbounded;
             loop {
                 let range = (start.as_ref().map(Vec::as_slice), Bound::Unbounded);
@@ -141,8 +143,11 @@ impl Storage for HomeStorage {
         limit: usize,
     ) -> Result<Rows, Error> {
         let file = &self.files[space as usize];
-        file.select(range, direction, limit)?
+        let hidden = usize::from(RangeBounds::<[u8]>::contains(&range, &GENERATION[..]));
+        file.select(range, direction, limit.saturating_add(hidden))?
             .into_iter()
+            .filter(|(key, _)| *key != GENERATION)
+            .take(limit)
             .map(|(key, sealed)| file.decrypt(&key, &sealed).map(|value| (key, value)))
             .collect()
     }

@@ -1,6 +1,6 @@
 //! One device watches a group, while another blocks and unblocks a member.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternpost_app::App;
@@ -24,8 +24,8 @@ struct Club {
     others: [Who; 2],
     chat: ChatId,
     own_chat: ChatId,
-    /// How many calls the tablet has made, but for pings and receipts.
-    calls: Rc<Cell<u32>>,
+    /// The calls that the tablet has made, but for pings and receipts.
+    calls: Rc<RefCell<Vec<Request>>>,
 }
 
 async fn club(seed: u64) -> Club {
@@ -35,15 +35,15 @@ async fn club(seed: u64) -> Club {
     let chat = world.create_group(phone, "club", &["bob", "cyd"]);
     [bob, cyd].into_iter().for_each(|who| drop(world.say(who, "club", "hello")));
     world.run_for(15_000);
-    let (account, calls) = (world.status(phone).account, Rc::<Cell<u32>>::default());
-    let count = calls.clone();
+    let (account, calls) = (world.status(phone).account, Rc::<RefCell<Vec<_>>>::default());
+    let noted = calls.clone();
     world.filter(move |who, frame| {
         match frame {
             _ if who != tablet => {}
             // It stays with its node, whatever the others say of that.
             Frame::Down(FromNode::Notice(Notice::Avoid(_)), _) => return Verdict::Drop,
             Frame::Up(call) if !matches!(call.request, Request::Ping | Request::Signals(_)) => {
-                count.set(count.get() + 1);
+                noted.borrow_mut().push(call.request.clone());
             }
             _ => {}
         }
@@ -70,12 +70,12 @@ async fn a_watch_prints_pushes_with_no_call() {
     it.stage.run_for(3_000).await;
     assert!(it.is_printed(it.others[0], "first").await);
     it.stage.run_for(3_000).await;
-    it.calls.set(0);
+    it.calls.take();
     for number in 0..20 {
         assert!(it.is_printed(it.others[number % 2], &number.to_string()).await);
         it.stage.run_for(100).await;
     }
-    assert_eq!(it.calls.get(), 0);
+    assert_eq!(it.calls.take(), []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,8 +7,8 @@ use super::{Database, STAMP};
 use crate::Error;
 use crate::storage::{Batch, Direction};
 
-/// The key of the number in both files. One without it has zero.
-const GENERATION: [u8; 1] = [169];
+/// The key of the number in both files, which no scan shows. One without it has zero.
+pub(super) const GENERATION: [u8; 1] = [169];
 
 /// Empties `cache` if it has been superseded, and numbers an empty one.
 pub(super) fn check(vault: &mut Database, cache: &mut Database) -> Result<(), Error> {
@@ -24,13 +24,13 @@ pub(super) fn check(vault: &mut Database, cache: &mut Database) -> Result<(), Er
 }
 
 impl Database {
-    fn generation(&self) -> Result<u64, Error> {
+    pub(super) fn generation(&self) -> Result<u64, Error> {
         let Some(sealed) = self.read(&GENERATION)? else { return Ok(0) };
         let bytes = self.decrypt(&GENERATION, &sealed)?.try_into();
         bytes.map(u64::from_be_bytes).map_err(|_| self.damaged())
     }
 
-    fn set_generation(&mut self, number: u64) -> Result<(), Error> {
+    pub(super) fn set_generation(&mut self, number: u64) -> Result<(), Error> {
         let row = (GENERATION.to_vec(), Some(number.to_be_bytes().to_vec()));
         self.write(Batch::from([row])).map_err(|cause| self.failed(cause))
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::chat::{Abandoned, ChatCommand, ChatRef, Content, MessageId};
+use super::{Abandoned, ChatCommand, ChatRef, Content, MessageId};
 
 /// One try to send a message.
 #[derive(Clone, Serialize, Deserialize)]
