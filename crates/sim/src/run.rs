@@ -72,11 +72,17 @@ pub enum Mode {
     Disasters,
     /// The same as `cluster`, with a ledger whose requests are late, repeated and lost.
     Ledger,
+    /// The same as `ledger`, and the ledger is away for most of the story.
+    Outages,
 }
 
 impl Mode {
     fn has_node_faults(self) -> bool {
-        matches!(self, Self::Cluster | Self::Upgrades | Self::Files | Self::Ledger)
+        matches!(self, Self::Cluster | Self::Upgrades | Self::Files) || self.has_ledger()
+    }
+
+    fn has_ledger(self) -> bool {
+        matches!(self, Self::Ledger | Self::Outages)
     }
 }
 
@@ -195,7 +201,7 @@ impl Run {
     }
 
     fn play(mut self) -> Checked<Passed> {
-        if self.mode == Mode::Ledger {
+        if self.mode.has_ledger() {
             self.world.use_bucket_ledger();
         }
         self.watch_wire();
@@ -232,6 +238,9 @@ impl Run {
             }
             if self.world.chance(0.25) {
                 self.open_a_chat();
+            }
+            if self.mode == Mode::Outages && self.world.chance(0.2) {
+                self.switch_ledger();
             }
             if self.mode == Mode::Upgrades {
                 self.upgrade_step();

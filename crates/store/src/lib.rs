@@ -41,11 +41,10 @@ mod strangers;
 mod uploads;
 mod wakeups;
 
-pub use account::tenure::Say;
 pub use account::wakeups::WakeupQuery;
-pub use caller::{Caller, Origin, Times};
+pub use caller::{Caller, Origin, Resigner, Say, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
-pub use chat::{Consent, NEEDS_SECOND_DEVICE, NewFacts, Offered, RESIGNATIONS_VERSION, Resigner};
+pub use chat::{Consent, NEEDS_SECOND_DEVICE, NewFacts, Offered, RESIGNATIONS_VERSION};
 pub use closure::Closure;
 pub use command::{Command, ROLL_CALL_VERSION};
 pub use device_set::AccountChange;

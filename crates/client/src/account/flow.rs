@@ -58,11 +58,13 @@ pub(super) struct Running {
     /// The devices whose removal it has asked for, in calls that may have arrived.
     pub(super) removes: BTreeSet<DeviceId>,
     wait: Option<Wait>,
-    /// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
-    rest: Option<(Then<Option<Error>>, Result<Reply, Error>)>,
+    rest: Option<Rest>,
     /// Set if the cluster's ledger has held up the call in hand.
     obstacle: Option<Error>,
 }
+
+/// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
+type Rest = (Then<Option<Error>>, Result<Reply, Error>);
 
 enum Wait {
     Call(Call),
@@ -453,7 +455,10 @@ impl Call {
     fn obstacle(&self, env: &mut Env<'_>, answer: &Result<Answer, Lost>) -> Option<Error> {
         match answer {
             Err(Lost::Failed(Failure::Unwritten(barred))) => {
-                Some(unwritten::note(env, self.removes(), &barred.devices))
+                // The recovery key will not be there to ask again.
+                let me = env.cx.member().map(|me| me.device).filter(|_| env.own.recovery.is_none());
+                let told = &mut env.own.barred_early;
+                Some(unwritten::note(env.cx, (me, told), self.removes(), &barred.devices))
             }
             Err(Lost::Failed(Failure::Unavailable { why: why @ Outage::LedgerDown, .. })) => {
                 Some(Error::Unavailable(why.to_string()))

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use lanternpost_identity::DeviceId;
 
-use super::flow::Env;
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Warning};
 
@@ -15,19 +14,25 @@ pub(super) fn load(cx: &Ctx) -> BTreeSet<DeviceId> {
 
 /// Takes the cluster's word that a call which removes `targets` waits, and that it has `barred` these
 /// devices. Returns what the caller is told if the wait outlasts it.
-pub(super) fn note(env: &mut Env<'_>, mut targets: Vec<DeviceId>, barred: &[DeviceId]) -> Error {
-    // Neither the recovery key nor a device that is leaving will be there to ask again.
-    let me = env.cx.member().map(|me| me.device).filter(|_| env.own.recovery.is_none());
+///
+/// `me` is the device that can ask again, and `told` the bars that its user has heard of.
+pub(super) fn note(
+    cx: &mut Ctx,
+    (me, told): (Option<DeviceId>, &mut BTreeSet<DeviceId>),
+    mut targets: Vec<DeviceId>,
+    barred: &[DeviceId],
+) -> Error {
+    // A device that is leaving will not be there to ask again.
     targets.retain(|it| Some(*it) != me);
-    let (before, has_barred) = (load(env.cx), targets.iter().all(|it| barred.contains(it)));
+    let (before, has_barred) = (load(cx), targets.iter().all(|it| barred.contains(it)));
     if me.is_some() && targets.iter().any(|it| !before.contains(it)) {
         let all = BTreeSet::from_iter(before.iter().chain(&targets));
-        env.cx.db.put(Table::UnwrittenRemovals.key(), &all);
+        cx.db.put(Table::UnwrittenRemovals.key(), &all);
     }
     let error = Error::Unwritten { has_barred: has_barred && me.is_some() && !targets.is_empty() };
-    if has_barred && me.is_some() && targets.iter().any(|it| !env.own.barred_early.contains(it)) {
-        env.own.barred_early.extend(targets);
-        env.cx.emit(Event::Warning(Warning::Failed(error.clone())));
+    if has_barred && me.is_some() && targets.iter().any(|it| !told.contains(it)) {
+        told.extend(targets);
+        cx.emit(Event::Warning(Warning::Failed(error.clone())));
     }
     error
 }

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 
 use super::Run;
 use super::record::{Hands, Intent};
-use crate::{Drag, Weather, Who, World};
+use crate::{BUCKET, Drag, Weather, Who, World};
 
 /// The most by which the weather delays a frame.
 pub(super) const LATEST_MS: u64 = 700;
@@ -21,7 +21,7 @@ impl Run {
         self.world.weather =
             Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken, torn };
         self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
-        if self.mode == super::Mode::Ledger {
+        if self.mode.has_ledger() {
             let [late, failed, repeated] =
                 [0.3, 0.2, 0.3].map(|most| most * self.pick_of(&[0.0, 0.3, 1.0]));
             self.world.ledger_weather = crate::LedgerWeather { late, failed, repeated, late_ms };
@@ -208,6 +208,17 @@ impl Run {
         }
     }
 
+    /// A shard finds out that the ledger is away only when it has a change to write, and after a while.
+    pub(super) fn switch_ledger(&mut self) {
+        let is_up = self.world.chance(0.3);
+        self.world.set_ledger_up(BUCKET, is_up);
+        if !is_up && self.world.chance(0.6) {
+            self.mark("the ledger stayed away");
+            self.act();
+            self.wait(3_000);
+        }
+    }
+
     /// Leaves the nodes linked in a ring, for so long that some need a detour to reach a leader.
     fn cut_links(&mut self, mut ring: Vec<NodeId>, lasts_ms: u64) {
         self.mark("several links were cut");
@@ -273,6 +284,7 @@ impl Run {
         self.world.note(format_args!("* all is mended"));
         (self.world.weather, self.world.timeout_ms) = (Weather::default(), 10_000);
         self.world.ledger_weather = Default::default();
+        self.world.set_ledger_up(BUCKET, true);
         self.world.heal();
         self.world.end_twins();
         let lost_power = self.marks.keys().any(|mark| mark.ends_with("node lost power"));

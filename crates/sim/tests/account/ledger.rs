@@ -37,7 +37,7 @@ fn drop_prepared(world: &mut World) {
 }
 
 fn restore(world: &mut World) {
-    let backup = world.stop_following().unwrap();
+    let backup = world.stop_following().expect("a backup");
     assert!(world.restore_with(&backup, Some(BUCKET)));
     world.await_whole_ledger();
 }

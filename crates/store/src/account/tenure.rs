@@ -7,27 +7,12 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{Caller, Times};
+use crate::{Caller, Say, Times};
 
 /// How long the shares speak for the device on which they were used.
 const SHARES_MS: u64 = 3_600_000;
-
-/// What one device's word is worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub enum Say {
-    /// It joined in the last three days, so a thief may have linked it.
-    #[n(0)]
-    Newcomer,
-    /// It has been in for longer, or is the account's first.
-    #[n(1)]
-    Settled,
-    /// The recovery shares have just been used on it.
-    #[n(2)]
-    Final,
-}
 
 /// Its times are the cluster's running time.
 #[derive(Default, PartialEq, Encode, Decode)]

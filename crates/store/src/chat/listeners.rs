@@ -4,8 +4,8 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, MAX_SIGNAL_MEMBERS};
 
-use super::Chats;
 use super::state::Access;
+use super::{Chats, expelled};
 use crate::Listeners;
 
 impl Chats {
@@ -30,7 +30,7 @@ impl Chats {
 
     fn others(&self, me: &AccountId, chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
         let Some(circle) = self.circles.peek(chat, kv) else { return Vec::new() };
-        let muted = circle.screen.muted();
+        let muted = [circle.screen.muted(), &expelled(chat, kv)].concat();
         if circle.sorted.len() > MAX_SIGNAL_MEMBERS || !circle.holds(me) || muted.contains(me) {
             return Vec::new();
         }

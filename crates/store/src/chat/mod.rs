@@ -38,7 +38,7 @@ use bars::Bars;
 use changes::Growth;
 pub(crate) use device_set::{await_device_set, check_reader, published};
 pub(crate) use group::{LostSigners, Occasion, expelled, keep_lost_chain_end, lacking, last_facts};
-pub use group::{NEEDS_SECOND_DEVICE, NewFacts, RESIGNATIONS_VERSION, Resigner};
+pub use group::{NEEDS_SECOND_DEVICE, NewFacts, RESIGNATIONS_VERSION};
 pub use redact::Offered;
 use skips::Skips;
 use state::{Circle, Log, Writer};

@@ -4,6 +4,8 @@
 //! those. It reserves no place there, or messages would wait. If it no longer fits, a marker brings its
 //! facts. A group takes one change at a time, but for those that only put someone out.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
 use bytes::Bytes;
 use lanternpost_group::{Change as GroupChange, Fact};
 use lanternpost_identity::AccountId;
@@ -54,9 +56,9 @@ impl Shard {
         }
         let who = Caller { account: append.entry.account, device: append.entry.device };
         let going = match self.judge_entry(version, command.clone(), (bytes, objection), kv) {
-            Ok(going) => going,
-            Err(reply) if is_chain_end => return Ok((Work::Ready(reply), None)),
-            Err(reply) => return Ok((self.answer_unprepared(chat, who, reply, kv), None)),
+            Continue(going) => going,
+            Break(reply) if is_chain_end => return Ok((Work::Ready(reply), None)),
+            Break(reply) => return Ok((self.answer_unprepared(chat, who, reply, kv), None)),
         };
         let barred = self.queue.expelled(&chat, kv);
         let bars_someone = going.iter().any(|it| !barred.contains(it));
@@ -94,15 +96,15 @@ impl Shard {
         command: Command,
         (bytes, objection): (u64, Option<StaleReason>),
         kv: &mut Kv,
-    ) -> Result<Vec<AccountId>, Reply> {
+    ) -> ControlFlow<Reply, Vec<AccountId>> {
         let stage = Stage::Judging { objection };
         let (ran, writes) = kv.rehearse(|kv| self.execute(version, command, (bytes, stage), kv));
         match ran.and_then(|(work, _)| work.into_reply()) {
-            Ok(Outcome::Unwritten(Barred { members, .. })) => Ok(members),
+            Ok(Outcome::Unwritten(Barred { members, .. })) => Continue(members),
             reply => {
                 // A refusal may be remembered, as when its author is to go first next time.
                 put_rows(writes.into_iter().map(|(key, value)| Row { key, value }).collect(), kv);
-                Err(reply)
+                Break(reply)
             }
         }
     }

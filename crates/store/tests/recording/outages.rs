@@ -1,14 +1,14 @@
 //! While a change waits for the ledger, no one is shown it, and only a loss of rights acts.
 
 use lanternpost_group::Change::{Add, Appoint, Leave, Remove};
-use lanternpost_identity::{Change, HolderKeys};
+use lanternpost_identity::{AccountId, Change, HolderKeys};
 use lanternpost_store::ledger::LedgerStep;
-use lanternpost_store::{Caller, Claim, Command, Outcome, Placed, Query, Times};
+use lanternpost_store::{Asker, Caller, Claim, Command, Outcome, Placed, Query, Times};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Body, Cast, Denial, Pending, Role, StaleReason};
 
 use crate::group_facts::{change, club, held, id, members, rekey, set_closed};
-use crate::people::{Person, group, saved, stale};
+use crate::people::{Pen, Person, group, saved, stale};
 use crate::steps::{closing, unwritten};
 use crate::world::{SHARDS, World};
 
@@ -155,6 +155,14 @@ fn messages_pass_a_prepared_change_whose_facts_then_go_behind_a_marker() {
     assert!(matches!(stale(b.say(w)), StaleReason::Roster(seats) if seats.len() == 4));
 }
 
+fn listeners(w: &mut World, who: &Pen) -> Vec<AccountId> {
+    let asker = Asker { device: who.caller.device, voucher: u64::MAX, quarantine: None };
+    match w.query(Query::Receipts { account: id(who), asker, chat: who.chat }) {
+        Ok(Outcome::Listeners(listeners)) => listeners.accounts,
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
 fn an_expulsion_bars_without_the_ledger_and_behind_its_targets_own_change() {
     for has_own_change in [false, true] {
@@ -179,6 +187,7 @@ fn an_expulsion_bars_without_the_ledger_and_behind_its_targets_own_change() {
         };
         assert!(!audience.contains(&id(&b)) && !w.readable(id(&b), b.chat).contains(&secret));
         assert_eq!(b.say(w), Err(Denial::NotInChat));
+        assert_eq!((listeners(w, &c), listeners(w, &b)), (vec![id(&a)], vec![]));
 
         w.mend_ledger();
         assert_eq!(members(w, &a), [id(&a), id(&c)]);

@@ -15,23 +15,12 @@ use super::Step;
 use crate::chat::device_set::held;
 use crate::chat::state::Circle;
 use crate::keys::Space;
-use crate::{Asker, Say, Times};
+use crate::{Asker, Resigner, Say};
 
 /// From this version on, resignations wait.
 pub const RESIGNATIONS_VERSION: Version = 6;
 /// A request that no one has finished in this time is forgotten, so that no later thief can use it.
 const LAPSE_MS: u64 = 10 * REMOVAL_WAIT_MS;
-
-/// What the gateway has found out about the device that resigns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Resigner {
-    /// As its account's shard has answered.
-    #[n(0)]
-    pub say: Say,
-    /// The cluster's running time.
-    #[n(1)]
-    pub times: Times,
-}
 
 /// The devices of one account that have asked for its resignation from one group.
 #[derive(Default, Encode, Decode)]
