@@ -4,6 +4,7 @@
 mod aftermath;
 mod agreement;
 mod audit;
+mod bars;
 mod burglar;
 mod disasters;
 mod faults;
@@ -197,6 +198,9 @@ impl Run {
         self.check_what_devices_did()?;
         self.check_answers(&truth)?;
         self.check_secrecy(&truth.journals, &truth.logs)?;
+        if self.mode == Mode::Outages {
+            self.check_bars(&truth)?;
+        }
         Ok(truth)
     }
 
@@ -205,7 +209,8 @@ impl Run {
             self.world.use_bucket_ledger();
         }
         self.watch_wire();
-        self.world.check_current(true);
+        // If an opening drops a leaving, its author is given what its bar had kept from it.
+        self.world.check_current(self.mode != Mode::Outages);
         self.introduce_people();
         let mut files = (self.mode == Mode::Files).then(|| files::Files::new(&mut self.world));
         if self.new_eras > 0 {

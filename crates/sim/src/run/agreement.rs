@@ -250,7 +250,8 @@ impl Run {
         for (&chat, log) in &truth.logs {
             let messages = while_member(log, account)
                 .filter(|stored| matches!(stored.entry.body, Body::Message { .. }));
-            let expected: Vec<_> = messages.map(|stored| (stored.seq, stored.entry.id)).collect();
+            let mut expected: Vec<_> =
+                messages.map(|stored| (stored.seq, stored.entry.id)).collect();
             let history = match self.world.call(
                 who,
                 Command::Chat(ChatCommand::History {
@@ -262,6 +263,11 @@ impl Run {
                 Ok(Reply::Chat(ChatReply::Messages(history))) => history,
                 _ => Vec::new(),
             };
+            if self.mode == super::Mode::Outages {
+                let excused = self.wire.borrow().bars.excused(account, log);
+                let is_held = |seq| history.iter().any(|it| it.seq == seq);
+                expected.retain(|&(seq, _)| !excused.contains(&seq) || is_held(seq));
+            }
             if !history.iter().map(|message| (message.seq, message.id)).eq(expected.iter().copied())
             {
                 let (held, saved): (Vec<_>, Vec<_>) = (

@@ -10,6 +10,7 @@ use lanternpost_store::SavedEntry;
 use lanternpost_wire::{Append, ChatId, MessageId, Request};
 
 use super::Run;
+use super::bars::Bars;
 use super::liar::Liar;
 use super::signals::Signals;
 use crate::{Frame, Verdict, Who};
@@ -96,6 +97,7 @@ pub(super) struct Wire {
     pub thefts: BTreeMap<DeviceId, usize>,
     pub liar: Option<Liar>,
     pub signals: Signals,
+    pub bars: Bars,
 }
 
 impl Run {
@@ -104,6 +106,7 @@ impl Run {
         self.world.filter(move |who, frame| {
             let mut wire = wire.borrow_mut();
             wire.signals.watch(who, &frame);
+            wire.bars.watch(&frame);
             match frame {
                 Frame::Up(call) => match &call.request {
                     Request::SignUp(new) => wire

@@ -1,0 +1,142 @@
+//! Judges the bars that stand in for removals while the ledger is away.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_client::{ChatEvent, Event};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{
+    Answer, Barred, Body, ChatId, Entry, Failure, FromNode, MessageId, Request, Stored,
+};
+
+use super::audit::{Truth, key_record, while_member};
+use super::{Checked, Run};
+use crate::{Frame, Who};
+
+#[derive(Default)]
+pub(super) struct Bars {
+    /// The last place in each log that a sender has been told of.
+    heads: BTreeMap<ChatId, u64>,
+    /// The messages that have been offered, each with how many were before it.
+    messages: BTreeMap<MessageId, usize>,
+    /// The changes of groups that have been offered, each with its log's head at the time.
+    changes: Vec<(Entry, u64)>,
+    promises: Vec<Promise>,
+}
+
+/// The cluster's word that some are barred.
+struct Promise {
+    barred: Barred,
+    /// The group that they are barred from, and its log's head.
+    group: Option<(ChatId, u64)>,
+    /// How many messages had been offered by then.
+    messages: usize,
+}
+
+impl Bars {
+    pub fn watch(&mut self, frame: &Frame<'_>) {
+        match frame {
+            Frame::Up(call) => match &call.request {
+                Request::Append(append) if matches!(append.entry.body, Body::Message { .. }) => {
+                    let count = self.messages.len();
+                    self.messages.entry(append.entry.id).or_insert(count);
+                }
+                Request::ChangeGroup { append, .. } => {
+                    self.changes.push(((*append.entry).clone(), self.head(append.entry.chat)));
+                }
+                _ => {}
+            },
+            Frame::Down(FromNode::Answer { result, .. }, request) => {
+                let chat = request.and_then(|it| match it {
+                    Request::Append(it) | Request::ChangeGroup { append: it, .. } => {
+                        Some(it.entry.chat)
+                    }
+                    _ => None,
+                });
+                match (result, chat) {
+                    (Ok(Answer::Saved(saved)), Some(chat)) => {
+                        self.heads.insert(chat, self.head(chat).max(saved.seq));
+                    }
+                    (Err(Failure::Unwritten(barred)), _) => self.promises.push(Promise {
+                        barred: barred.clone(),
+                        group: chat.map(|it| (it, self.head(it))),
+                        messages: self.messages.len(),
+                    }),
+                    _ => {}
+                }
+            }
+            Frame::Down(..) => {}
+        }
+    }
+
+    fn head(&self, chat: ChatId) -> u64 {
+        self.heads.get(&chat).copied().unwrap_or(0)
+    }
+
+    fn is_after(&self, promise: &Promise, id: &MessageId) -> bool {
+        self.messages.get(id).is_some_and(|it| *it >= promise.messages)
+    }
+
+    /// The places that a bar may have kept from `account`: from the offer of a change that puts it out
+    /// until it is out.
+    pub fn excused(&self, account: AccountId, log: &BTreeMap<u64, Stored>) -> BTreeSet<u64> {
+        let Some(chat) = log.values().next().map(|it| it.entry.chat) else { return [].into() };
+        let puts_out = |entry: &Entry| {
+            entry.leaver() == Some(account)
+                || key_record(entry)
+                    .is_some_and(|it| it.roster.iter().all(|it| it.account != account))
+        };
+        let offers = self.changes.iter().filter(|(it, _)| it.chat == chat && puts_out(it));
+        offers.flat_map(|(_, head)| until_out(account, log, *head)).map(|it| it.seq).collect()
+    }
+}
+
+/// The entries after `head`, if `account` was a member there and is put out later, up to that.
+fn until_out(account: AccountId, log: &BTreeMap<u64, Stored>, head: u64) -> Vec<&Stored> {
+    let seated = BTreeSet::from_iter(while_member(log, account).map(|it| it.seq));
+    let mut rest = Vec::from_iter(log.range(head + 1..).map(|(_, it)| it));
+    let end = rest.iter().position(|it| !seated.contains(&it.seq));
+    rest.truncate(end.filter(|_| seated.contains(&head)).unwrap_or(0));
+    rest
+}
+
+impl Run {
+    /// P6: whoever was said to be barred, and is out in the end, was shown nothing that was sent later.
+    pub(super) fn check_bars(&mut self, truth: &Truth) -> Checked {
+        let (wire, mut kept) = (self.wire.borrow(), [0; 2]);
+        let bars = &wire.bars;
+        for (&who, actor) in &self.actors {
+            let Some(device) = actor.id else { continue };
+            let (journal, mut closed) =
+                (&truth.journals[actor.person], <[BTreeSet<MessageId>; 2]>::default());
+            for promise in &bars.promises {
+                let is_later = |id: &&MessageId| bars.is_after(promise, id);
+                if promise.barred.devices.contains(&device) && journal.is_out(device) {
+                    let others = wire.entries.iter().filter(|it| it.entry.device != device);
+                    closed[0].extend(others.map(|it| &it.entry.id).filter(is_later));
+                }
+                if let Some((chat, head)) = promise.group
+                    && let Some(log) = truth.logs.get(&chat)
+                    && promise.barred.members.contains(&journal.account())
+                {
+                    let entries = until_out(journal.account(), log, head).into_iter();
+                    closed[1].extend(entries.map(|it| &it.entry.id).filter(is_later));
+                }
+            }
+            if let Some(id) = self.ids_shown(who).find(|id| closed.iter().any(|it| it.contains(id)))
+            {
+                return Err(format!("P6: a message was shown behind a bar: {id:?} (d{})", who.0));
+            }
+            kept = [0, 1].map(|at| kept[at] + closed[at].len() as u64);
+        }
+        self.marks.insert("a barred device was kept from a message", kept[0]);
+        self.marks.insert("a barred member was kept from a message", kept[1]);
+        Ok(())
+    }
+
+    fn ids_shown(&self, who: Who) -> impl Iterator<Item = MessageId> {
+        self.world.events(who).iter().filter_map(|event| match event {
+            Event::Chat(ChatEvent::Message(message)) => Some(message.id),
+            _ => None,
+        })
+    }
+}
