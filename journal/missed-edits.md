@@ -38,6 +38,22 @@ An edit was dropped for good if its device's removal was unfinished when it was 
 so an edit that a thief signed after the cut causes no loop. Keeping the edit aside would save that reading, but needs a second queue with its own proofs and retries, for a rare case.
 The test is `an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once_that_ends`.
 
+## When no member has it
+
+If all who saw a change had gone, a returned member kept the old text for good.
+
+| Option | Outcome |
+|---|---|
+| The store keeps the entry's key, wrapped under the key of the message that it changes. | Whoever could read the original could then read the edit, with no member's help. But so could a removed device with a copy of the store, which breaks the main promise. Dropped on paper. |
+| Key records carry a chain of secrets that newcomers can follow back. | It would bring the new text, but changes a signed format, and any record by 0.5.0 would break the chain. |
+| **The author tells the store which message it changes, and signs that.** | Chosen. The store lists those notices for an account's absences. It learns the target, and only where the members have changed since that message. |
+
+A deletion needs nothing more. An edit's text can't be had, so the old one is hidden as `outdated`. Its notice takes the entry's own place and id in history, so a disclosure that comes later simply replaces it, and
+no line is printed twice. It is not handed out, since in the usual case the text follows within milliseconds. So a bot is not told of an edit that no member has.
+
+We first let a removed device's notice delete, and a test objected that such a deletion needs a proof. It now only hides the text. So a store that lies, together with a removed device, can hide that account's
+texts from a returned member. Ignoring those notices would have kept a deleted text whenever its author had since replaced her phone.
+
 ## What is left
 
 A removed device's deletion [needs the same proof](bug-0.4-thiefs-passed-on-deletion.md), so its text stays in a returned member's sight until the removal is finished.

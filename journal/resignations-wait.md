@@ -42,3 +42,5 @@ So a node has a switch that no real one can set, and the simulator holds resigna
 ## What is left
 A thief with two old devices, or one who goes unnoticed for three days, can still give a group away. A stolen device can leave a group in which its owner is a plain member,
 or a junior admin who has changed nothing. The undoing lists that, and another admin can add her again.
+
+The rule judges facts. A group that has none yet, because no one has changed it since 0.3.0, still takes that release's leaving, which only an altered program would send. We found that by reading, and have not closed it.

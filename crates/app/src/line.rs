@@ -536,6 +536,7 @@ pub enum Placeholder {
     Deleted,
     Unreadable,
     Share,
+    Outdated,
 }
 
 /// The start of another message. `from` and `excerpt` are empty if it is not to be seen here.

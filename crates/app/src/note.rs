@@ -135,13 +135,15 @@ pub(crate) enum MarkKind {
     Edit,
     Reaction,
     Delete,
+    /// An edit from a time when this account was out of the group, whose text it has not been given.
+    UnreadEdit,
 }
 
 impl MarkKind {
     /// The name of the event that tells of it.
     pub(crate) fn event(self) -> &'static str {
         match self {
-            Self::Edit => "edited",
+            Self::Edit | Self::UnreadEdit => "edited",
             Self::Reaction => "reaction",
             Self::Delete => "retracted",
         }
@@ -299,7 +301,7 @@ impl Note {
     }
 
     pub(crate) fn with_tail(&self, tail: &Tail) -> Content {
-        Content::App { kind: KIND, bytes: lanternpost_wire::to_bytes(&(self, tail)).into() }
+        Content::App { kind: KIND, bytes: lanternpost_wire::to_bytes(&(self, tail)) }
     }
 
     pub(crate) fn skippable_with_tail(&self, tail: &Tail) -> Content {

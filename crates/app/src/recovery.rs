@@ -95,9 +95,12 @@ impl App {
 
     async fn take_over(&self, shares: String, label: String, out: &Out) -> Result<Outcome, Error> {
         let request = Ask::Recover { shares: vec![shares], label };
+        let before = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it.members).await;
         let done = ask!(self.device, request, Reply::Recovered(done) => done).await?;
         let (status, _, outcome) = progress(done.status);
         let name = self.me().await.map_err(crate::people::after_acting)?.name.clone();
+        // A new device knows of no others, and has read nothing yet.
+        self.list_acts(&before.unwrap_or_default(), out).await;
         out.emit(Line::Recovered { account: done.account, device: done.device, name, status })
             .await?;
         Ok(outcome)

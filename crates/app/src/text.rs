@@ -352,6 +352,7 @@ impl Display for Placeholder {
         f.write_str(match self {
             Self::Deleted => "deleted this message",
             Self::Unreadable => "sent something that this version cannot read",
+            Self::Outdated => "changed this message while you were out of the group",
             Self::Share => "entrusted a recovery share",
         })
     }

@@ -6,7 +6,6 @@ pub(crate) mod chat;
 pub(crate) mod content;
 pub(crate) mod group_event;
 pub(crate) mod state;
-pub(crate) mod undoing;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -116,6 +116,8 @@ pub enum Purpose {
     HistoryCheckpoints(Checkpoint),
     Register,
     GroupFacts,
+    /// To learn what was edited or deleted during an absence.
+    Notices,
     /// To give back so many of a group's facts.
     ReturnFacts(usize),
     Append(SentCopy),

@@ -79,6 +79,7 @@ fn vectors(version: u8) -> Value {
         is_quiet: None,
         read_to: None,
         file: None,
+        amends: None,
         attempt: 0,
         key_record: Default::default(),
         entry: second.clone().into(),

@@ -174,6 +174,7 @@ pub(crate) fn script() -> Vec<Append> {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
             attempt: 0,
             key_record: Default::default(),
             entry: Arc::new(Entry {

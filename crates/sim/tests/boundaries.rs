@@ -202,6 +202,7 @@ impl Draw {
             is_quiet: self.maybe(|it| it.rng.random()),
             read_to: self.maybe(Self::number),
             file: self.rng.random_bool(0.1).then_some(self.file),
+            amends: None,
         }
     }
 

@@ -156,6 +156,7 @@ impl Bench {
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
                 attempt: 0,
                 key_record: Default::default(),
                 entry,

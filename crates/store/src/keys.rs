@@ -144,6 +144,8 @@ spaces! {
     Resignations = 171, No;
     /// Account: when its newer devices joined, and when its shares were last used.
     Tenure = 172, Row;
+    /// Group, place, account: its last edit or deletion of that message, for members who were out.
+    Amendment = 173, No;
     /// Account: the operator's latest closing or opening of it.
     Closure = 83, Row;
     /// Account: the recovery key that has stopped its devices' facts, and when.

@@ -277,6 +277,18 @@ pub enum Query {
         #[n(3)]
         index: u64,
     },
+    /// Answered `Amendments`.
+    #[n(172)]
+    Amendments {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        after: Option<(u64, AccountId)>,
+    },
     /// Answered `GroupFacts`, with no receipts.
     #[n(80)]
     GroupFacts {
@@ -385,6 +397,7 @@ impl Query {
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
             | Self::GroupFacts { account, asker, .. }
+            | Self::Amendments { account, asker, .. }
             | Self::OwnFile { account, asker, .. }
             | Self::SentFile { account, asker, .. }
             | Self::Read { account, asker, .. }
@@ -410,6 +423,7 @@ impl Placed for Query {
             Self::IsAnswered { chat, .. }
             | Self::AddedBy { chat, .. }
             | Self::GroupFacts { chat, .. }
+            | Self::Amendments { chat, .. }
             | Self::LacksFacts { chat, .. } => chat.shard(shards),
             Self::OwnFile { chat, .. } | Self::SentFile { chat, .. } => chat.shard(shards),
             Self::Signal { signal, .. } => signal.chat.shard(shards),

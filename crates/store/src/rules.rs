@@ -64,6 +64,11 @@ impl Rules {
         self >= Self::V4
     }
 
+    /// Whether edits and deletions are listed for members who return to a group.
+    pub fn lists_amendments(self) -> bool {
+        self >= Self::V6
+    }
+
     /// Whether an admin's resignation waits (G9). Before that, only a newcomer's succession did.
     pub fn holds_resignations(self) -> bool {
         self >= Self::V6

@@ -820,6 +820,9 @@ impl Shard {
             Query::GroupFacts { account, chat, after, .. } => {
                 return chats.group_facts(account, chat, *after, kv).map(Work::Job);
             }
+            Query::Amendments { account, chat, after, .. } => {
+                Outcome::Answer(chats.amendments(account, chat, *after, kv)?)
+            }
             Query::LastFacts { account, .. } => Outcome::LastFacts(chat::last_facts(account, kv)),
             Query::OwnFile { account, chat, file, .. } => {
                 File::own((chat, file), account, account_index >> INDEX_ERA_SHIFT, kv)?

@@ -23,6 +23,7 @@ const RUN_MS = 5 * 60_000;
 const PLACEHOLDERS = {
   deleted: "This message was deleted.",
   unreadable: "This version of Lanternpost cannot read this message.",
+  outdated: "This message was changed while you were out of the group.",
   share: "A recovery share was entrusted. It is kept under People.",
 };
 

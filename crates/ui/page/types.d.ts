@@ -45,7 +45,7 @@ export interface Message {
   seq: number;
   at_ms: number;
   text?: string;
-  event?: "deleted" | "unreadable" | "share";
+  event?: "deleted" | "unreadable" | "share" | "outdated";
   file?: ShownFile;
   edited?: boolean;
   mentions_me?: boolean;

@@ -190,6 +190,9 @@ pub enum Answer {
     /// Some of a group's facts.
     #[n(40)]
     GroupFacts(#[n(0)] GroupFacts),
+    /// Edits and deletions that the caller has missed.
+    #[n(41)]
+    Amendments(#[n(0)] crate::AmendmentNotices),
     /// The pieces of a file that are yet to be put, by index.
     #[n(70)]
     MissingPieces(#[n(0)] Vec<u32>),

@@ -4,6 +4,7 @@
 //! going up, or a [`FromNode`] coming down. See [`encode`] for the bytes.
 
 mod address;
+mod amends;
 mod answer;
 mod backlog;
 mod ballot;
@@ -38,6 +39,7 @@ mod version;
 mod wakeup;
 
 pub use address::*;
+pub use amends::*;
 pub use answer::*;
 pub use backlog::*;
 pub use ballot::*;

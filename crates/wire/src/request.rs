@@ -258,6 +258,17 @@ pub enum Request {
         #[n(1)]
         after: FactCursor,
     },
+    /// What was edited or deleted, of the messages that the caller's account may read, while it was out
+    /// of the group. Answered `Amendments`.
+    #[n(43)]
+    Amendments {
+        /// The group.
+        #[n(0)]
+        chat: ChatId,
+        /// The `next` of the last answer.
+        #[n(1)]
+        after: Option<(u64, AccountId)>,
+    },
     /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
     /// Safe to repeat. Answered `Done`.
     #[n(42)]
@@ -481,6 +492,10 @@ pub struct Append {
     #[n(7)]
     #[serde(skip)]
     pub file: Option<crate::FileId>,
+    /// Beside an edit or a deletion in a group whose members have changed since the message that it amends.
+    #[n(9)]
+    #[serde(skip)]
+    pub amends: Option<Box<crate::Amends>>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

@@ -182,8 +182,10 @@ impl<'a> View<'a> {
 
     /// The text as it now stands, or why there is none.
     pub(crate) fn text(self) -> Result<&'a str, Placeholder> {
+        let place = |kind| self.own_mark(kind).map(|it| it.seq);
         match &self.post.said {
             _ if self.own_mark(MarkKind::Delete).is_some() => Err(Placeholder::Deleted),
+            _ if place(MarkKind::UnreadEdit) > place(MarkKind::Edit) => Err(Placeholder::Outdated),
             Said::Text { text, .. } | Said::File { text, .. } => {
                 Ok(self.own_mark(MarkKind::Edit).map_or(text, |it| &it.value))
             }
@@ -341,6 +343,18 @@ mod tests {
             }
         }
         page.post(ORIGINAL).unwrap().show(ChatId::default(), |_, name| Some(name.into()))
+    }
+
+    #[test]
+    fn an_unread_edit_hides_the_text_until_it_or_a_later_one_is_read() {
+        let unread = |sender| (3, sender, Some(MarkKind::UnreadEdit), "");
+        let body = |mark, edits: usize| fold(&[&STEPS[..=edits], &[mark]].concat()).body;
+        assert_eq!(
+            [body(unread(1), 0), body(unread(1), 1)],
+            [(); 2].map(|()| Body::Event(Placeholder::Outdated))
+        );
+        assert_eq!(body(unread(1), 2), Body::Text("first".into()));
+        assert_eq!(body(unread(2), 0), Body::Text("frist".into()));
     }
 
     #[test]

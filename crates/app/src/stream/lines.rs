@@ -49,6 +49,7 @@ impl<'a> LineMaker<'a> {
             let it = Amended { id, chat, from, target: on.id, value, file: None, position };
             let stands = match kind {
                 MarkKind::Delete => by_author,
+                MarkKind::UnreadEdit => false,
                 MarkKind::Edit => post.latest_edit() == Some(message.seq),
                 MarkKind::Reaction if message.is_repair => {
                     post.latest_reaction(message.account) == Some(message.seq)
@@ -61,7 +62,7 @@ impl<'a> LineMaker<'a> {
             let event = match kind {
                 _ if message.is_repair => Event::Revised { change: kind.event(), it },
                 MarkKind::Reaction => Event::Reaction(it),
-                MarkKind::Edit => Event::Edited(it),
+                MarkKind::Edit | MarkKind::UnreadEdit => Event::Edited(it),
                 MarkKind::Delete => Event::Retracted(it),
             };
             return Ok(stands.then(|| event.into()));

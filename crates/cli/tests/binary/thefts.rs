@@ -101,7 +101,8 @@ fn a_device_is_told_that_it_cannot_undo_its_own_settings_as_it_goes() -> Result<
 /// The text of each act that a command has listed, and whether it is undone.
 pub fn acts(ran: &Ran) -> Vec<(String, bool)> {
     let all = ran.lines.iter().filter_map(|it| it["acts"].as_array()).flatten();
-    all.map(|it| (it["text"].as_str().unwrap().to_owned(), it["undone"] == true)).collect()
+    all.map(|it| (it["text"].as_str().unwrap_or_default().to_owned(), it["undone"] == true))
+        .collect()
 }
 
 #[test]
@@ -126,6 +127,27 @@ fn a_plain_removal_lists_what_the_device_did_and_the_option_then_reverses_it() -
     alice.send(&group, "secret")?;
     let reads = |home: &Home| anyhow::Ok(home.texts(&["sync"])?.contains(&"secret".to_owned()));
     assert_eq!([reads(bob)?, reads(&mal)?], [true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_group_that_a_thief_accepted_is_a_request_again() -> Result<()> {
+    let Theft { stage, alice, laptop, stolen, .. } = Theft::new()?;
+    stage.sign_up("mal", "mal")?.0.run(&["group", "create", "family", "@alice"])?.done()?;
+    stolen.run(&["accept", "family"])?.done()?;
+    assert!(laptop.run(&["requests"])?.done()?.lines.is_empty());
+    alice.run(&["device", "remove", "stolen", "--undo-hours", "1"])?.done()?;
+    assert_eq!(laptop.run(&["requests"])?.done()?.column("title"), ["family"]);
+    assert_eq!(laptop.run(&["send", "family", "secret"])?.code, 1);
+    Ok(())
+}
+
+#[test]
+fn the_shares_list_what_the_devices_that_they_remove_have_done() -> Result<()> {
+    let World { stage, alice, shares, .. } = world()?;
+    stage.link("alice", "stolen", &[&alice])?.run(&["block", "bob"])?.done()?;
+    let ran = alice.run_with(&["shares", "use"], &shares[..2].join("\n"))?.done()?;
+    assert_eq!(acts(&ran), [("blocked @bob".to_owned(), false)]);
     Ok(())
 }
 

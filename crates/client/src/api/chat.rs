@@ -17,7 +17,6 @@ pub use self::outgoing::{Outgoing, SendId, Setback};
 pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
 pub use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, MemberChange, Named};
-pub use crate::api::undoing::GroupUndoing;
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -229,6 +228,22 @@ pub enum ChatReply {
     Shed(Vec<ChatId>),
     Activity(Activity),
     InboxChats((Vec<ChatId>, u64)),
+}
+
+/// The answer to [`ChatCommand::GroupUndoing`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct GroupUndoing {
+    /// What they and the admins whom they appointed have done, oldest first and dated by the cluster,
+    /// each with whether it still has its effect.
+    pub acts: Vec<(GroupEvent, bool)>,
+    /// What reverses that, in this order. The group's rules may refuse any of them.
+    pub steps: Vec<ChatCommand>,
+}
+
+impl fmt::Debug for GroupUndoing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("GroupUndoing").field("acts", &self.acts).finish_non_exhaustive()
+    }
 }
 
 /// The present keys of some conversations, and who may write there. The bytes are as secret as those.

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use lanternpost_wire::{FileId, MessageId};
+use bytes::Bytes;
+use lanternpost_wire::{Amends, FileId, MessageId, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::Attachment;
@@ -18,6 +19,8 @@ const MARK: u8 = 1;
 const EDIT: u8 = 0;
 const REACTION: u8 = 1;
 const DELETION: u8 = 2;
+/// No one sends it. It stands in history for an edit whose text this account has not been given.
+const UNREAD_EDIT: u8 = 3;
 /// Begins a display name and a picture there.
 const PROFILE: u8 = 7;
 /// The bits of a `seq` that are its place at the store.
@@ -67,8 +70,7 @@ pub(crate) struct Amendment {
 
 impl Amendment {
     pub(crate) fn of(envelope: &[u8]) -> Option<Self> {
-        let mark = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, MARK])?;
-        let (seq, _, kind, _): (u64, MessageId, u8, &str) = postcard::from_bytes(mark).ok()?;
+        let (seq, _, kind) = mark_in(envelope)?;
         let amendment = Self {
             on: seq & PLACE_MASK,
             is_deletion: kind == DELETION,
@@ -76,6 +78,29 @@ impl Amendment {
         };
         matches!(kind, EDIT | REACTION | DELETION).then_some(amendment)
     }
+
+    /// The id of the message that the amendment in `envelope` changes.
+    pub(crate) fn target_id(envelope: &[u8]) -> Option<MessageId> {
+        mark_in(envelope).map(|(_, id, _)| id)
+    }
+
+    /// What history holds for an amendment of which only this much is known.
+    pub(crate) fn stand_in(amends: &Amends) -> Bytes {
+        let kind = if amends.is_deletion { DELETION } else { UNREAD_EDIT };
+        let mark = to_bytes(&(amends.seq, amends.id, kind, ""));
+        [&[VERSION, Content::FIRST_APP_KIND, MARK], &mark[..]].concat().into()
+    }
+
+    pub(crate) fn is_unread_edit(envelope: &[u8]) -> bool {
+        matches!(mark_in(envelope), Some((.., UNREAD_EDIT)))
+    }
+}
+
+/// The place and id of the message that a mark is on, and its kind.
+fn mark_in(envelope: &[u8]) -> Option<(u64, MessageId, u8)> {
+    let mark = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, MARK])?;
+    let (seq, id, kind, _): (_, _, _, &str) = postcard::from_bytes(mark).ok()?;
+    Some((seq, id, kind))
 }
 
 /// What a message says.

@@ -36,7 +36,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 11] = [
+pub const UNFINISHED_WORK: [Table; 12] = [
+    Table::NoticesDue,
     Table::UnwrittenDepartures,
     Table::OwedRecords,
     Table::Upsets,
@@ -122,6 +123,7 @@ impl Conversation {
         self.unsettled.resume(&cx.db, self.chat);
         self.unwritten.resume(&cx.db, self.chat);
         self.repair.keys.resume(cx);
+        self.repair.notices.resume(cx, self.chat);
         self.members.resume(cx);
         if self.members.exchange.wants_key {
             self.log.checkpoints.doubt();
@@ -192,6 +194,7 @@ impl Conversation {
             self.receiver(around).review_turns(cx);
             self.receiver(around).probe(cx, probe_room);
             self.members.exchange_facts(cx, &self.log, &mut self.alarm);
+            self.repair.notices.step(cx, &self.members.roster, &self.log, &mut self.alarm);
             self.fetch.step(cx, &self.log, &mut self.alarm);
             let is_stuck = self.log.is_read(Lane::Live) || self.fetch.has_loose_page();
             self.check.step(
@@ -251,6 +254,7 @@ impl Conversation {
                 }
                 Purpose::Check { .. }
                 | Purpose::OwnText
+                | Purpose::Notices
                 | Purpose::Proof(..)
                 | Purpose::HintedHead { .. }
                 | Purpose::HintedEntry { .. } => {
@@ -308,6 +312,7 @@ impl Conversation {
             }
             Purpose::GroupFacts => self.receiver(around).on_group_facts(cx, answer),
             Purpose::ReturnFacts(count) => self.members.on_returned(cx, count, answer),
+            Purpose::Notices => self.receiver(around).on_notices(cx, answer),
             Purpose::Register => self.sender(around).on_register(answer),
             Purpose::Append(copy) => {
                 if let Some(SavedJob { job, entry }) =
@@ -557,7 +562,7 @@ impl Conversation {
         }
         if self.members.must_leave_again(&cx.db, &self.log) {
             self.sender(around).add_chore(cx, Task::Change(Wish::Leave));
-        } else if std::mem::take(&mut self.members.exchange.wants_key) {
+        } else if self.members.takes_up_key(&me) {
             let roster = &self.members.roster;
             if roster.is_member(&me) && roster.is_outdated() {
                 self.sender(around).add_chore(cx, Task::Renew { over });

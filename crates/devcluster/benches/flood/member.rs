@@ -170,6 +170,7 @@ impl Member {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.into(),

@@ -102,6 +102,7 @@ impl Uploader {
             run,
             read_to: None,
             file,
+            amends: None,
         };
         let answer = self.ask(cluster, node, Request::Append(append));
         assert!(matches!(answer, Ok(Answer::Saved(_))), "{answer:?}");

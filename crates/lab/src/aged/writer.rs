@@ -175,6 +175,7 @@ impl Conversation {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
             attempt,
             entry: Arc::new(entry),
             seals,

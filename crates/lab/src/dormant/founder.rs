@@ -270,6 +270,7 @@ impl Founder {
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
                 attempt: 0,
                 entry: Arc::new(entry),
                 seals,

@@ -111,6 +111,7 @@ impl Upload {
             run: None,
             read_to: None,
             file: Some(self.id()),
+            amends: None,
         };
         match self.ask(world, node, Request::Append(append))? {
             Answer::Saved(_) => Ok(()),

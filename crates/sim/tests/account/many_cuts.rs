@@ -76,6 +76,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
                 attempt: 0,
                 entry: entry.into(),
                 seals,

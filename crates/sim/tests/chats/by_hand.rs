@@ -84,6 +84,7 @@ impl Pen {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
         }
     }
 }

@@ -469,3 +469,23 @@ fn a_creation_that_is_repeated_under_its_nonce_makes_one_group_however_far_the_f
         }
     }
 }
+
+#[test]
+fn a_member_who_first_reads_a_group_after_a_departure_writes_no_key() {
+    for is_closed in [false, true] {
+        let (mut world, [ada, bob, cyd]) = people(41);
+        world.stop(bob);
+        let chat = world.create_group(ada, "club", &["bob", "cyd"]);
+        let account = world.keys(cyd).0;
+        world.sync(cyd);
+        match is_closed {
+            true => assert!(world.set_closed(account, "cyd", true)),
+            false => drop(world.chat(cyd, ChatCommand::LeaveGroup(chat.into()))),
+        }
+        let before = log(&mut world, ada, chat).len();
+        world.restart(bob);
+        world.sync(bob);
+        world.run_for(5_000);
+        assert_eq!(log(&mut world, ada, chat).len(), before, "{is_closed}");
+    }
+}

@@ -18,8 +18,23 @@ pub(super) fn edit(world: &mut World, who: Who, chat: ChatId, text: &str) -> Con
     content
 }
 
+/// The kind of the mark that stands in for an edit whose text no member has passed on.
+const UNREAD_EDIT: u8 = 3;
+
+fn kind_of(content: &Content) -> Option<u8> {
+    let Content::App { bytes, .. } = content else { return None };
+    postcard::from_bytes(bytes).ok().map(|(_, _, _, kind): (u8, u64, MessageId, u8)| kind)
+}
+
+/// The kinds of the marks that `who` holds.
+fn kinds(world: &mut World, who: Who, chat: ChatId) -> Vec<u8> {
+    world.history(who, &chat.to_string()).iter().filter_map(|it| kind_of(&it.content)).collect()
+}
+
+/// What `who` has been given to read.
 fn held(world: &mut World, who: Who, chat: ChatId) -> Vec<Content> {
-    world.history(who, &chat.to_string()).into_iter().map(|it| it.content).collect()
+    let all = world.history(who, &chat.to_string()).into_iter().map(|it| it.content);
+    all.filter(|it| kind_of(it) != Some(UNREAD_EDIT)).collect()
 }
 
 /// Bob has edited a text twice while cyd was out. Ada has added cyd again, and died.
@@ -313,22 +328,86 @@ fn a_returned_member_passes_on_what_was_passed_to_it() {
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last]);
 }
 
-#[test]
-#[should_panic = "the edit is not passed on"]
-fn known_issue_an_admin_passes_on_an_edit_from_before_its_own_joining() {
+/// Bob was out while ada amended her text with marks of these `kinds`. She has left the group to dee,
+/// who joined later still, and dee is about to add him again.
+fn with_no_witness(kinds: &[u8]) -> (World, [Who; 2], ChatId) {
     let (mut world, [ada, bob]) = people(5);
     let dee = world.sign_up("dee").0;
     let chat = world.create_group(ada, "club", &["bob"]);
     world.say(ada, "club", "at 5");
     world.sync(bob);
     world.chat(ada, remove(chat, "bob"));
-    let last = edit(&mut world, ada, chat, "at 7");
+    kinds.iter().for_each(|&kind| drop(mark(&mut world, ada, chat, kind, "")));
     world.chat(ada, add(chat, "dee"));
     world.chat(ada, ChatCommand::LeaveGroup(chat.into()));
     world.sync(dee);
+    (world, [bob, dee], chat)
+}
+
+#[test]
+fn the_first_sync_after_a_return_learns_of_a_change_that_no_member_has() {
+    for (made, learned) in [(&[2][..], 2), (&[0], UNREAD_EDIT), (&[0, 2], 2), (&[2, 0], 2)] {
+        let (mut world, [bob, dee], chat) = with_no_witness(made);
+        world.stop(bob);
+        world.chat(dee, add(chat, "bob"));
+        world.restart(bob);
+        for _ in 0..2 {
+            world.sync(bob);
+            assert_eq!(kinds(&mut world, bob, chat), [learned], "{made:?}");
+            world.rebuild(bob);
+        }
+        world.sync(dee);
+        assert!(kinds(&mut world, dee, chat).is_empty());
+    }
+}
+
+#[test]
+fn the_store_tells_of_no_change_before_the_return_nor_to_a_newcomer() {
+    let (mut world, devices, chat) = with_no_witness(&[2]);
+    for who in devices {
+        let answer = ask_as(&mut world, who, Request::Amendments { chat, after: None });
+        assert_eq!(answer, Answer::Amendments(Default::default()));
+    }
+}
+
+#[test]
+fn a_store_cannot_turn_an_edit_into_a_deletion() {
+    let (mut world, [bob, dee], chat) = with_no_witness(&[0]);
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Amendments(page)), .. }, _) = frame
+        {
+            page.notices.iter_mut().for_each(|it| it.amends.is_deletion = true);
+        }
+        Verdict::Pass
+    });
     world.chat(dee, add(chat, "bob"));
+    world.sync(bob);
+    assert!(kinds(&mut world, bob, chat).is_empty());
+}
+
+#[test]
+fn a_device_that_is_killed_while_it_asks_what_it_has_missed_asks_again() {
+    let (mut world, [bob, dee], chat) = with_no_witness(&[2]);
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Amendments { .. })) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.chat(dee, add(chat, "bob"));
+    world.run_for(2_000);
+    world.crash(bob);
+    world.filter(|_, _| Verdict::Pass);
+    world.restart(bob);
+    world.sync(bob);
+    assert_eq!(kinds(&mut world, bob, chat), [2]);
+}
+
+#[test]
+fn an_edit_that_a_member_passes_on_takes_the_place_of_its_notice() {
+    let (mut world, [bob, cyd], chat, _) = after_a_return();
+    assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
+    world.restart(bob);
     world.run_for(150_000);
-    assert_eq!(held(&mut world, bob, chat), ["at 5".into(), last], "the edit is not passed on");
+    assert_eq!(kinds(&mut world, cyd, chat), [0]);
 }
 
 /// Replaces the mark that a group's rows are whole with that of 0.4.0, and drops the rows.

@@ -376,6 +376,7 @@ fn hints_past_their_limits_are_refused() {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.clone(),

@@ -32,6 +32,7 @@ pub(super) fn save(world: &mut World, who: Who, stored: Stored) {
         is_quiet: None,
         read_to: None,
         file: None,
+        amends: None,
         attempt: 0,
         key_record: Default::default(),
         entry: stored.entry,

@@ -44,7 +44,7 @@ impl<const N: usize> Club<N> {
         let chat = world.create_group(first, "club", &["bob", "cyd"]);
         pass(&mut world, REMOVAL_WAIT_MS);
         devices.iter().chain([&bob]).for_each(|it| world.sync(*it));
-        Self { world, devices: devices.try_into().unwrap(), shares, bob, chat }
+        Self { world, devices: devices.try_into().expect("there are N"), shares, bob, chat }
     }
 
     /// In how many hours `change` can be repeated, or 0 if it has been made.
@@ -211,13 +211,17 @@ fn undoing(world: &mut World, who: Who, chat: ChatId, stolen: &[(DeviceId, u64)]
 /// The title, the members, and the admins by rank.
 fn shape(world: &mut World, who: Who, chat: ChatId) -> (String, Vec<String>, Vec<String>) {
     let info = info(world, who, chat);
-    let name = |id| info.members.iter().find(|it| it.account == id).unwrap().name.clone();
+    let name = |id| {
+        info.members.iter().find(|it| it.account == id).expect("the store has it").name.clone()
+    };
     let request = Request::GroupFacts { chat, after: Default::default() };
     let Answer::GroupFacts(page) = ask_as(world, who, request) else { panic!("no facts") };
     let mut group = lanternpost_group::Group::new(chat);
-    let facts =
-        page.facts.into_iter().map(|it| lanternpost_group::Fact::from_trusted(it.bytes).unwrap());
-    group.extend(facts).unwrap();
+    let facts = page
+        .facts
+        .into_iter()
+        .map(|it| lanternpost_group::Fact::from_trusted(it.bytes).expect("the store has it"));
+    group.extend(facts).expect("the store has it");
     let mut members = Vec::from_iter(group.state().members().map(name));
     members.sort();
     (info.title.clone(), members, group.state().admins().into_iter().map(name).collect())

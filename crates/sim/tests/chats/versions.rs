@@ -221,6 +221,7 @@ fn nodes_refuse_kinds_and_fields_that_are_invented_or_not_yet_active() {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
         };
         world.ask(1, account, &keys, Request::Append(append)).map(drop)
     };

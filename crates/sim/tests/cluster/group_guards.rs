@@ -41,6 +41,7 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
         }
     };
     let carrier = append(Body::Group { heads: vec![leaving.id()] });

@@ -43,6 +43,7 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
                 attempt: 0,
                 key_record,
                 entry: entry.into(),

@@ -200,7 +200,7 @@ impl Chats {
             after.key = KeyState::Stale;
         }
         let Proposed {
-            append: Append { hints, seals, is_quiet, .. },
+            append: Append { hints, seals, is_quiet, amends, .. },
             hash,
             voucher,
             at_ms,
@@ -233,6 +233,9 @@ impl Chats {
         };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
+        if let Some(amends) = amends.filter(|_| rules.lists_amendments()) {
+            super::group::note_amendment(&saved, *amends, kv);
+        }
         file.into_iter().for_each(|file| file.send(seq, kv));
         if let Some(step) = step {
             step.save(&after, kv);

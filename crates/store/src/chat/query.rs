@@ -53,6 +53,17 @@ impl Chats {
         }))
     }
 
+    pub(crate) fn amendments(
+        &self,
+        account: &AccountId,
+        chat: &ChatId,
+        after: Option<(u64, AccountId)>,
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        let (log, access) = self.authorise(account, chat, kv)?;
+        Ok(Answer::Amendments(group::missed_amendments(chat, &access.ranges(&log), after, kv)))
+    }
+
     pub(crate) fn open(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Result<ReadJob, Denial> {
         Ok(self.state(chat, who, Some(self.authorise(&who.account, chat, kv)?), kv))
     }

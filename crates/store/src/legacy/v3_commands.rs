@@ -33,6 +33,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
             };
             Command::Append { append, hash, voucher, at_ms, uptime: None }
         }
@@ -49,6 +50,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 is_quiet: None,
                 read_to: None,
                 file: None,
+                amends: None,
             };
             Command::Append { append, hash, voucher, at_ms, uptime: None }
         }

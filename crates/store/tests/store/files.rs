@@ -58,6 +58,7 @@ fn a_backup_needs_no_upload_that_a_new_era_had_ended_before_its_message_came() {
         run,
         read_to,
         file: Some(file),
+        amends: None,
     };
     let commands = [
         Command::File(FileCommand::Reserve {

@@ -163,6 +163,7 @@ impl Pen {
             is_quiet: None,
             read_to: None,
             file: None,
+            amends: None,
             attempt: self.attempt,
             key_record: Default::default(),
             entry: Arc::new(entry),

@@ -52,15 +52,18 @@ fn bob(standing: ContactStatus) -> Setting {
     Setting::Person { account: BOB, name: "bob".into(), standing }
 }
 
+/// The messages, and the devices that are out.
+type Known = (Vec<Message>, BTreeMap<DeviceId, u64>);
+
 /// A device that stores messages and learns of removals, one at a time.
 struct Home {
     device: crate::device::Device,
-    known: Arc<Mutex<(Vec<Message>, BTreeMap<DeviceId, u64>)>>,
+    known: Arc<Mutex<Known>>,
 }
 
 impl Home {
     fn new() -> Self {
-        let known = Arc::<Mutex<(Vec<Message>, BTreeMap<_, _>)>>::default();
+        let known = Arc::<Mutex<Known>>::default();
         let shared = known.clone();
         let answer = move |command| {
             let (messages, departures) = &*shared.lock().unwrap();

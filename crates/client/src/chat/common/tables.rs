@@ -95,6 +95,10 @@ pub enum Table {
     Missed = 200,
     /// By chat: since when a present member has lacked one of those.
     OwedSince = 201,
+    /// By chat: the place of a return. The store has yet to be asked what was amended before it.
+    NoticesDue = 194,
+    /// By chat: the place of the last return for which it has been.
+    NoticesTaken = 195,
     /// By chat: the date of the first key record that this device has read.
     Begun = 202,
     /// One row: the amendments that absent members missed are all kept. It used to be by chat.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::ids::Ids;
 use self::own_texts::{OwnText, TextDigest};
 use crate::api::chat::{ChatEvent, Content, Message};
+use crate::api::content::Amendment;
 use crate::chat::common::facts;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::{Channel, Ratchet};
@@ -366,6 +367,29 @@ impl History {
             let message = amendment.message(cx, at);
             cx.emit(Event::Chat(ChatEvent::Repaired(message)));
         }
+    }
+
+    /// Gives an edit its text, if the row at `at` only stands in for that. Returns whether it did.
+    pub fn supply(
+        &mut self,
+        cx: &mut Ctx,
+        at: Position,
+        envelope: Bytes,
+        arrival: Arrival,
+    ) -> bool {
+        let stands_in =
+            |row: &Row| matches!(&row.text, Text::Envelope(it) if Amendment::is_unread_edit(it));
+        let Some(mut row) = cx.db.get::<Row>(&Row::key(at)).filter(stands_in) else { return false };
+        row.text = Text::Envelope(envelope);
+        if arrival == Arrival::Late {
+            (row.position, row.has_moved) = (self.inbox.push(&mut cx.db, at), true);
+            let message = row.message(cx, at);
+            cx.emit(Event::Chat(ChatEvent::Repaired(message)));
+        }
+        cx.db.put(Row::key(at), &row);
+        self.recorded.push(&mut cx.db, at);
+        cx.emit(Event::Chat(ChatEvent::Changed(at.chat)));
+        true
     }
 
     /// The message that [`History::record`] would store now, if any.

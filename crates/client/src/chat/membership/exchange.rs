@@ -55,6 +55,8 @@ pub struct Exchange {
     rest: Option<Retry>,
     /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
     pub wants_key: bool,
+    /// Whether this account seemed to lack a seat. It may only have read its facts ahead of its record.
+    pub(super) wants_seat: bool,
     /// Whether facts that were held have been listed anew, so that their chain ends may be lost.
     pub wants_chain_ends: bool,
     /// The latest generation whose record has been searched for a title, and that title.
@@ -101,6 +103,13 @@ impl MemberState {
     /// Whether nothing may be sent or verified until facts have been exchanged.
     pub fn is_behind(&self) -> bool {
         self.roster.view.as_ref().is_some_and(|view| view.is_behind)
+    }
+
+    /// Whether this device is to see to the key, now that the records are read. It says so once.
+    pub fn takes_up_key(&mut self, me: &AccountId) -> bool {
+        let lacks_seat =
+            std::mem::take(&mut self.exchange.wants_seat) && self.roster.awaits_seat(me);
+        std::mem::take(&mut self.exchange.wants_key) || lacks_seat
     }
 
     /// Takes the heads that an entry names, which may call for a fetch.
@@ -304,7 +313,7 @@ impl MemberState {
             || it.cue.is_some()
             || !it.lost.is_empty()
             || !it.lost_chain_ends.is_empty();
-        it.wants_key |= has_grown && self.roster.awaits_seat(&me);
+        it.wants_seat |= has_grown && self.roster.awaits_seat(&me);
     }
 
     /// Takes up offering the facts that the store did not take in an earlier sender session.

@@ -137,7 +137,7 @@ impl MemberState {
         ratify(&mut self.roster, &row.author, is_sound, record);
         self.roster.advance(&me, row.seq, record);
         self.safe_with_own_facts = None;
-        self.exchange.wants_key |= self.roster.awaits_seat(&me);
+        self.exchange.wants_seat |= self.roster.awaits_seat(&me);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Body, ChatId, Position, Stored, cbor};
+use lanternpost_wire::{AmendmentNotice, Answer, Body, ChatId, Entry, Position, Stored, cbor};
 
 use super::Receiver;
 use super::holds::Hold;
@@ -18,7 +18,7 @@ use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::Generation;
 use crate::chat::repair::missed::Disclosure;
 use crate::chat::wait::{Wait, Waiter};
-use crate::{Ctx, Event};
+use crate::{Ctx, Event, Lost};
 
 /// A disclosure that its author has signed, and that opens.
 pub(super) struct Opened {
@@ -148,6 +148,25 @@ impl Receiver<'_> {
             && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
     }
 
+    /// Files each notice in the place of its entry. One of an edit is no news, since it has nothing to show.
+    pub fn on_notices(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        let roster = &*self.members.roster;
+        for notice in self.repair.notices.on_answer(cx, roster, self.log, answer) {
+            let AmendmentNotice { amends, seq, at_ms, account, device, epoch, n, id } = notice;
+            let entry =
+                Entry { account, device, epoch, n, id, ..Entry::marker(self.chat, Vec::new()) };
+            let (prev_seq, hash, hints, seal, uptime) = Default::default();
+            let stored =
+                Stored { seq, prev_seq, at_ms, hash, entry: entry.into(), hints, seal, uptime };
+            let is_news = roster.joined_after(seq).is_some_and(|it| !self.log.is_old(it));
+            let arrival =
+                if is_news && amends.is_deletion { Arrival::Late } else { Arrival::Overtaken };
+            let text = Text::Envelope(Amendment::stand_in(&amends));
+            self.shared.history.record(cx, self.log, &stored, text, arrival);
+            cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
+        }
+    }
+
     pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
         let Opened { disclosure, missed, envelope, amendment, generation, arrival } = opened;
         let readers = (&mut *self.members, generation);
@@ -165,9 +184,13 @@ impl Receiver<'_> {
                 arrival,
             );
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
-        } else if arrival == Arrival::Late && next.is_some_and(|held| held.id == stored.entry.id) {
+        } else if next.is_some_and(|held| held.id == stored.entry.id) {
             let at = Position { chat: self.chat, seq: stored.seq };
-            self.shared.history.announce(cx, at, amendment.on);
+            if !self.shared.history.supply(cx, at, envelope.into(), arrival)
+                && arrival == Arrival::Late
+            {
+                self.shared.history.announce(cx, at, amendment.on);
+            }
         }
     }
 }

@@ -4,12 +4,14 @@
 
 pub mod keys;
 pub mod missed;
+pub mod notices;
 pub mod overtaken;
 
 use lanternpost_wire::ChatId;
 
 use self::keys::KeyRepair;
 use self::missed::Missed;
+use self::notices::Notices;
 use self::overtaken::Overtaken;
 use crate::storage::Db;
 
@@ -17,6 +19,7 @@ pub struct Repair {
     pub keys: KeyRepair,
     pub overtaken: Overtaken,
     pub missed: Missed,
+    pub notices: Notices,
 }
 
 impl Repair {
@@ -26,10 +29,11 @@ impl Repair {
             keys: KeyRepair::new(chat),
             overtaken: Overtaken::load(db, chat),
             missed: Missed::new(chat),
+            notices: Notices::default(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.keys.is_idle() && self.missed.is_idle()
+        self.keys.is_idle() && self.missed.is_idle() && self.notices.is_idle()
     }
 }

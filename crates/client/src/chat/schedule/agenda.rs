@@ -127,6 +127,7 @@ impl Work {
                 || !holds.are_reported()
                 || !unsettled.is_empty()
                 || members.has_warning()
+                || !repair.notices.is_idle()
                 || is_mending)
                 .into(),
             holding: holds.hide_something().into(),

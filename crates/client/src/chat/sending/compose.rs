@@ -7,14 +7,15 @@ use lanternpost_crypto::{Seal, Secret, Signature};
 use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, RosterEntry, Tip,
+    AMENDS_VERSION, Amends, Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read,
+    Request, RosterEntry, Tip,
 };
 
 use super::Sender;
 use super::job::{Draft, Task};
 use super::names::names;
 use super::outbox::{Namesake, RekeyTurn};
-use crate::api::content::{has_mention, has_picture, is_app_note, is_quiet};
+use crate::api::content::{Amendment, has_mention, has_picture, is_app_note, is_quiet};
 use crate::calls::{Lane, ProofStep, Purpose};
 use crate::chat::calls;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
@@ -164,11 +165,32 @@ impl Sender<'_> {
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
         let task = &self.outbox.jobs[index].task;
         let is_quiet = self.quietness(task);
+        let amends = self.amends(cx, task, &entry).map(Box::new);
         let (attempt, entry, file) = (0, Arc::new(entry), task.file());
-        let append =
-            Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file };
+        let append = Append {
+            attempt,
+            entry,
+            seals,
+            hints,
+            key_record,
+            run,
+            is_quiet,
+            read_to,
+            file,
+            amends,
+        };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
+    }
+
+    /// See [`Append::amends`]. The store learns nothing of an edit that no one can have missed.
+    fn amends(&self, cx: &Ctx, task: &Task, entry: &Entry) -> Option<Amends> {
+        let Task::Message { envelope, .. } = task else { return None };
+        let it = Amendment::of(envelope).filter(|it| !it.is_reaction)?;
+        let changed_seq = self.members.roster.facts()?.listing.changed_seq;
+        let is_due = it.on < changed_seq && cx.session.versions.agreed() >= AMENDS_VERSION;
+        let target = (it.on, Amendment::target_id(envelope)?);
+        is_due.then(|| Amends::sign(entry, target, it.is_deletion, &cx.me().signing))
     }
 
     /// See [`Append::is_quiet`]. With only one reader, to say that there is a mention would say of whom.

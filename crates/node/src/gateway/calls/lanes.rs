@@ -116,9 +116,10 @@ impl Cost {
             }
             // This asks for a chain end alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
-            Request::Proof { .. } | Request::GroupFacts { .. } | Request::StoreFile { .. } => {
-                (Kind::Proof, 1)
-            }
+            Request::Proof { .. }
+            | Request::GroupFacts { .. }
+            | Request::Amendments { .. }
+            | Request::StoreFile { .. } => (Kind::Proof, 1),
             Request::PutPiece { .. } | Request::GetPiece { .. } => (Kind::Piece, 1),
             Request::Open(_)
             | Request::EarlierEntries(_)

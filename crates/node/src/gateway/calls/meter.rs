@@ -113,6 +113,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::StoreFile { .. }
         | Request::PutPiece { .. }
         | Request::GetPiece { .. }
+        | Request::Amendments { .. }
         | Request::GroupFacts { .. } => (Class::Exempt, Usage::default()),
         // The account's shard counts these itself.
         Request::Submit(facts) | Request::Resubmit(facts) => {

@@ -4,7 +4,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin, Placed, Query};
 use lanternpost_wire::{
-    Answer, Body, CheckIn, Denial, Failure, Outage, Quarantine, Read, Request, Role,
+    Answer, Append, Body, CheckIn, Denial, Failure, Outage, Quarantine, Read, Request, Role,
 };
 
 use super::{Caller, Owner, Waiter, not_allowed};
@@ -236,6 +236,16 @@ impl Gateway {
                 return Ok(Start::Plan(plan::check_in(who, subject, shards)));
             }
 
+            Request::Append(Append { amends: Some(_), .. })
+            | Request::ChangeGroup { append: Append { amends: Some(_), .. }, .. }
+            | Request::Amendments { .. }
+                if cx.cluster.active_version() < lanternpost_wire::AMENDS_VERSION =>
+            {
+                return Err(Denial::Unsupported.into());
+            }
+            Request::Amendments { chat, after } => {
+                Step::current(Query::Amendments { account, asker, chat, after })
+            }
             Request::Append(append)
                 if (append.entry.account, append.entry.device) == (account, who.device) =>
             {

@@ -4,6 +4,7 @@
 //! to is kept too, so a change costs the same however many came before. A message reads neither.
 
 pub(super) mod admission;
+mod amendments;
 mod change;
 mod expelled;
 mod ledger;
@@ -26,6 +27,7 @@ use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members
 use minicbor::{Decode, Encode};
 
 pub use crate::command::NewFacts;
+pub(super) use amendments::{missed_amendments, note_amendment};
 pub(crate) use expelled::expelled;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
