@@ -144,3 +144,59 @@ impl Resignations<'_> {
 fn now_ms() -> u64 {
     unix_time().as_millis() as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use lanternpost_client::{AccountId, ChatReply, GroupEventStatus, Named, Reply};
+
+    use super::*;
+
+    /// How often two syncs ask to leave, and whether the request is then kept.
+    async fn two_syncs(due_ms: u64, has_left: bool, answer: Result<(), Error>) -> (usize, bool) {
+        let (chat, asked) = (ChatId::default(), Arc::new(AtomicUsize::new(0)));
+        let count = asked.clone();
+        let app = crate::model::app("unused".as_ref(), move |command| match command {
+            Ask::Chat(ChatCommand::GroupLog(_)) => {
+                let by = Some(Named { account: AccountId([1; 32]), name: "ada".into() });
+                let (act, standing) = (GroupAct::Left, GroupEventStatus::Counts);
+                let left = GroupEvent { seq: 1, at_ms: 1, by, act, standing };
+                Ok(Reply::Chat(ChatReply::GroupLog(Vec::from_iter(has_left.then_some(left)))))
+            }
+            Ask::Chat(ChatCommand::LeaveGroup(_)) => {
+                count.fetch_add(1, Relaxed);
+                answer.clone().map(|()| Reply::Chat(ChatReply::Chat(chat)))
+            }
+            _ => Err(Error::Closed),
+        });
+        let (out, mut lines) = Out::channel();
+        let waiting = Resignations { app: &app, out: &out };
+        let syncs = async {
+            waiting.set(chat, Some(Resignation { leaves: true, due_ms, goings: 0 })).await?;
+            for _ in 0..2 {
+                waiting.finish_due().await.ok();
+            }
+            waiting.set(chat, None).await
+        };
+        tokio::select! {
+            is_kept = syncs => (asked.load(Relaxed), is_kept == Ok(true)),
+            () = async { while lines.recv().await.is_some() {} } => panic!("the lines have ended"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_resignation_is_repeated_once_it_is_due_and_until_it_has_an_answer() {
+        assert_eq!(two_syncs(u64::MAX, false, Ok(())).await, (0, true));
+        assert_eq!(two_syncs(0, false, Ok(())).await, (1, false));
+        assert_eq!(two_syncs(0, false, Err(Error::Unreachable)).await, (2, true));
+        let later = Err(Error::ResignsLater { wait_ms: 3_600_000 });
+        assert_eq!(two_syncs(0, false, later).await, (1, true));
+    }
+
+    #[tokio::test]
+    async fn an_account_that_has_left_and_returned_meanwhile_stays() {
+        assert_eq!(two_syncs(0, true, Ok(())).await, (0, false));
+    }
+}

@@ -240,6 +240,10 @@ fn a_thief_cannot_date_its_change_before_the_theft() {
     world.chat(stolen, add(chat, "mal"));
     world.remove(&[phone], stolen);
     assert_eq!(undoing(world, phone, chat, &theft).steps.len(), 1);
+    let ChatReply::GroupLog(log) = world.chat(phone, ChatCommand::GroupLog(chat.into())) else {
+        panic!("no log")
+    };
+    assert!(log.last().is_some_and(|it| it.at_ms < theft[0].1), "the fact has its true date");
 }
 
 #[test]
