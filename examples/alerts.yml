@@ -77,7 +77,21 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: Removals are confirmed without the backup, so a restore could undo them.
+          summary: The backup has stopped, so a restore would lose all messages since then.
+      - alert: LanternpostLedgerDown
+        expr: sum by (job) (lanternpost_ledger_down_shards + lanternpost_ledger_waiting_shards) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Sign-ups and changes are refused, and shards that wait for the ledger take no messages.
+      - alert: LanternpostLedgerIncomplete
+        expr: sum by (job) (lanternpost_ledger_incomplete_shards) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: There is no whole ledger, so a restore would begin a quarantine.
       - alert: LanternpostBackupLacksFiles
         expr: max by (job) (lanternpost_backup_files_behind) > 0
         for: 5m
