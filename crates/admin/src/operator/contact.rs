@@ -125,7 +125,10 @@ impl Operator {
         {
             (contact, roster) = self.survey()?;
         }
-        let first = contact.status(&roster);
+        let mut first = contact.status(&roster);
+        if self.remind_of_ledger(&first, &roster) {
+            first = self.survey().map(|(contact, roster)| contact.status(&roster))?;
+        }
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
         // Replicas answer at different moments, so a busy cluster's never agree within one look.
         std::thread::sleep(holdings::HEARING);

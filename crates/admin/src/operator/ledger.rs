@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_backup::{Choice, LEDGER_VERSION, Mark};
 use lanternpost_replica::NodeState;
-use lanternpost_server::control::{LedgerOrder, Order};
+use lanternpost_server::control::{LedgerOrder, Order, Report};
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_server::token::{InvitationKey, TokenLedger};
 
@@ -139,6 +139,28 @@ impl Operator {
             bail!("nothing was changed, since {trouble}");
         }
         Ok(())
+    }
+
+    /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back.
+    /// Their shards then compare themselves with it. Returns whether there were any.
+    pub(super) fn remind_of_ledger(&self, status: &ClusterStatus, roster: &Roster) -> bool {
+        let (Some(word), Some(place)) = (&roster.ledger, roster.live_ledger()) else {
+            return false;
+        };
+        let has_forgotten = |report: &Report| {
+            report.status.active_version >= LEDGER_VERSION
+                && report.ledger.choice.as_ref().is_none_or(|it| it.id < word.id)
+        };
+        let members = status.nodes.iter().filter(|it| it.is_in_cluster());
+        let forgetful =
+            Vec::from_iter(members.filter(|it| it.report.as_ref().is_some_and(has_forgotten)));
+        for node in &forgetful {
+            let grant = Access::load(&self.dir, &place).ok().flatten().map(LedgerOrder::Grant);
+            for order in grant.into_iter().chain([LedgerOrder::Learn(word.clone())]) {
+                self.order_ledger(&node.info.addr, order).ok();
+            }
+        }
+        !forgetful.is_empty()
     }
 
     /// What a node that joins needs.

@@ -121,7 +121,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("slow_nodes", "Nodes of the cluster that are demoted.", status.slow.len() as u64),
         ("backup_followed", "Whether a backup follows this cluster, or once did.", report.backup.is_some().into()),
         ("backup_age_seconds", "How much a restore from that backup would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
-        ("backup_stopped_shards", "Shards whose removals are confirmed without that backup.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
+        ("backup_stopped_shards", "Shards for which that backup has stopped.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
         ("backup_slowest_seconds", "The age of the last whole cut of the slowest follower that runs.", slowest_follower_ms / 1000),
         ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
         ("backup_files_behind", "Whether a follower lacks files that it should have by now.", report.backup_lacks_files.into()),

@@ -5,6 +5,7 @@ use std::path::Path;
 use lanternpost_admin::{BackupEvent, LedgerState, Operator, RestoreOptions, Restoring};
 use lanternpost_client::{ChangeStatus, Client};
 use lanternpost_server::files;
+use lanternpost_server::ledger::Access;
 
 use super::{A_WHILE, Ada, SENDS_WITHIN, cut_power, keep_ledger_in, wait_for};
 use crate::commands::Shell;
@@ -263,6 +264,25 @@ fn a_local_cluster_notices_that_every_disk_was_put_back() {
     let forked = wait_for(&cluster, LedgerState::Forked);
     assert!(!ada.saves(&ada.stolen.0, A_WHILE));
     cluster.operator().trust_disks(&forked).unwrap();
+    ada.assert_removal_holds_with_no_quarantine();
+}
+
+#[test]
+fn whole_folders_from_before_the_ledger_are_reminded_of_it_by_the_operators_next_command() {
+    let (mut cluster, store) = (Cluster::with(1, |it| it.replicas = 1), Shell::new());
+    let ada = Ada::sign_up(&cluster);
+    cluster.snapshot_disk(0).unwrap();
+    cluster.operator().keep_ledger_in(&Access::SharedFolder(store.path(""))).unwrap();
+    wait_for(&cluster, LedgerState::Whole);
+    ada.remove_stolen();
+    ada.phone.set_online(false);
+    cluster.roll_back_disk(0).unwrap();
+    for note in ["ledger.json", "ledger-access.json"] {
+        std::fs::remove_file(cluster.dir().join("n1").join(note)).unwrap();
+    }
+    cut_power(&mut cluster);
+    cluster.restart(0).unwrap();
+    cluster.operator().trust_disks(&wait_for(&cluster, LedgerState::Forked)).unwrap();
     ada.assert_removal_holds_with_no_quarantine();
 }
 
