@@ -16,31 +16,6 @@ pub struct Caller {
     pub device: DeviceId,
 }
 
-/// What one device's word is worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub enum Say {
-    /// It joined in the last three days, so a thief may have linked it.
-    #[n(0)]
-    Newcomer,
-    /// It has been in for longer, or is the account's first.
-    #[n(1)]
-    Settled,
-    /// The recovery shares have just been used on it.
-    #[n(2)]
-    Final,
-}
-
-/// What the gateway has found out about the device that resigns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Resigner {
-    /// As its account's shard has answered.
-    #[n(0)]
-    pub say: Say,
-    /// The cluster's running time.
-    #[n(1)]
-    pub times: Times,
-}
-
 /// The gateway's reading of the cluster's running time. A shard has no clock of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Times {
