@@ -46,7 +46,7 @@ The mode `disasters` destroys or puts back every node under churn, cuts each sha
 
 | Finding | Cause | Cure |
 |---|---|---|
-| In 4 of the first 150 seeds, a chat was stuck on a removed device's epoch after a restore. | A restore replays before the shard's index is of the new era. A conversation's shard that was cut later held an older device set under a higher index, and kept it. | A replayed account is dated in the new era. |
+| In 3 of the first 150 seeds, a chat was stuck on a removed device's epoch after a restore. | A restore replays before the shard's index is of the new era. A conversation's shard that was cut later held an older device set under a higher index, and kept it. | A replayed account is dated in the new era. |
 | In 1 of 400, readers held a removed device's messages for good. | The device was linked and removed within the replay, so the account saw no one go, and no chain end was asked for. | Any change in who is out reopens the removal. |
 | A ledger that had gone back was called whole. | The last record was checked only after a second without any answer, and polls came every second. | The latest records are listed once a second, whatever else happens. |
 

@@ -263,9 +263,9 @@ impl<M: Machine> Restore<M> {
         self.replicas.get(&shard).map(|replica| &replica.machine)
     }
 
-    /// The version that was active in the backup.
-    pub fn active_version(&self) -> Version {
-        self.active_version
+    /// Raises the version that later commands are stamped with, and that the new cluster begins with.
+    pub fn activate(&mut self, version: Version) {
+        self.active_version = self.active_version.max(version);
     }
 
     /// Marks the disk as restored.

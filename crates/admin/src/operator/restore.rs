@@ -112,8 +112,7 @@ impl Operator {
         Ok(Restoring {
             tokens: founders.iter().map(issue).collect::<Result<_>>()?,
             is_noted,
-            begins_quarantine: !is_whole
-                && backup.active_version() >= Some(lanternpost_store::ROLL_CALL_VERSION),
+            begins_quarantine: !is_whole,
             unused_ledger: roster
                 .live_ledger()
                 .filter(|_| ledger.sealed.is_none())

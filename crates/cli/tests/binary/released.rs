@@ -265,12 +265,10 @@ fn restores_whole(release: &str, backup: &str) -> Result<()> {
     released.restore()?;
     // First, so that no home has given anything back.
     released.check_recovery("eve")?;
-    // A restore under version 5 begins a quarantine, which waits for these too.
-    if release >= "0.5.0" {
-        side_by_side(&["cy", "cy-2", "cy-3", "fay", "fay-2", "fay-3", "fay-4"], |name| {
-            released.home(name)?.run(&["sync"]).map(drop)
-        })?;
-    }
+    // The restore begins a quarantine, which waits for these too.
+    let mut awaited = vec!["cy", "cy-2", "cy-3", "fay", "fay-2", "fay-3", "fay-4"];
+    awaited.retain(|name| released.stage.home(name).dir.exists());
+    side_by_side(&awaited, |name| released.home(name)?.run(&["sync"]).map(drop))?;
     side_by_side(&PEOPLE[..4], |name| {
         let home = released.home(name)?;
         home.run(&["sync"])?.done()?;

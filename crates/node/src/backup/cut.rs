@@ -29,8 +29,8 @@ pub struct ConsistentCut {
     pub points: Vec<Point>,
     /// The shards that had no leader, so that their last entries may be missing.
     pub behind: Vec<ShardId>,
-    /// Whether the cluster was confirming changes only once this backup had them, and its follower then
-    /// saw every shard stop. From version 5.
+    /// Set by a follower of 0.5.0 that saw every shard stop. That was a guess, so the operator's commands
+    /// clear it. Only the simulator sets it, for a restore whose quarantine has ended too early.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_followed: bool,
 }
@@ -99,9 +99,9 @@ impl ConsistentCut {
         causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;
         let mut closing = Closure::commands(closures, shards, era);
         closing.try_for_each(|it| restore.apply_new(it.shard(shards), it.encode()))?;
-        let (may_lack_changes, version) = (!self.is_followed, restore.active_version());
-        for shard in (0..shards).filter(|_| version >= ROLL_CALL_VERSION && !is_whole) {
-            let begin = Command::BeginRollCall { shard, era, may_lack_changes };
+        restore.activate(ROLL_CALL_VERSION);
+        for shard in (0..shards).filter(|_| !is_whole) {
+            let begin = Command::BeginRollCall { shard, era, may_lack_changes: !self.is_followed };
             restore.apply_new(shard, begin.encode())?;
         }
         restore.finish()

@@ -36,7 +36,9 @@ pub(super) fn replay(
     if let Some(LedgerReplay { sealed, get, .. }) = &mut ledger {
         let chain = Chain { ledger: sealed.ledger, shard };
         let holding = machine.holding().filter(|_| machine.gate().ledger() == Some(sealed.ledger));
-        let damaged = || DiskError::Damaged(format!("for shard {shard}, {}", Halt::Damaged));
+        let remedy = "use a whole copy, or repeat `cluster restore` with --without-ledger";
+        let damaged =
+            || DiskError::Damaged(format!("for shard {shard}, {}; {remedy}", Halt::Damaged));
         let history = sealed.histories.get(usize::from(shard)).ok_or_else(damaged)?;
         let first = holding.map(|it| it.next);
         if first.is_some_and(|next| !history.reaches(next)) {

@@ -62,6 +62,11 @@ impl Node {
         }
     }
 
+    /// Its latest word on the ledger.
+    pub fn ledger_choice(&self) -> Option<Choice> {
+        self.naming.choice.clone()
+    }
+
     /// The ledger, and how the shards that this node leads stand with it.
     pub fn ledger_status(&mut self) -> LedgerStatus {
         let mut shards = std::collections::BTreeMap::new();

@@ -131,7 +131,7 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
             tracing::warn!(word.place, word.is_retired, "an operator gives a word on the ledger");
             let learn = move |node: &mut Node| {
                 node.learn_ledger(word);
-                node.ledger_status().choice
+                node.ledger_choice()
             };
             let (word, dir) = (visit(shared, learn).await?, shared.ledger.dir.clone());
             spawn_blocking(move || word.iter().try_for_each(|it| note::write(&dir, it))).await?
@@ -190,11 +190,11 @@ fn offer(
         node.offer_ledger(&place, found);
     }
     let is_due = is_sole && node.host().active_version() >= lanternpost_backup::LEDGER_VERSION;
-    is_due && node.ledger_status().choice.is_none_or(|it| it.is_retired)
+    is_due && node.ledger_choice().is_none_or(|it| it.is_retired)
 }
 
 /// A folder that has moved keeps the text under which it became the ledger.
-fn as_first_named(node: &mut Node, place: &Place) -> String {
-    let named = node.ledger_status().choice.filter(|it| !it.is_retired).map(|it| it.place);
+fn as_first_named(node: &Node, place: &Place) -> String {
+    let named = node.ledger_choice().filter(|it| !it.is_retired).map(|it| it.place);
     named.filter(|it| Place::parse(it).identity() == place.identity()).unwrap_or(place.text())
 }
