@@ -1,11 +1,11 @@
 //! The ledger, through outages, power cuts, rollbacks, restores, moves and its retirement.
 
 use lanternpost_backup::Halt;
-use lanternpost_client::{ChangeStatus, Command, SendStatus};
+use lanternpost_client::{ChangeStatus, ChatCommand, Command, Person, SendStatus};
 use lanternpost_node::LedgerStage;
 use lanternpost_sim::{BUCKET, Setup, Who, World};
-use lanternpost_store::{Outcome, Query};
-use lanternpost_wire::Role;
+use lanternpost_store::{Caller, Outcome, Placed, Query};
+use lanternpost_wire::{Answer, Role};
 
 /// Ada has a phone, a tablet and a laptop, and has written to Bob.
 struct Cast {
@@ -352,4 +352,39 @@ fn a_closed_account_is_never_served_by_disks_from_before_its_closing() {
         }
     }
     reaches(&mut world, LedgerStage::Whole);
+}
+
+#[test]
+fn a_members_removal_of_a_device_replaces_the_key_although_a_dropped_expulsion_barred_it() {
+    // Ada's account must stay in reach of the ledger while the group is not.
+    let (mut world, it, chat, leader) = (17..)
+        .find_map(|seed| {
+            let (mut world, it) = with_ledger(seed);
+            let (chat, account) =
+                (world.create_group(it.bob, "club", &["ada"]), world.keys(it.phone).0);
+            let [leader, home] =
+                [chat.shard(4), account.shard(4)].map(|it| world.leader(it).unwrap());
+            (leader != home).then_some((world, it, chat, leader))
+        })
+        .unwrap();
+    world.set_cut_from_ledger(leader, true);
+    let people = vec![Person::Name("ada".into())];
+    let expel = Command::Chat(ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    assert!(world.call(it.bob, expel).is_err());
+    let (account, keys) = world.keys(it.bob);
+    world.crash(it.bob);
+    it.remove_laptop_somehow(&mut world);
+
+    let _ = it.switch_off(&mut world);
+    cut_power(&mut world);
+    world.set_cut_from_ledger(leader, false);
+    reaches(&mut world, LedgerStage::Whole);
+    assert_eq!(world.members(chat).unwrap().len(), 2);
+    let (asker, caller) = (Default::default(), Caller { account, device: keys.id() });
+    let Some(Ok(Outcome::Answer(Answer::Chat(state)))) =
+        world.query(&Query::Open { asker, chat, caller })
+    else {
+        panic!("the group does not open")
+    };
+    assert!(state.reseat.is_some(), "the removed laptop has the group's key");
 }

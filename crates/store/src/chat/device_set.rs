@@ -42,7 +42,10 @@ impl Chats {
     pub(super) fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) -> Vec<ChatId> {
         let mut outdated = Vec::new();
         for chat in Listing::load(account, kv).into_chats(account, kv) {
-            if Access::key(account, &chat).get(kv).is_some_and(|access: Access| access.is_member())
+            let has_access =
+                Access::key(account, &chat).get(kv).is_some_and(|it: Access| it.is_member());
+            // A barred member is still seated, and stays if its expulsion is dropped.
+            if (has_access || super::expelled(&chat, kv).contains(account))
                 && let Some(log) = self.logs.load(&chat, kv)
                 && log.key != KeyState::Stale
             {
