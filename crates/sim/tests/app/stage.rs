@@ -35,12 +35,17 @@ pub struct Running {
 
 impl Running {
     pub fn lines(&self) -> Vec<Value> {
-        self.lines.lock().unwrap().clone()
+        self.lines.lock().expect("no holder has panicked").clone()
     }
 
     /// How many of its lines have `value` as their `field`.
     pub fn count(&self, field: &str, value: &str) -> usize {
-        self.lines.lock().unwrap().iter().filter(|line| line[field] == value).count()
+        self.lines
+            .lock()
+            .expect("no holder has panicked")
+            .iter()
+            .filter(|line| line[field] == value)
+            .count()
     }
 }
 
@@ -51,7 +56,9 @@ pub fn start(app: &App, command: Value) -> Running {
     let kept = lines.clone();
     let printing = async move {
         while let Some(line) = printed.recv().await {
-            kept.lock().unwrap().push(serde_json::to_value(line).unwrap());
+            kept.lock()
+                .expect("no holder has panicked")
+                .push(serde_json::to_value(line).expect("a line is JSON"));
         }
     };
     let ended = tokio::spawn(async move { tokio::join!(app.run(command, out), printing).0 });
@@ -104,7 +111,12 @@ impl Stage {
     pub async fn run(&mut self, app: &App, command: Value) -> Vec<Value> {
         let mut running = start(app, command);
         assert!(self.run_until(60_000, |_| running.ended.is_finished()).await, "it never ends");
-        assert_eq!((&mut running.ended).await.unwrap(), Ok(Outcome::Done), "{:?}", running.lines());
+        assert_eq!(
+            (&mut running.ended).await.expect("it does not panic"),
+            Ok(Outcome::Done),
+            "{:?}",
+            running.lines()
+        );
         running.lines()
     }
 
