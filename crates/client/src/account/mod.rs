@@ -27,6 +27,7 @@ mod recover;
 mod refetch;
 mod reopen;
 mod roll_call;
+mod secret_pages;
 mod shares;
 mod status;
 mod submit;

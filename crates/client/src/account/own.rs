@@ -23,6 +23,7 @@ use super::code::LinkCode;
 use super::held_ballots::all;
 use super::losses::whole_key;
 use super::profile::{Profile, Stage};
+use super::secret_pages::SecretPages;
 use super::{describe, losses, takeover, unanswered, v3_votes};
 use crate::CommandId;
 use crate::calls::AccountTag;
@@ -139,6 +140,7 @@ pub(super) struct Own {
     /// Whether the round under way is current so far.
     vouched: bool,
     progress: Progress,
+    secret_pages: SecretPages,
 }
 
 impl Own {
@@ -185,6 +187,7 @@ impl Own {
             backlogged: 0,
             current: false,
             vouched: false,
+            secret_pages: SecretPages::default(),
             progress: progress.unwrap_or(Progress { secrets: 0, announces: false }),
         };
         own.profile.account().inspect(|account| cx.load_journal(account));
@@ -327,6 +330,7 @@ impl Own {
     /// Starts over with a sign-in, because the link or the keys to use have changed.
     pub(super) fn sign_out(&mut self, cx: &mut Ctx) {
         self.turn += 1;
+        self.secret_pages.reset();
         (self.role, self.asking, self.current, self.retry_ms) = (None, false, false, 0);
         if std::mem::take(&mut cx.session_state.online) {
             cx.signals.push_back(Signal::Offline);
@@ -417,6 +421,16 @@ impl Own {
 
     pub(super) fn on_answer(&mut self, cx: &mut Ctx, turn: u64, answer: Result<Answer, Lost>) {
         let Some(account) = self.profile.account().filter(|_| turn == self.turn) else { return };
+        let answer = match answer {
+            Ok(Answer::Secrets(page)) => {
+                let Some(all) = self.secret_pages.take(cx.now_ms, page) else { return };
+                Ok(Answer::Secrets(all))
+            }
+            other => {
+                self.turn += u64::from(self.secret_pages.reset());
+                other
+            }
+        };
         self.asking = false;
         match answer {
             Ok(Answer::Welcome(welcome)) => self.on_welcome(cx, account, welcome),
@@ -626,7 +640,11 @@ impl Own {
             lacking if lacking.is_empty() || self.is_shut_out(cx) => {
                 self.end_sync_pass(cx, account)
             }
-            lacking => self.ask(cx, Request::Secrets(lacking)),
+            lacking => {
+                for epochs in self.secret_pages.ask(cx.now_ms, &lacking) {
+                    self.ask(cx, Request::Secrets(epochs));
+                }
+            }
         }
     }
 

@@ -109,3 +109,32 @@ fn on_hold_until_others_have_written(world: &mut World, [ada, bob]: [Who; 2], ti
     world.finish_send(second);
     world.finish_send(late);
 }
+
+#[test]
+fn a_new_device_fetches_the_secrets_of_a_long_journal_many_pages_at_once() {
+    let (mut world, [ada]) = people(4);
+    let mut devices = vec![ada];
+    (0..7).for_each(|_| devices.push(world.link(&devices)));
+    devices[2..].iter().for_each(|&who| world.stop(who));
+    for _ in 0..200 {
+        world.skip(2_000);
+        world.change(&[ada], Command::Rotate);
+    }
+    let (new, code) = world.offer("ada");
+    world.stop(new);
+    world.change(&devices[..2], Command::Approve { code });
+    let pages = Rc::new(Cell::new(0));
+    let counted = pages.clone();
+    world.filter(move |who, frame| {
+        let is_page = matches!(frame, Frame::Down(_, Some(Request::Secrets(_))));
+        counted.set(counted.get() + u64::from(who == new && is_page));
+        Verdict::Pass
+    });
+    world.set_round_trip(new, ROUND_TRIP_MS);
+    world.restart(new);
+    assert!(world.run_until(30_000, |_| pages.get() > 0));
+    let began_ms = world.now_ms();
+    world.call(new, Command::Joined).expect("it is in");
+    let round_trips = (world.now_ms() - began_ms) / ROUND_TRIP_MS;
+    assert!(pages.get() >= 8 && round_trips <= 5, "{pages:?} pages in {round_trips} round trips");
+}
