@@ -638,6 +638,7 @@ impl Own {
     fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
         match self.lacking(cx) {
             lacking if lacking.is_empty() || self.is_shut_out(cx) => {
+                self.secret_pages.reset();
                 self.end_sync_pass(cx, account)
             }
             lacking => {

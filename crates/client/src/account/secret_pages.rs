@@ -39,7 +39,8 @@ impl SecretPages {
 
     /// Takes one page. With the last of its wave, it gives them all, in the order that was asked for.
     pub(super) fn take(&mut self, now_ms: u64, page: Secrets) -> Option<Secrets> {
-        self.wave.as_mut()?.answers.push(page);
+        let Some(wave) = &mut self.wave else { return Some(page) };
+        wave.answers.push(page);
         let Wave { asked, asked_ms, pages, mut answers } =
             self.wave.take_if(|it| it.answers.len() == it.pages)?;
         // A page that is cut short leaves a hole, after which the rest of its wave is of little use.
