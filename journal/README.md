@@ -29,6 +29,10 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [When a send may be called refused](refused-means-never.md)
 - [Each sender's chain decides what is shown](chains-not-cursors.md)
 - [Hints that cover what was saved, not what was sent](order-across-conversations.md)
+- [Meeting a hint without a call](hints-without-calls.md)
+- [A backlog in the order of its conversation](backlogs-in-order.md)
+- [One state for being current](one-state-for-being-current.md)
+- [Accounts that never stop changing](restless-accounts.md)
 - [Where history ends: the heads are taken twice](end-of-history.md)
 - [Catching up: the send goes first](catching-up.md)
 - [Backlogs from memory](backlogs-from-memory.md)
