@@ -54,4 +54,7 @@ A batch waits at most 400 ms for a dead node, so the other shards' leases outlas
 ## What it costs
 
 `block` and `unblock` take a second longer on an account with several devices. A block by a device of 0.5.0, or one that an undoing puts back, is not waited out, so
-it can be up to 900 ms late on a device whose node misses its push. The gain in delay and CPU has not been measured on real nodes.
+it can be up to 900 ms late on a device whose node misses its push.
+
+On real processes with receipts off, `watch` sent 100 packets for 100 messages in 0.5.0, and none now. The median from send to line was 7.1 ms and 7.5 ms, which shows nothing:
+that was one run each over loopback, on a busy machine, and only the old program was a release build. The gain on a distant line, and in the nodes' CPU, has not been measured.
