@@ -30,8 +30,8 @@ impl Errands<'_> {
         let (mut pulse, undoings) = (app.device.pulse(), Undoings { app, out });
         let running = async {
             loop {
-                let news = |now: &Pulse| (now.account, now.vault, now.state.has_synced());
-                let seen @ (.., has_synced) = news(&pulse.borrow_and_update());
+                let news = |now: &Pulse| (now.account, now.state.has_synced());
+                let seen @ (_, has_synced) = news(&pulse.borrow_and_update());
                 let mut is_idle = true;
                 if has_synced {
                     undoings.carry_on().await.ok();

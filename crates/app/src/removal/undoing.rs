@@ -70,13 +70,15 @@ impl Undoings<'_> {
     pub(super) async fn finish(self, devices: &[DeviceId]) -> Result<(), Error> {
         let app = self.app;
         despite_held(app.catch_up(self.out).await)?;
-        if !app.read_settings().await?.is_current {
-            return Err(app.why_settings_lag().await?);
-        }
+        let is_current = app.read_settings().await?.is_current;
         let settings = app.settings().await?;
         let stolen = devices.iter().filter_map(|it| Some((*it, settings.thefts.since_ms(it)?)));
         let acts = Acts { app, stolen: stolen.collect() };
+        // An accomplice goes at once, whatever holds the settings back.
         let obstacles = acts.reverse_in_groups(&settings.thefts).await?;
+        if !is_current {
+            return Err(app.why_settings_lag().await?);
+        }
 
         let restated = differences(settings.unfiltered(), &settings);
         if restated.iter().any(|it| matches!(it, Setting::DisplayName(_) | Setting::Picture(_))) {
