@@ -11,3 +11,5 @@
 **Tests.** `the_sync_that_undoes_a_thiefs_block_prints_what_it_hid_and_undoes_it_once` and `a_list_that_shows_a_removal_to_be_declined_calls_its_undoing_off`.
 
 **Left open.** The last fault stays if the asking device runs none of those between the decline and the retirement, as `known_issue_a_removal_that_was_declined_unseen_undoes_nothing` shows. A fix needs the library to say who removed another device, and has not been tried. We kept the waiting, since without it a thief's block outlasts every pending removal.
+
+In 0.6.0, [one report of the theft](undoing-a-theft.md) replaces this way of undoing.

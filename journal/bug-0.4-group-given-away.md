@@ -51,3 +51,5 @@ We wrongly assumed that a group's shard knows an account's devices. It heard onl
 
 ## What is left
 A thief can still give the group to an accomplice who was a member already, which `limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away` shows. So can a thief who can link a second device alone, as with one device of two.
+
+Version 6 replaces this rule: [every such resignation waits](resignations-wait.md).

@@ -25,3 +25,5 @@ In seed 177 of 0.4.0, a restore lost a return, the deletion that was passed on, 
 ## If no member has the change
 
 This stays open, and neither option was built. Handing each change to every newcomer, sealed for those who are out, would send all such changes again at each addition, and would not cover those who left under an earlier release. Asking past members in their one-to-one chats would tell them of the return, and needs new kinds of entry.
+
+Version 6 took a third way: [the store lists what was changed](missed-edits.md#when-no-member-has-it).

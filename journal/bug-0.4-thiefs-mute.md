@@ -21,3 +21,5 @@ It folds the account's settings without what the device wrote in that time, and 
 `a_removal_undoes_the_thiefs_settings_and_no_others` shows it. Read marks and accepted groups only ever grow, so no setting can take them back.
 
 **Cost.** A removal reads the account's stored settings once more, if it has ever muted a chat.
+
+In 0.6.0, [one report of the theft](undoing-a-theft.md) replaces this way of undoing.

@@ -19,3 +19,5 @@ We weighed telling the account's other devices of the theft in a setting, and di
 ## Still open
 - A thief's setting stays if a restore lost it and another device gives it back after the undoing. Undoing again unasked would also take the owner's settings, since such copies name no author. `known_issue_a_removal_undoes_a_thiefs_setting_that_another_device_gives_back_later` shows it.
 - Read marks and accepted groups only grow, so no setting takes them back. `known_issue_a_removal_undoes_a_thiefs_read_mark` shows it.
+
+In 0.6.0, [one report of the theft](undoing-a-theft.md) replaces this way of undoing.

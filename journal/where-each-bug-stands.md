@@ -339,7 +339,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | Two links from before `cluster upgrade` still tie a vote: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
 | [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
-| [The undoing that waits for a removal had three faults](bug-0.4-awaited-undoing-goes-wrong.md) | partly fixed | A removal that was declined unseen can undo the owner's settings: *not reached*. |
+| [The undoing that waits for a removal had three faults](bug-0.4-awaited-undoing-goes-wrong.md) | fixed | Whoever declines [withdraws the report](undoing-a-theft.md). |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
 | [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
 | [An open page lost the reason for a quarantine](bug-0.4-banner-loses-the-quarantine.md) | partly fixed | A second tab of `ui` gets no reason: *not reached*. |
@@ -405,7 +405,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
 | [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md) | partly fixed | After a restart, a stopped follower's long hold still costs the backlog: *not reached*. |
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
-| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | A group that was given to an earlier member, or with a second device, does not return: *tried and failed*. |
+| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | [A resignation waits](resignations-wait.md). Two stolen devices, or three unnoticed days, still give a group away. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | fixed |  |
 | [Amid the switch to a bucket, a hand-over of files never ended](bug-0.4-hand-over-amid-the-switch.md) | fixed |  |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
@@ -507,7 +507,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
 | [A device whose lost link has come back is refused as removed](bug-0.4-returned-device-is-called-removed.md) | not reached | A fix passed its tests, and was taken out, since no one had tried to break it. |
 | [Abandoned links that came back after a restore tie the vote](bug-0.4-returned-links-tie-the-vote.md) | partly fixed | They tie it for three days, in which they look like devices that sleep: *impossible*. |
-| [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | partly fixed | A change from before the admin joined needs a member who has it: *not reached*. |
+| [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | partly fixed | [The store lists edits and deletions](missed-edits.md#when-no-member-has-it), but no reaction, and none by 0.5.0: *not reached*. |
 | [A phone that was taken up again marked unseen messages as read](bug-0.4-returning-phone-reads-unseen-messages.md) | fixed |  |
 | [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
 | [The rule for newcomers forgets a returned addition](bug-0.4-rule-for-newcomers-misjudges.md) | fixed |  |
@@ -539,14 +539,14 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [The app did not open offline](bug-0.4-the-app-is-not-kept.md) | fixed |  |
 | [Six more ways to wake the wrong devices](bug-0.4-the-last-wrong-wakeups.md) | partly fixed | Contacts from before `cluster upgrade` go on waking after their removal: *not reached*. |
 | [The page said or did what was not so](bug-0.4-the-page-misleads.md) | fixed |  |
-| [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | `--undo-hours` ends it. Ending it by default: *tried and failed*. Read marks and accepted groups stay: *not reached*. |
+| [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | partly fixed | Every removal lists it, and `--undo-hours` [ends it](undoing-a-theft.md). Ending it by default: *tried and failed*. |
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
 | [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | partly fixed | A shard whose rollback skipped no places is spared while another waits, or in a repeat of the command: *not reached*. |
 | [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
 | [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
-| [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | partly fixed | A setting that arrives after the command takes a repeat: *not reached*. |
-| [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | partly fixed | A setting that is given back after the undoing stays: *not reached*. |
+| [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | fixed | A copy [keeps its author](undoing-a-theft.md). |
+| [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | fixed | Every device [skips it](undoing-a-theft.md), whenever it comes. |
 | [The hours to undo slid while a removal was pending](bug-0.4-undo-window-slides.md) | partly fixed | A repeat on another device counts from its own time: *not reached*. |
 | [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | fixed |  |
 | [An updated home does not announce the edits that it missed](bug-0.4-updated-home-is-not-told-of-missed-edits.md) | partly fixed | The first commands after the update can still wait: *not reached*. |
