@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_backup::{Choice, LEDGER_VERSION, Mark};
+use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Op};
 use lanternpost_replica::NodeState;
 use lanternpost_server::control::{LedgerOrder, Order, Report};
 use lanternpost_server::ledger::{Access, Place, Store};
@@ -16,13 +16,16 @@ use crate::ledger_store::LedgerStore;
 
 /// How long a ledger may seem down after it has come back.
 pub(super) const RETURN: Duration = Duration::from_secs(8);
+/// An empty object, which shows that a key may write.
+const PROBE: &str = "probe";
 
 impl Operator {
     /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.
     pub fn keep_ledger_in(&self, access: &Access) -> Result<()> {
         let place = access.place();
-        let works = self.open_ledger(access)?.run(Mark::list());
-        works.with_context(|| format!("can't use {place}"))?;
+        let store = self.open_ledger(access)?;
+        let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
+        store.run_all(probes).with_context(|| format!("can't use {place}"))?;
         // Even if no node answers, since `restore` may need it.
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
         let status = self.status_for_naming()?;
@@ -35,26 +38,37 @@ impl Operator {
                     })?;
             }
         }
-        self.order_ledger(status.best_addr()?, LedgerOrder::Name(place.text()))
+        if status.ledger.live().as_ref() == Some(&place) {
+            return Ok(());
+        }
+        self.move_ledger(&status, LedgerOrder::Name(place.text()))
     }
 
     /// Has the follower that runs on `dir` keep the ledger.
     pub fn keep_ledger_with(&self, dir: &Path) -> Result<()> {
         let status = self.status_for_naming()?;
         let path = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
-        let order = LedgerOrder::NameFollower(path.to_string_lossy().into());
-        self.order_ledger(status.best_addr()?, order)
+        self.move_ledger(&status, LedgerOrder::NameFollower(path.to_string_lossy().into()))
     }
 
-    /// Naming a ledger retires the last one, which must not happen unasked while that is needed.
     fn status_for_naming(&self) -> Result<ClusterStatus> {
         let status = self.status()?;
         ensure!(
             status.active_version >= Some(LEDGER_VERSION),
             "a ledger needs protocol version {LEDGER_VERSION}; first run `cluster upgrade`"
         );
-        self.ensure_latest(&status)?;
         Ok(status)
+    }
+
+    /// That retires the last ledger, which shards that don't serve may need.
+    fn move_ledger(&self, status: &ClusterStatus, order: LedgerOrder) -> Result<()> {
+        self.ensure_latest(status)?;
+        ensure!(
+            status.ledger.live().is_none() || status.unavailable == 0,
+            "nothing was changed, since the ledger can move only while every shard serves ({})",
+            status.progress()
+        );
+        self.order_ledger(status.best_addr()?, order)
     }
 
     /// Nodes that a later recovery has left behind would confirm changes beside its cluster.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::commands::free_addr;
 use crate::world::wait_until;
 
-const KEY_ID: &str = "GK0123456789abcdef01234567";
+pub const KEY_ID: &str = "GK0123456789abcdef01234567";
 const MINIO_HEALTH: &[u8] =
     b"GET /minio/health/cluster HTTP/1.1\r\nHost: minio\r\nConnection: close\r\n\r\n";
 

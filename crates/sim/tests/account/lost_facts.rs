@@ -117,6 +117,7 @@ fn a_lost_link_comes_back_from_a_member_at_any_time_and_from_no_one_else() {
     world.restart(phone);
     world.run_for(30_000);
     assert_agree(&mut world, &[phone, tablet, laptop, desktop]);
+    world.say(phone, "@ada", "after");
     assert_eq!(world.change(&[phone], Command::Rotate), ChangeStatus::Done);
 }
 

@@ -10,7 +10,7 @@ use lanternpost_server::ledger::Access;
 use super::{A_WHILE, Ada, SENDS_WITHIN, cut_power, keep_ledger_in, wait_for};
 use crate::commands::Shell;
 use crate::founding::{copy_operator, site};
-use crate::s3_server::S3Server;
+use crate::s3_server::{KEY_ID, S3Server};
 use crate::world::{Cluster, PATIENCE, wait_until};
 
 fn command(cluster: &Cluster, line: &str) -> String {
@@ -83,6 +83,9 @@ fn a_power_cut_begins_no_quarantine() {
     cluster.wait_for_status("all wait", |it| it.nodes.iter().all(|node| node.report.is_some()));
     assert!(!ada.saves(&ada.tablet, A_WHILE));
     assert!(status(&cluster).1.contains("Start or mend its follower"));
+    let elsewhere = Shell::new();
+    let refusal = cluster.operator().keep_ledger_in(&Access::SharedFolder(elsewhere.path("")));
+    assert!(refusal.unwrap_err().to_string().contains("only while every shard serves"));
     cluster.follow(PATIENCE).unwrap();
     ada.assert_removal_holds_with_no_quarantine();
 }
@@ -221,6 +224,7 @@ fn a_second_follower_is_cold_until_the_ledger_is_moved_to_it() {
     shell.fails(&moving, "no follower");
     follow_too(&cluster, &second);
     assert_eq!(cluster.status().unwrap().ledger.place.as_deref(), first.to_str());
+    cluster.wait_settled(PATIENCE).unwrap();
     assert!(shell.run(&moving).contains("second\" has every change"));
     wait_until("the first is marked", || {
         cluster.operator().report(&cluster.nodes()[0].addr).unwrap().ledger.has_marked_retirement
@@ -297,6 +301,10 @@ mod bucket {
         let (url, key) = (server.access().url(), server.s3.credentials.display());
         let naming = |url: &str| format!("ledger {url} --region here --credentials {key}");
         shell.fails(&command(&cluster, &naming(&format!("{url}-mistyped"))), "NoSuchBucket");
+        server.ask_garage(&format!("bucket deny --write files --key {KEY_ID}")).unwrap();
+        shell.fails(&command(&cluster, &naming(&url)), "AccessDenied");
+        assert_eq!(cluster.status().unwrap().ledger.state, LedgerState::Whole);
+        server.ask_garage(&format!("bucket allow --write files --key {KEY_ID}")).unwrap();
         assert!(shell.run(&command(&cluster, &naming(&url))).contains("has every change"));
         cluster.add_node().unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
