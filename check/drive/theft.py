@@ -150,6 +150,8 @@ def inherited_group(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:
     device = ann.live[0]
     ann.do("group", "create", "own")
     group = bob.do("group", "create", "family", ann.at)["chat"]
+    bob.expect("its admin can't leave at once", bob.live[0].run("group", "leave", group).code, 5)
+    bob.insist(bob.live[0], "shares", "use", stdin=tuple(bob.shares[:2]))
     bob.do("group", "leave", group)
     asking = [chat["chat"] for chat in ann.ask(device, "requests")]
     sent = device.run("send", "family", "a secret").code == 0
