@@ -28,7 +28,7 @@ SCRIPTS: list[Script] = [
     copies.all_nodes_put_back,
     rollback.beside_a_follower,
     copies.further_backup,
-    theft.voteless_accomplice,
+    theft.removed_before_a_restore,
     theft.second_voter,
 ]
 

@@ -63,22 +63,24 @@ def shares_win(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:
     ann.expect("the shares win against a thief", able, [(True, True), (False, False)])
 
 
-def voteless_accomplice(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:
-    """After a follower's restore, a thief with one of two devices links another, and both vote."""
-    thief = ann.live[0]
-    phone = ann.link(thief)
+def removed_before_a_restore(ann: Bystander, bob: Bystander, cluster: Cluster) -> None:
+    """The device that removes the thief never returns, and the third has not heard of it."""
+    thief, phone, laptop = _three_devices(ann, bob)
     follower, began = Follower(cluster, cluster.folder / f"follower of {ann.name}"), now()
     try:
         follower.start()
+        follower.kill()
+        phone.run("device", "remove", thief.id)
         cluster.lose()
     finally:
         follower.kill()
     cluster.restore(follower.folder, began)
-    ann.live = [thief]
-    accomplice = ann.link(thief)
-    codes = [voter.run("device", "remove", phone.id).code for voter in (thief, accomplice)]
-    stays = phone.id in ann.insist(thief, "status")["members"]
-    ann.expect("a device that one other links alone has no vote", (codes, stays), ([5, 5], True))
+    code = ann.insist(ann.new_device(), "link", ann.name, *ann.cluster(), "--no-wait")["code"]
+    linked = thief.run("device", "approve", code).code == 0
+    thief.run("device", "remove", laptop.id)
+    able = linked, [_works(ann, bob, device) for device in (thief, laptop)]
+    want = False, [(False, False), (True, True)]
+    ann.expect("the ledger keeps a thief out, and holds no one back", able, want)
 
 
 def second_voter(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:

@@ -53,7 +53,7 @@ FAULTS: list[tuple[quiet.Script, Fault, list[str]]] = [
         instead("history", lambda args: (*args, "--last", "1")),
         ["a further backup writes", "a further backup restores"],
     ),
-    (theft.voteless_accomplice, ignored("remove"), ["links alone has no vote"]),
+    (theft.removed_before_a_restore, ignored("remove"), ["the ledger keeps a thief out"]),
     (theft.second_voter, ignored("remove"), ["a device that one other links"]),
 ]
 
