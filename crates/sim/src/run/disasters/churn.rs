@@ -3,6 +3,7 @@
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatRef, ChatReply, Command, Person, Reply, SignUp,
 };
+use lanternpost_node::LedgerStage;
 use lanternpost_wire::ChatId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -37,6 +38,7 @@ impl Story {
             match self.world.rng.random_range(0..12) {
                 0 => self.fault(),
                 1 => self.take_snapshot(),
+                2 if self.world.chance(0.05) => self.replace_ledger(),
                 _ => self.act(),
             }
             let most_ms = self.pick(&[3, 30, 30, 500]);
@@ -139,6 +141,31 @@ impl Story {
     fn begin(&mut self, who: Who, command: Command, intent: Intent) {
         self.world.note(format_args!("* d{} begins: {intent:?}", who.0));
         self.pending.push((self.world.start(who, command), who, intent));
+    }
+
+    /// The ledger is retired, and its place becomes a new one while people go on. A power cut before
+    /// every shard has heard of that would be a recovery without a ledger, so no node fails meanwhile.
+    fn replace_ledger(&mut self) {
+        self.mark("the ledger was replaced");
+        (self.world.now_ms()..self.calm_at_ms + 5_000).for_each(|_| self.tick());
+        let end_ms = self.world.now_ms() + 60_000;
+        while !self.world.is_ledger(LedgerStage::Whole) {
+            assert!(self.world.now_ms() < end_ms, "the ledger has not opened");
+            self.tick();
+        }
+        let old = self.world.ledger_choice().map(|it| it.id);
+        self.world.retire_ledger();
+        for _ in 0..60_000 {
+            if self.world.ledger_choice().map(|it| it.id) > old
+                && self.world.is_ledger(LedgerStage::Whole)
+            {
+                return;
+            } else if self.world.chance(0.01) && self.pending.len() < 8 {
+                self.act();
+            }
+            self.tick();
+        }
+        panic!("the new ledger is not whole: {:?}", self.world.shard_ledgers());
     }
 
     fn fault(&mut self) {

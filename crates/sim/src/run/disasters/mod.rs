@@ -176,7 +176,7 @@ impl Story {
         self.devices.iter().for_each(|who| self.world.crash(*who));
         self.pending.clear();
         self.world.weather = Weather::default();
-        let kind = self.world.rng.random_range(0..7);
+        let kind = self.world.rng.random_range(0..8);
         let last = self.disks();
         self.world.node_ids().into_iter().for_each(|id| self.world.cut_power(id));
         // Stray PUTs stay on their way. Faults that are under way would start nodes, or stop the ledger.
@@ -195,6 +195,7 @@ impl Story {
                 self.mark("every node lost power");
                 self.world.node_ids().into_iter().for_each(|id| self.world.start_node(id));
             }
+            7 if last.len() == 3 => self.lose_two_nodes(),
             _ => self.roll_back(last),
         }
         let may_fork = kind > 3;
@@ -254,6 +255,16 @@ impl Story {
         self.snapshots.clear();
         let is_whole = self.world.restore_with(&backup, Some(&self.place));
         is_whole.then_some(()).ok_or("P12: the restore found no whole ledger".into())
+    }
+
+    /// The third has an old disk, and the two come back with empty ones.
+    fn lose_two_nodes(&mut self) {
+        self.mark("one old disk was all that was left");
+        let (kept, at) =
+            (self.pick(&[1, 2, 3]), self.world.rng.random_range(0..self.snapshots.len()));
+        let mut disks = Vec::from_iter((0..3).map(|_| MemoryDisk::new()));
+        disks[kept - 1] = self.snapshots[at].disks[kept - 1].copy();
+        self.world.boot_on(disks);
     }
 
     /// Each disk goes back to the same snapshot, or to one of its own.
