@@ -38,6 +38,9 @@ The shard closes by itself when it takes a skip or a jump, which it already logg
 The model takes a move to a new ledger as a last record that names it, which a recovery follows. That was left out. A move is a retirement and a first use, which the model also covers, and it saves a kind of record and a second
 phase in every recovery. The price is a gap: until the new ledger is whole, changes say that they are not backed up, and a recovery begins a quarantine.
 
+A restore wins every shard's claim before it reads any. `trust-disk` does not, since each leader opens alone. We reasoned, and did not model, that this is safe: a shard's facts rest only on facts that other shards
+have applied, every later claimant sees those, and no removal is confirmed until all the shards concerned have opened.
+
 The cluster's choice of ledger was first to be a set, merged like the list of followers. A node that heard of the new ledger before the old one's retirement would then have had to guess. It is now one value, and the greater wins.
 
 ## What the simulator found
@@ -48,9 +51,10 @@ The mode `disasters` destroys or puts back every node under churn, cuts each sha
 |---|---|---|
 | In 3 of the first 150 seeds, a chat was stuck on a removed device's epoch after a restore. | A restore replays before the shard's index is of the new era. A conversation's shard that was cut later held an older device set under a higher index, and kept it. | A replayed account is dated in the new era. |
 | In 1 of 400, readers held a removed device's messages for good. | The device was linked and removed within the replay, so the account saw no one go, and no chain end was asked for. | Any change in who is out reopens the removal. |
+| In 1 of 2,000, a group went on under a removed device's key after a plain power cut. | A member was barred by an expulsion that waited for the ledger, so its new device set passed that group over. The opening then dropped the expulsion. | A barred member's changes make the key stale too. |
 | A ledger that had gone back was called whole. | The last record was checked only after a second without any answer, and polls came every second. | The latest records are listed once a second, whatever else happens. |
 
-Both of the first two need shards that are cut at different moments, which a backup with markers never gives. They would have come with the first backup that had none.
+The first two need shards that are cut at different moments, which a backup with markers never gives. They would have come with the first backup that had none.
 
 That listing turned out to catch one more case. Machines that go back with their memory make no claim, which the design had left open. They now stop at their first look, if any change was recorded since.
 
