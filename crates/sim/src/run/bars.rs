@@ -95,6 +95,9 @@ fn until_out(account: AccountId, log: &BTreeMap<u64, Stored>, head: u64) -> Vec<
     let seated = BTreeSet::from_iter(while_member(log, account).map(|it| it.seq));
     let mut rest = Vec::from_iter(log.range(head + 1..).map(|(_, it)| it));
     let end = rest.iter().position(|it| !seated.contains(&it.seq));
+    // Behind a marker, only the next key record says who has gone, and there may be none.
+    let end =
+        end.or_else(|| rest.iter().rposition(|it| matches!(it.entry.body, Body::Group { .. })));
     rest.truncate(end.filter(|_| seated.contains(&head)).unwrap_or(0));
     rest
 }

@@ -27,12 +27,20 @@ fn cut_ledger(world: &mut World) {
     world.run_for(8_000);
 }
 
-/// Every node loses power, so that the opening drops what the ledger lacks.
-fn drop_prepared(world: &mut World) {
+/// Every node loses power, and starts again while the ledger is still down.
+fn cut_power(world: &mut World) {
     world.node_ids().into_iter().for_each(|id| world.cut_power(id));
     world.run_for(10_000);
-    world.set_ledger_up(BUCKET, true);
     world.node_ids().into_iter().for_each(|id| world.start_node(id));
+    world.run_for(5_000);
+}
+
+/// A recovery drops what the ledger lacks.
+fn drop_prepared(world: &mut World) {
+    cut_power(world);
+    world.trust_disks(&[]);
+    world.run_for(5_000);
+    world.set_ledger_up(BUCKET, true);
     world.await_whole_ledger();
 }
 
@@ -166,6 +174,36 @@ fn a_member_is_barred_without_the_ledger_and_is_out_once_that_is_back() {
             world.send(bob, "club", "still here").status,
             lanternpost_client::SendStatus::Saved
         );
+    }
+}
+
+#[test]
+fn bars_and_their_changes_outlast_a_power_cut_although_no_one_asks_again() {
+    for has_landed in [false, true] {
+        let (mut world, [ada, stolen], [bob, cyd], chat) = club(9);
+        let remove = removal(&mut world, stolen);
+        match has_landed {
+            true => world.hold_ledger_puts(),
+            false => cut_ledger(&mut world),
+        }
+        for change in [expel(chat, "bob"), remove] {
+            assert_eq!(world.call(ada, change).err(), Some(BARRED));
+        }
+        world.say(cyd, "club", "secret");
+        world.crash(ada);
+        world.set_ledger_up(BUCKET, false);
+        cut_power(&mut world);
+        world.take_held_puts()(&mut world);
+        world.set_ledger_up(BUCKET, true);
+        world.await_whole_ledger();
+        world.say(cyd, "club", "later");
+        for (who, text) in [(stolen, "secret"), (stolen, "later"), (bob, "secret"), (bob, "later")]
+        {
+            assert!(!has_read(&mut world, who, text), "{who:?} reads {text}: {has_landed}");
+        }
+        assert!(matches!(world.call(stolen, Command::Sync), Err(Error::Removed { .. })));
+        world.restart(ada);
+        assert!(has_read(&mut world, ada, "secret") && has_read(&mut world, ada, "later"));
     }
 }
 

@@ -29,7 +29,7 @@ pub struct OpeningDate {
 }
 
 /// What a shard's leader logs. A step under another claim than the shard's does nothing, except that
-/// `Open` and `Replay` take up a higher one. That drops what was prepared under the old.
+/// `Open` and `Replay` take up a higher one. In a recovery, that drops what was prepared under the old.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum LedgerStep {

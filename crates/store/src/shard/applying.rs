@@ -25,7 +25,9 @@ impl Shard {
         let (mut changes, mut written) = (Vec::new(), None);
         let claim = match step {
             LedgerStep::Open { claim, .. } | LedgerStep::Replay { claim, .. } => {
-                if Some(claim) > self.queue.claim {
+                if Some(claim) > self.queue.claim && self.is_up_to_date(claim) {
+                    self.queue.take_up(claim, kv);
+                } else if Some(claim) > self.queue.claim {
                     changes = self.take_up(claim, kv);
                 }
                 claim
@@ -83,6 +85,14 @@ impl Shard {
         }
         self.watch = self.watch.stopped(self.queue.is_down);
         (Change::all(changes), written)
+    }
+
+    /// Whether the opening under `claim` has found that the ledger has no record which the shard had not
+    /// fixed, as after a power cut. What is prepared then still follows, and is written under that claim.
+    /// Its first record may be replayed as well, which does no harm.
+    fn is_up_to_date(&self, claim: LedgerClaim) -> bool {
+        self.queue.claim.is_some_and(|it| it.era() == claim.era())
+            && self.gate.closed.is_some_and(|it| !it.is_recovery && it.holding.is_some())
     }
 
     /// Drops what is prepared, since the base of `claim` says whether the ledger has it.

@@ -280,10 +280,18 @@ impl Queue {
         self.first..self.end
     }
 
-    /// Begins again under `claim`. Nothing may be prepared.
+    /// Begins again under `claim`, with what is prepared.
     pub fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
-        let (Self { first, end, groups_with_bars, .. }, phase) = (*self, Phase::Replaying);
-        *self = Self { claim: Some(claim), phase, first, end, groups_with_bars, ..Self::default() };
+        let (Self { first, end, bytes, groups_with_bars, .. }, phase) = (*self, Phase::Replaying);
+        *self = Self {
+            claim: Some(claim),
+            phase,
+            first,
+            end,
+            bytes,
+            groups_with_bars,
+            ..Self::default()
+        };
         Space::Record.key().delete(kv);
     }
 

@@ -46,7 +46,11 @@ impl Shard {
                     changes.extend(steps.into_iter().next_back());
                 }
                 Part::Restrictions(..) => {}
-                Part::Group(part) => changes.extend(self.replay_group(part, date, version, kv)),
+                Part::Group(part) => {
+                    let chat = part.chat;
+                    changes.extend(self.replay_group(part, date, version, kv));
+                    changes.extend(self.lift_bars(chat, kv));
+                }
             }
         }
         changes
