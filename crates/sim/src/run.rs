@@ -209,8 +209,7 @@ impl Run {
             self.world.use_bucket_ledger();
         }
         self.watch_wire();
-        // If an opening drops a leaving, its author is given what its bar had kept from it.
-        self.world.check_current(self.mode != Mode::Outages);
+        self.world.check_current(true);
         self.introduce_people();
         let mut files = (self.mode == Mode::Files).then(|| files::Files::new(&mut self.world));
         if self.new_eras > 0 {

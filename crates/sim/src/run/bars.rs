@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{ChatEvent, Event};
+use lanternpost_group::{Change, Fact};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Barred, Body, ChatId, Entry, Failure, FromNode, MessageId, Request, Stored,
+    Answer, Barred, Body, ChatId, Failure, FromNode, MessageId, Request, Stored,
 };
 
-use super::audit::{Truth, key_record, while_member};
+use super::audit::{Truth, while_member};
 use super::{Checked, Run};
 use crate::{Frame, Who};
 
@@ -18,13 +19,14 @@ pub(super) struct Bars {
     heads: BTreeMap<ChatId, u64>,
     /// The messages that have been offered, each with how many were before it.
     messages: BTreeMap<MessageId, usize>,
-    /// The changes of groups that have been offered, each with its log's head at the time.
-    changes: Vec<(Entry, u64)>,
+    /// Each offer to put an account out of a group, with its log's head at the time.
+    partings: Vec<(AccountId, ChatId, u64)>,
     promises: Vec<Promise>,
 }
 
 /// The cluster's word that some are barred.
 struct Promise {
+    to: Who,
     barred: Barred,
     /// The group that they are barred from, and its log's head.
     group: Option<(ChatId, u64)>,
@@ -33,15 +35,23 @@ struct Promise {
 }
 
 impl Bars {
-    pub fn watch(&mut self, frame: &Frame<'_>) {
+    pub fn watch(&mut self, who: Who, frame: &Frame<'_>) {
         match frame {
             Frame::Up(call) => match &call.request {
                 Request::Append(append) if matches!(append.entry.body, Body::Message { .. }) => {
                     let count = self.messages.len();
                     self.messages.entry(append.entry.id).or_insert(count);
                 }
-                Request::ChangeGroup { append, .. } => {
-                    self.changes.push(((*append.entry).clone(), self.head(append.entry.chat)));
+                Request::ChangeGroup { append, facts, .. } => {
+                    let (chat, head) = (append.entry.chat, self.head(append.entry.chat));
+                    for fact in facts.iter().filter_map(|it| Fact::from_trusted(it.clone()).ok()) {
+                        let going = match fact.change() {
+                            Change::Leave => &[append.entry.account],
+                            Change::Remove(accounts) => &accounts[..],
+                            _ => &[],
+                        };
+                        self.partings.extend(going.iter().map(|it| (*it, chat, head)));
+                    }
                 }
                 _ => {}
             },
@@ -57,6 +67,7 @@ impl Bars {
                         self.heads.insert(chat, self.head(chat).max(saved.seq));
                     }
                     (Err(Failure::Unwritten(barred)), _) => self.promises.push(Promise {
+                        to: who,
                         barred: barred.clone(),
                         group: chat.map(|it| (it, self.head(it))),
                         messages: self.messages.len(),
@@ -80,13 +91,8 @@ impl Bars {
     /// until it is out.
     pub fn excused(&self, account: AccountId, log: &BTreeMap<u64, Stored>) -> BTreeSet<u64> {
         let Some(chat) = log.values().next().map(|it| it.entry.chat) else { return [].into() };
-        let puts_out = |entry: &Entry| {
-            entry.leaver() == Some(account)
-                || key_record(entry)
-                    .is_some_and(|it| it.roster.iter().all(|it| it.account != account))
-        };
-        let offers = self.changes.iter().filter(|(it, _)| it.chat == chat && puts_out(it));
-        offers.flat_map(|(_, head)| until_out(account, log, *head)).map(|it| it.seq).collect()
+        let offers = self.partings.iter().filter(|it| (it.0, it.1) == (account, chat));
+        offers.flat_map(|(.., head)| until_out(account, log, *head)).map(|it| it.seq).collect()
     }
 }
 
@@ -113,7 +119,10 @@ impl Run {
                 (&truth.journals[actor.person], <[BTreeSet<MessageId>; 2]>::default());
             for promise in &bars.promises {
                 let is_later = |id: &&MessageId| bars.is_after(promise, id);
-                if promise.barred.devices.contains(&device) && journal.is_out(device) {
+                if promise.barred.devices.contains(&device)
+                    && journal.is_out(device)
+                    && !self.was_outvoted(promise.to)
+                {
                     let others = wire.entries.iter().filter(|it| it.entry.device != device);
                     closed[0].extend(others.map(|it| &it.entry.id).filter(is_later));
                 }
@@ -134,6 +143,13 @@ impl Run {
         self.marks.insert("a barred device was kept from a message", kept[0]);
         self.marks.insert("a barred member was kept from a message", kept[1]);
         Ok(())
+    }
+
+    /// Its own votes then bar no one any more.
+    fn was_outvoted(&self, who: Who) -> bool {
+        let is_device = |id| self.actors.values().any(|it| it.id == Some(id));
+        let is_bar = |it: &Event| matches!(*it, Event::Barred { by: Some(by) } if is_device(by));
+        self.world.events(who).iter().any(is_bar)
     }
 
     fn ids_shown(&self, who: Who) -> impl Iterator<Item = MessageId> {

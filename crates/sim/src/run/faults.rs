@@ -183,7 +183,8 @@ impl Run {
                 disk.set_fault(Some(DiskError::Full));
                 self.world.after(lasts_ms, move |_| disk.set_fault(None));
             }
-            15..=16 => self.lose_a_disk(lasts_ms),
+            // A lost disk may call for a recovery, which lifts bars.
+            15..=16 if self.mode != super::Mode::Outages => self.lose_a_disk(lasts_ms),
             17 if ids.len() < 6 => {
                 self.mark("a node joined");
                 self.world.add_node();

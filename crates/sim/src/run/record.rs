@@ -106,7 +106,7 @@ impl Run {
         self.world.filter(move |who, frame| {
             let mut wire = wire.borrow_mut();
             wire.signals.watch(who, &frame);
-            wire.bars.watch(&frame);
+            wire.bars.watch(who, &frame);
             match frame {
                 Frame::Up(call) => match &call.request {
                     Request::SignUp(new) => wire

@@ -208,6 +208,41 @@ fn bars_and_their_changes_outlast_a_power_cut_although_no_one_asks_again() {
 }
 
 #[test]
+fn a_member_waits_for_no_message_that_its_bar_has_kept_from_it() {
+    for (is_added_again, is_away) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [ada], [bob, cyd], chat) = club(10);
+        world.say(cyd, "@bob", "hello");
+        if is_away {
+            world.crash(bob);
+        }
+        cut_ledger(&mut world);
+        assert_eq!(world.call(ada, expel(chat, "bob")).err(), Some(BARRED));
+        world.say(cyd, "club", "secret");
+        world.say(cyd, "@bob", "meanwhile");
+        world.say(cyd, "club", "secret");
+        world.set_ledger_up(BUCKET, true);
+        world.run_for(10_000);
+        let mut due = vec!["meanwhile", "later"];
+        if is_added_again {
+            let people = vec![Person::Name("bob".into())];
+            let add = ChatCommand::AddToGroup { chat: chat.into(), people };
+            world.call(ada, Command::Chat(add)).unwrap();
+            world.say(cyd, "club", "welcome back");
+            due.push("welcome back");
+        }
+        world.say(cyd, "@bob", "later");
+        if is_away {
+            world.restart(bob);
+        }
+        world.run_for(5_000);
+        for text in due {
+            assert!(has_read(&mut world, bob, text), "{text}: {is_added_again} {is_away}");
+        }
+        assert!(!has_read(&mut world, bob, "secret") && world.status(bob).current);
+    }
+}
+
+#[test]
 fn an_expulsion_that_has_been_applied_is_not_repeated_against_a_later_seat() {
     let (mut world, [phone, laptop], [bob, _], chat) = club(5);
     cut_ledger(&mut world);

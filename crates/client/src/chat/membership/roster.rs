@@ -434,6 +434,13 @@ impl Roster {
         self.stays().any(|(joined, left)| (joined..=left.min(open_end)).contains(&seq))
     }
 
+    /// Whether `seq` is in a stay that a fact has ended. While that fact waited for the cluster's ledger,
+    /// the store gave this account no entries.
+    pub fn may_have_been_barred(&self, seq: u64) -> bool {
+        let mut stays = self.listing().into_iter().flat_map(|it| &it.stays);
+        stays.any(|&(joined, left)| left != u64::MAX && (joined..left).contains(&seq))
+    }
+
     /// The `seq` of this account's last joining at or before `seq`.
     pub fn joined_by(&self, seq: u64) -> Option<u64> {
         self.stays().map(|stay| stay.0).filter(|&joined| joined <= seq).last()

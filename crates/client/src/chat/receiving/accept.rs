@@ -185,7 +185,8 @@ impl Receiver<'_> {
         roster.joined_by(stored.seq).is_some_and(|joined| {
             (1..joined).contains(&stored.prev_seq)
                 && chain.seq < joined
-                && !roster.could_read(&cx.me().account, stored.prev_seq)
+                && (!roster.could_read(&cx.me().account, stored.prev_seq)
+                    || roster.may_have_been_barred(stored.prev_seq))
                 && log.has_read(joined - 1)
         })
     }

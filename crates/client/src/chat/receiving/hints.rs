@@ -199,7 +199,8 @@ impl Receiver<'_> {
         true
     }
 
-    /// It is void too if another entry has that place, or the store has lost and skipped it.
+    /// It is void too if another entry has that place, or the store has lost and skipped it, or a bar
+    /// has kept it from this account.
     /// Says whether the store has answered.
     pub fn on_hinted_entry(
         &mut self,
@@ -210,7 +211,8 @@ impl Receiver<'_> {
     ) -> bool {
         let Ok(Answer::Page(page)) = answer else { return calls::denial(&answer).is_some() };
         let may_be_skipped = target.seq.max(LEAST_SKIP) < page.head;
-        let is_lost = page.entries.is_empty() && may_be_skipped;
+        let may_be_hidden = self.members.roster.may_have_been_barred(target.seq);
+        let is_lost = page.entries.is_empty() && (may_be_skipped || may_be_hidden);
         let is_another = |it: &Stored| {
             it.seq == target.seq
                 && (it.entry.device != device || target.differs_from(&it.entry.hash()))
