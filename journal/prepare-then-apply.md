@@ -45,6 +45,18 @@ We found three faults by reading the recovery's code against ours. Each would ha
 - An opening dropped such facts if they were only prepared, and nothing made them again.
 - An old group's first fact is saved without waiting, since a message's key comes with it. An opening could drop its record, so the next fact carries it again.
 
+## What long outages showed
+
+Our own tests of bars passed, but each tried one thing. The simulator's mode `outages` plays ordinary stories with the ledger away for most of the time, and showed two faults in its first 300 seeds.
+
+**A power cut lifted every bar.** Each opening dropped what was prepared, and we had counted on the device to ask again. But a bar makes no key stale, so the thief then read all that was sent during the outage, and it needs only
+to be online before its owner. We weighed keeping the bars alone, which nothing would have ended, and judging the commands again, which would have meant storing them. Neither is needed. A start that is no recovery stops if
+the ledger has any record that the shard had not fixed, so what is prepared still follows, and is kept. To the ledger it is a new change under a new claim. A recovery still drops it, since its disks may be from any time.
+
+**A member that was put out waited for ever.** By the group's facts it had been a member until they were applied, so its devices took the messages of the bar's time for withheld, and held their senders' later ones in every
+conversation. The store could have listed the fact at an earlier place for that account, but key records are checked against those places. So a device now takes the store's word for such a hole in a stay that has ended.
+The price is that a lying store can hide, unnoticed, a sender's last messages before someone went. A device of 0.5.0 still waits, until it is updated.
+
 ## Copying
 
 A shard copies its earlier rows by adding a page to each record as that is fixed. All earlier records are applied then, so no snapshot is needed: of a row's change and its copy, the later has the later value. An

@@ -120,6 +120,16 @@ fn every_promise_holds_with_an_unreliable_ledger() {
 }
 
 #[test]
+fn bars_hold_while_the_ledger_stays_away() {
+    let reached = [
+        "a barred device was kept from a message",
+        "a barred member was kept from a message",
+        "every node lost power",
+    ];
+    all_pass(Mode::Outages, 40, &reached);
+}
+
+#[test]
 fn a_recovery_with_a_ledger_loses_no_fact_and_waits_for_no_device() {
     let reached = [
         "a bucket was restored",

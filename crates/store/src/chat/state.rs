@@ -263,6 +263,11 @@ impl Cached for Writer {
     }
 }
 
+/// The members of a group that are barred, while the change that puts them out waits for the ledger.
+pub(crate) fn expelled(chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
+    Space::Expelled.of(chat).get(kv).unwrap_or_default()
+}
+
 /// What one account may read of one conversation. It outlasts the account's leaving.
 #[derive(Clone, Default, Serialize)]
 pub(super) struct Access {

@@ -7,12 +7,8 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::ChatId;
 
 use crate::chat::Chats;
-use crate::chat::state::Access;
+use crate::chat::state::{Access, expelled};
 use crate::keys::Space;
-
-pub(crate) fn expelled(chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
-    Space::Expelled.of(chat).get(kv).unwrap_or_default()
-}
 
 impl Chats {
     /// Makes `barred` the group's barred members. One of the others that is still seated reads on as if

@@ -28,7 +28,6 @@ use minicbor::{Decode, Encode};
 
 pub use crate::command::NewFacts;
 pub(super) use amendments::{missed_amendments, note_amendment};
-pub(crate) use expelled::expelled;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
