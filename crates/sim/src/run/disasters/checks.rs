@@ -71,11 +71,10 @@ impl Story {
         self.world.restart(who);
         let (deadline_ms, timeout_ms) = (self.world.now_ms() + RESUME_MS, self.world.timeout_ms);
         self.world.timeout_ms = RESUME_MS;
+        self.catch_up(who)?;
+        self.world.timeout_ms = deadline_ms.saturating_sub(self.world.now_ms());
         let sent = self.send_everywhere(user, who, true)?;
         self.world.timeout_ms = timeout_ms;
-        if self.world.now_ms() > deadline_ms {
-            return Err(format!("P4: d{} took too long to send", who.0));
-        }
         self.check_closed_to_outsiders(&sent)
     }
 
@@ -87,6 +86,7 @@ impl Story {
         self.world.run_for(5_000);
         let mut sent = Vec::new();
         for user in 0..self.users.len() {
+            self.catch_up(self.users[user].first)?;
             sent.extend(self.send_everywhere(user, self.users[user].first, false)?);
         }
         for who in honest {
@@ -125,6 +125,16 @@ impl Story {
         admin.is_some_and(|it| unconfirmed.any(|account| account == self.users[it.1].account))
     }
 
+    fn catch_up(&mut self, who: Who) -> Checked {
+        // A removed device's last messages wait for their chain's end, which only its account can write.
+        match self.world.call(who, Command::Sync) {
+            Ok(_) => {}
+            Err(Error::Held) => self.mark("a device sent while it held messages back"),
+            Err(error) => return Err(format!("P4: d{} can't sync: {error:?}", who.0)),
+        }
+        Ok(())
+    }
+
     /// To each of its groups, and to every user.
     fn send_everywhere(
         &mut self,
@@ -132,12 +142,6 @@ impl Story {
         who: Who,
         is_alone: bool,
     ) -> Checked<Vec<(ChatId, MessageId)>> {
-        // A removed device's last messages wait for their chain's end, which only its account can write.
-        match self.world.call(who, Command::Sync) {
-            Ok(_) => {}
-            Err(Error::Held) => self.mark("a device sent while it held messages back"),
-            Err(error) => return Err(format!("P4: d{} can't sync: {error:?}", who.0)),
-        }
         let mut chats = Vec::from_iter(self.users.iter().map(|it| format!("@{}", it.name)));
         let own = groups::groups(&mut self.world, who).into_iter().filter(|it| !it.left);
         let own = BTreeSet::from_iter(own.map(|it| it.chat));
@@ -156,7 +160,10 @@ impl Story {
                 Ok(Reply::Chat(reply)) => format!("{reply:?}"),
                 other => format!("{other:?}"),
             };
-            if !(is_alone && self.awaits_admin(&chat, user) && why.contains("has not finished")) {
+            if !(is_alone
+                && self.awaits_admin(&chat, user)
+                && why.contains("a removed device changed this group"))
+            {
                 return Err(format!("P4: d{} can't send to {chat}: {why}", who.0));
             }
             self.mark("a removal that was never confirmed stopped a group");
