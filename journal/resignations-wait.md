@@ -44,3 +44,6 @@ A thief with two old devices, or one who goes unnoticed for three days, can stil
 or a junior admin who has changed nothing. The undoing lists that, and another admin can add her again.
 
 The rule judges facts. A group that has none yet, because no one has changed it since 0.3.0, still takes that release's leaving, which only an altered program would send. We found that by reading, and have not closed it.
+
+We overlooked the lab, whose workloads had admins leave, and stalled. Its schedule now has the next member go in an admin's place, so it makes as many changes as before, but no successions.
+Letting the shares vouch for one of several devices, by a rotation that both sign, failed: the journal refuses any fact that the recovery key signs with another.

@@ -85,22 +85,28 @@ impl World<'_> {
         Remove { target, by, seconder, forbidden: chat.map(|chat| self.add_message(target, chat)) }
     }
 
-    /// Schedules the admin's invitation, and returns the user's leaving. The invitation comes first, so that an
-    /// admin who leaves still makes it, and no group is ever empty.
+    /// Has the admin invite someone, and a member leave. It schedules one of the two, and returns the one
+    /// that is the user's. An admin's own leaving would wait for days, so the next member goes in its place.
     fn regroup(&mut self, user: User) -> Option<Operation> {
         let chat = draw::one(&mut self.rng, &self.people[user as usize].groups)?;
         let roster = self.rosters.get_mut(&chat)?;
         let admin = roster[0];
+        let leaver = if user == admin { *roster.get(1)? } else { user };
         let size = self.workload.circles.map_or(self.workload.users, |circles| circles.users);
         let first = user - user % size;
         let is_outside = |nth| !roster.contains(&(first + nth as User));
         let joiner = first + Zipf::new(0.0).pick(&mut self.rng, size as usize, is_outside)? as User;
-        roster.retain(|&member| member != user);
+        roster.retain(|&member| member != leaver);
         roster.push(joiner);
-        self.people[user as usize].groups.retain(|&group| group != chat);
+        self.people[leaver as usize].groups.retain(|&group| group != chat);
         self.people[joiner as usize].groups.push(chat);
         let by = self.handiest(&self.people[admin as usize].devices)[0];
-        self.push(Action::Operate(admin, Box::new(Operation::Invite { chat, by, joiner })));
-        Some(Operation::Leave { chat, by: self.handiest(&self.people[user as usize].devices)[0] })
+        let invite = Operation::Invite { chat, by, joiner };
+        let by = self.handiest(&self.people[leaver as usize].devices)[0];
+        let leave = Operation::Leave { chat, by };
+        let (own, (other, theirs)) =
+            if user == admin { (invite, (leaver, leave)) } else { (leave, (admin, invite)) };
+        self.push(Action::Operate(other, Box::new(theirs)));
+        Some(own)
     }
 }

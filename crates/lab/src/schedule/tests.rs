@@ -128,6 +128,7 @@ fn every_step_is_possible_when_it_falls_due() {
                     rosters[*chat as usize].push(*joiner);
                 }
                 Operation::Leave { chat, .. } => {
+                    assert_ne!(rosters[*chat as usize][0], user, "an admin leaves");
                     rosters[*chat as usize].retain(|&member| member != user);
                 }
                 _ => {}
