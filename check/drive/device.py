@@ -197,7 +197,7 @@ class Device:
         return command
 
     def _finish(self, command: Command, keep: bool = False) -> Ran:
-        # A removal lists what its target has done before it answers. No script here reads that list.
+        # A removal lists what its target has done before it answers. No script reads that list.
         answers = (line for line in command.lines() if line.get("event") != "acts")
         ran = command.finish(list(answers) if keep else [])
         self._running.discard(command)

@@ -71,7 +71,11 @@ class Follower:
         self._record.expect("a growing backup verifies", (ran.returncode, ran.stderr), (0, ""))
         copy = self.folder.with_suffix(".damaged")
         copy.mkdir()
-        for path in [self.folder / "backup.json", *self.folder.glob("log-*"), *self.folder.glob("shard-*")]:
+        for path in [
+            self.folder / "backup.json",
+            *self.folder.glob("log-*"),
+            *self.folder.glob("shard-*"),
+        ]:
             shutil.copy(path, copy)
         self._record.expect(
             "its copy verifies", self._operator.operate("verify", str(copy)).returncode, 0
@@ -82,7 +86,9 @@ class Follower:
         log.write_bytes(content)
         code = self._operator.operate("verify", str(copy)).returncode
         self._record.expect("a damaged backup does not verify", code, 1)
-        self._record.add(search("the backup", [*copy.iterdir(), *self.folder.glob("ledger-*/**/*")]))
+        self._record.add(
+            search("the backup", [*copy.iterdir(), *self.folder.glob("ledger-*/**/*")])
+        )
         shutil.rmtree(copy)
 
     def _readies(self) -> int:

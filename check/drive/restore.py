@@ -76,10 +76,14 @@ class Circle:
         hasty = fresh_text(bob.rng)
         code = bob.live[0].run("send", old, hasty).code
         bob.expect("the first send after a restore is saved or refused", code in (0, 3), True)
-        # No admin has connected, so these bring the lost changes back, and end the quarantine.
+        # These bring the lost changes back, and the quarantine ends once the admin has connected.
         for person in (bob, dan):
             for device in (*person.live, person.live[0]):
                 person.insist(device, "sync")
+        waits = bob.live[0].run("send", old, fresh_text(bob.rng)).code
+        bob.expect("a group in quarantine waits for its admin", waits, 3)
+        for device in (*ann.live, ann.live[0]):
+            ann.insist(device, "sync")
         early = bob.say(old)[0]
         for device in cat.live:
             cat.insist(device, "status")

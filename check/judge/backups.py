@@ -18,11 +18,15 @@ def _stretches(
     story: Story, state: str, keeps_ledger: bool | None = None
 ) -> list[tuple[float, float]]:
     changes = [*story.all(Followed), Followed(inf, "dead")]
-    return [(a.t, b.t) for a, b in pairwise(changes) if a.state == state and keeps_ledger in (None, a.keeps_ledger)]
+    return [
+        (a.t, b.t)
+        for a, b in pairwise(changes)
+        if a.state == state and keeps_ledger in (None, a.keeps_ledger)
+    ]
 
 
 def removals_say_if_backed_up(story: Story) -> Iterator[str]:
-    """Backups: no removal is confirmed while the ledger's follower is dead. All others are in it."""
+    """Backups: no removal is confirmed while the ledger is down, and all others are in it."""
     dead = _stretches(story, "dead", keeps_ledger=True)
     ready = _stretches(story, "ready") + _stretches(story, "dead", keeps_ledger=False)
     calms = [(healed + SETTLED_S, ended) for healed, ended, _ in story.phases("healed")]
