@@ -72,7 +72,8 @@ impl LedgerLinks {
                 if let Ok(status) = operator.status() {
                     let ledger = status.ledger;
                     let is_here = ledger.live().and_then(|it| it.identity()) == Some(identity);
-                    if !(is_here && ledger.state == LedgerState::Down) && !ledger.is_on_its_way() {
+                    let is_awaited = is_here && ledger.state == LedgerState::Down;
+                    if !is_awaited && !ledger.is_on_its_way() {
                         return drop(tell.send(ledger));
                     }
                 }

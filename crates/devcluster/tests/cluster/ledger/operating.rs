@@ -41,9 +41,7 @@ fn follow_too(cluster: &Cluster, dir: &Path) {
     let (operator, dir) =
         (Operator::open(&cluster.dir().join("operator")).unwrap(), dir.to_owned());
     let (tell, events) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        operator.follow(&dir, &mut |event| Ok(tell.send(event).unwrap_or(())))
-    });
+    std::thread::spawn(move || operator.follow(&dir, &mut |event| tell.send(event).or(Ok(()))));
     assert!(events.iter().any(|event| event == BackupEvent::Ready));
 }
 
