@@ -47,7 +47,7 @@ We found three faults by reading the recovery's code against ours. Each would ha
 
 ## What long outages showed
 
-Our own tests of bars passed, but each tried one thing. The simulator's mode `outages` plays ordinary stories with the ledger away for most of the time, and showed two faults in its first 300 seeds.
+Our own tests of bars passed, but each tried one thing. The simulator's mode `outages` plays ordinary stories with the ledger away for most of the time, and showed three faults in its first 400 seeds.
 
 **A power cut lifted every bar.** Each opening dropped what was prepared, and we had counted on the device to ask again. But a bar makes no key stale, so the thief then read all that was sent during the outage, and it needs only
 to be online before its owner. We weighed keeping the bars alone, which nothing would have ended, and judging the commands again, which would have meant storing them. Neither is needed. A start that is no recovery stops if
@@ -56,6 +56,8 @@ the ledger has any record that the shard had not fixed, so what is prepared stil
 **A member that was put out waited for ever.** By the group's facts it had been a member until they were applied, so its devices took the messages of the bar's time for withheld, and held their senders' later ones in every
 conversation. The store could have listed the fact at an earlier place for that account, but key records are checked against those places. So a device now takes the store's word for such a hole in a stay that has ended.
 The price is that a lying store can hide, unnoticed, a sender's last messages before someone went. A device of 0.5.0 still waits, until it is updated.
+
+**A device could spin for ever.** A sync that waited for the turn to repeat a removal began to wait again at its deadline, which ended that wait at once.
 
 ## Copying
 

@@ -35,7 +35,10 @@ fn repeat_unwritten(env: &mut Env<'_>, then: Then) -> Flow {
     }
     let is_free = |env: &Env<'_>| Arc::strong_count(&env.own.finishing) == 1;
     if !is_free(env) {
-        return when_if_soon(is_free, |env| repeat_unwritten(env, then));
+        return when_if_soon(is_free, move |env| match is_free(env) {
+            true => repeat_unwritten(env, then),
+            false => then(env),
+        });
     }
     let (turn, asked) = (env.own.finishing.clone(), unwritten::load(env.cx));
     let repeat = |_: &mut Env<'_>| {

@@ -9,7 +9,7 @@ use lanternpost_wire::{
     Answer, Barred, Body, ChatId, Failure, FromNode, MessageId, Request, Stored,
 };
 
-use super::audit::{Truth, while_member};
+use super::audit::{Truth, key_record, while_member};
 use super::{Checked, Run};
 use crate::{Frame, Who};
 
@@ -87,6 +87,15 @@ impl Bars {
         self.messages.get(id).is_some_and(|it| *it >= promise.messages)
     }
 
+    /// Whether all who had seats before `seq` may have been barred, so that an entry was given to no one.
+    pub fn may_cover_all(&self, log: &BTreeMap<u64, Stored>, seq: u64) -> bool {
+        let record = log.range(..seq).rev().find_map(|(_, it)| key_record(&it.entry));
+        let is_parting = |account| {
+            self.partings.iter().any(|it| (it.0, it.1) == (account, log[&seq].entry.chat))
+        };
+        record.is_some_and(|it| it.roster.iter().all(|seat| is_parting(seat.account)))
+    }
+
     /// The places that a bar may have kept from `account`: from the offer of a change that puts it out
     /// until it is out.
     pub fn excused(&self, account: AccountId, log: &BTreeMap<u64, Stored>) -> BTreeSet<u64> {
@@ -94,6 +103,10 @@ impl Bars {
         let offers = self.partings.iter().filter(|it| (it.0, it.1) == (account, chat));
         offers.flat_map(|(.., head)| until_out(account, log, *head)).map(|it| it.seq).collect()
     }
+}
+
+fn brings_facts(stored: &Stored) -> bool {
+    matches!(&stored.entry.body, Body::Group { heads } if !heads.is_empty())
 }
 
 /// The entries after `head`, if `account` was a member there and is put out later, up to that.
@@ -130,7 +143,10 @@ impl Run {
                     && let Some(log) = truth.logs.get(&chat)
                     && promise.barred.members.contains(&journal.account())
                 {
-                    let entries = until_out(journal.account(), log, head).into_iter();
+                    // It may be added again before any key record shows that it has gone.
+                    let entries = until_out(journal.account(), log, head)
+                        .into_iter()
+                        .take_while(|it| !brings_facts(it));
                     closed[1].extend(entries.map(|it| &it.entry.id).filter(is_later));
                 }
             }

@@ -102,7 +102,10 @@ impl Run {
     pub(super) fn check_answers(&self, truth: &Truth) -> Checked {
         let mut saved = BTreeSet::new();
         for (chat, log) in &truth.logs {
-            if let Some(seq) = first_after_a_gap(log, self.new_eras) {
+            if let Some(seq) = first_after_a_gap(log, self.new_eras)
+                && !(self.mode == super::Mode::Outages
+                    && self.wire.borrow().bars.may_cover_all(log, seq))
+            {
                 return Err(format!("P1: a log has a gap: {chat:?}, before {seq}"));
             }
             let messages =

@@ -3,7 +3,7 @@
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatId, ChatRef, Command, Error, Event, Person, Reply, Warning,
 };
-use lanternpost_sim::{BUCKET, Who, World};
+use lanternpost_sim::{BUCKET, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Outage, Request};
 
@@ -123,6 +123,23 @@ fn a_thief_is_barred_without_the_ledger_and_is_removed_once_that_is_back() {
         world.restart(ada);
         assert_agree(&mut world, &[ada]);
     }
+}
+
+#[test]
+fn a_sync_ends_at_its_deadline_while_a_removal_is_being_repeated() {
+    let (mut world, [ada, stolen], ..) = club(11);
+    cut_ledger(&mut world);
+    let remove = removal(&mut world, stolen);
+    assert_eq!(world.call(ada, remove).err(), Some(BARRED));
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Submit(_)) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.run_for(2_500);
+    world.timeout_ms = 300;
+    let began_ms = world.now_ms();
+    world.call(ada, Command::Sync).ok();
+    assert!(world.now_ms() <= began_ms + 310);
 }
 
 #[test]
