@@ -8,7 +8,7 @@ use lanternpost_wire::{Answer, Failure, Request, Version, limits::MAX_CALLS_IN_F
 
 use crate::{
     Checked, Config, ConnId, Output, Time,
-    gateway::{self, Common, Gateway, Load, Session, WAITING_BYTES},
+    gateway::{self, Common, Event, Gateway, Load, Session, WAITING_BYTES},
     links::Links,
     message::PeerMessage,
     post::{self, Bulletin, Post, Progress, ToCore, ToHub, lock},
@@ -25,6 +25,10 @@ pub struct Core {
     index: usize,
     post: Arc<Post>,
     gateway: Gateway,
+    config: Config,
+    common: Arc<Common>,
+    /// What the gateway has counted.
+    stats: crate::Stats,
     links: Links,
     bulletin: Bulletin,
     now_ms: u64,
@@ -59,7 +63,10 @@ impl Core {
         Self {
             index,
             links: Links::new(config.me),
-            gateway: Gateway::new(config, (index, post.cores.len()), common, cluster),
+            gateway: Gateway::new(&config, (index, post.cores.len()), cluster),
+            config,
+            common,
+            stats: Default::default(),
             post,
             bulletin,
             now_ms: 0,
@@ -83,7 +90,7 @@ impl Core {
 
     /// A device has connected.
     pub fn connected(&mut self, conn: ConnId) {
-        self.gateway(|it, cx| it.connected(cx, conn));
+        self.gateway(|it, cx| it.adopt(cx, conn, Session::default()));
     }
 
     /// Takes over a connection from another core. Its number may be a new one.
@@ -137,7 +144,7 @@ impl Core {
     /// When a turn is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> Option<u64> {
         let held_ms = self.holds_calls().then_some(self.now_ms + DOUBT_POLL_MS);
-        let dues_ms = [self.has_input.then_some(0), held_ms, self.gateway.wake_at_ms()];
+        let dues_ms = [self.has_input.then_some(0), held_ms, self.gateway.router.wake_at_ms()];
         dues_ms.into_iter().flatten().min()
     }
 
@@ -153,11 +160,11 @@ impl Core {
 
     /// Whether a message would be refused for load, so that its signature need not be checked.
     pub fn is_full(&mut self) -> bool {
-        if self.gateway.is_full() {
+        if self.gateway.router.scheduler.is_full() {
             let all = lock(&self.post.bulletin).load;
             self.gateway.set_others_load(all.combine(self.load, usize::wrapping_sub));
         }
-        self.gateway.is_full()
+        self.gateway.router.scheduler.is_full()
     }
 
     pub(crate) fn is_due(&self, now: Time) -> bool {
@@ -168,9 +175,20 @@ impl Core {
         &mut self,
         act: impl FnOnce(&mut Gateway, &mut gateway::Context) -> R,
     ) -> R {
-        let Self { gateway, bulletin, links, outputs, now_ms, .. } = self;
+        let Self { gateway, bulletin, links, outputs, now_ms, config, common, stats, .. } = self;
         let cluster = ClusterView::new(&bulletin.snapshot, &bulletin.moment);
-        act(gateway, &mut gateway::Context { now_ms: *now_ms, cluster, links, outputs })
+        act(
+            gateway,
+            &mut gateway::Context {
+                now_ms: *now_ms,
+                config,
+                common,
+                cluster,
+                links,
+                outputs,
+                stats,
+            },
+        )
     }
 
     /// Returns whether it has posted something that the hub should wake for.
@@ -185,7 +203,7 @@ impl Core {
             self.gateway(Gateway::finish_done);
         }
         self.mail = mail;
-        self.gateway.lose_track();
+        self.gateway.sessions.lose_track();
         while let Some((conn, call)) =
             self.calls.pop_front_if(|_| !self.bulletin.moment.holds_calls)
         {
@@ -201,18 +219,18 @@ impl Core {
         self.bulletin.moment = self.bulletin.moment.run_on(now);
         self.now_ms = self.now_ms.max(self.bulletin.moment.at.steady_ms);
         self.gateway.set_others_load(self.bulletin.load.combine(self.load, usize::wrapping_sub));
-        self.gateway.set_read_index_batches_busy(self.bulletin.are_read_index_batches_busy);
+        self.gateway.read_index_batches.is_busy = self.bulletin.are_read_index_batches_busy;
         self.gateway.set_headroom(self.bulletin.has_headroom);
     }
 
     fn hear(&mut self, mail: ToCore) {
         match mail {
             ToCore::Answer { from, ticket, ended } => {
-                self.gateway.hear_answer(from, ticket, ended, self.now_ms)
+                self.gateway.router.answered(from, ticket, ended, self.now_ms)
             }
             ToCore::Delivery(at, delivery) => self.gateway(|it, cx| it.deliver(cx, at, &delivery)),
             ToCore::Signal(reader, relayed) => {
-                self.gateway(|it, cx| it.relay_signal(cx, reader, relayed))
+                self.gateway(|it, cx| it.handle(cx, Event::Signal(reader, relayed)))
             }
             ToCore::ReadIndexBatch(leaders) => {
                 self.gateway(|it, cx| it.read_index_batch_ended(cx, &leaders))
@@ -223,7 +241,7 @@ impl Core {
                 self.gateway(Gateway::sweep_sessions);
             }
             ToCore::ReportUsage => {
-                let mark = self.gateway(Gateway::report_usage);
+                let mark = self.gateway(|it, cx| it.meter.report_usage(cx, &mut it.router));
                 self.usage_marks.push_back(mark);
             }
             ToCore::Act(act) => self.gateway(act),
@@ -245,13 +263,14 @@ impl Core {
             {
                 self.leaving.insert(conn, (self.post.core_of(&proof.account), vec![call]));
             }
-            _ => self.gateway(|it, cx| it.call(cx, conn, call)),
+            _ => self.gateway(|it, cx| it.admit(cx, conn, call)),
         }
     }
 
     /// Lets those go that are leaving, and are owed nothing more here.
     fn see_off(&mut self) {
-        let is_free = |conn: &ConnId, _: &mut _| self.calls.is_empty() && !self.gateway.owes(*conn);
+        let is_owed = |conn| self.gateway.sessions.get(conn).is_some_and(|it| it.open_calls > 0);
+        let is_free = |conn: &ConnId, _: &mut _| self.calls.is_empty() && !is_owed(*conn);
         for (conn, (to, calls)) in Vec::from_iter(self.leaving.extract_if(.., is_free)) {
             if let Some(session) = self.gateway(|it, cx| it.disconnected(cx, conn)) {
                 self.departures.push_back((conn, Departure { to, session: session.into(), calls }));
@@ -266,17 +285,18 @@ impl Core {
         to_hub.extend(links.take_frames().map(ToHub::Frames));
         to_hub.extend(
             gateway
-                .ask_for_read_index_batch()
+                .read_index_batches
+                .ask()
                 .map(|calls| ToHub::ReadIndexBatch { core: self.index, calls }),
         );
-        while let Some((errand, has_succeeded)) = gateway.next_ended_errand() {
+        while let Some((errand, has_succeeded)) = gateway.plans.next_ended_errand() {
             to_hub.push(ToHub::ErrandEnded(errand, has_succeeded));
         }
 
-        while self.usage_marks.pop_front_if(|mark| gateway.has_reported(*mark)).is_some() {
+        while self.usage_marks.pop_front_if(|mark| gateway.meter.has_reported(*mark)).is_some() {
             progress.usage_reports += 1;
         }
-        progress.stats = gateway.stats();
+        progress.stats = gateway.stats(self.stats);
         *lock(&post.cores[self.index].progress) = *progress;
         let before = std::mem::replace(&mut self.load, gateway.load());
         let growth = self.load.combine(before, usize::wrapping_sub);

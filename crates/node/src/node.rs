@@ -15,7 +15,7 @@ use crate::{
     Channel, Config, Core, Host, Inquiry, Output, Priority, ReadDone, Stats, Time,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
     detour::{Arrival, Detours},
-    gateway::{self, Gateway, Heard, Relay},
+    gateway::{self, Heard, Relay},
     links::{self, Links},
     message::{DetourPacket, PeerMessage},
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
@@ -265,7 +265,7 @@ impl Node {
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
     pub fn step_aside(&mut self) {
-        self.cores.tell_all(Gateway::step_aside);
+        self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::Stopping));
         self.host.step_aside();
     }
 
@@ -314,12 +314,13 @@ impl Node {
         inquiry: Inquiry,
         reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
     ) {
-        self.cores.tell_first(|it, cx| it.inquire(cx, inquiry, reply));
+        self.cores
+            .tell_first(|it, cx| it.handle(cx, gateway::Event::Inquiry(inquiry, Box::new(reply))));
     }
 
     /// Sets the limits of an account that has none of its own.
     pub fn set_account_limits(&mut self, defaults: AccountLimits) {
-        self.cores.tell_all(move |it, _| it.set_account_limits(defaults));
+        self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::AccountLimits(defaults)));
     }
 
     /// Starts reporting all that accounts have used here. Returns a mark for [`Node::has_reported`].
@@ -494,7 +495,7 @@ impl Node {
     fn follow_era(&mut self) {
         if let Some(word) = self.shards(ShardSet::follow_era) {
             self.time.running.begin_generation(word);
-            self.cores.tell_all(Gateway::begin_era);
+            self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::EraBegan));
         }
     }
 
@@ -525,7 +526,7 @@ impl Node {
             self.is_snapshot_stale = true;
             self.cores.tell_all(move |it, cx| {
                 cx.links.down(peer);
-                it.link_down(peer, cx.now_ms)
+                it.handle(cx, gateway::Event::LinkDown(peer))
             });
             self.shards.link_down(peer);
         }
@@ -555,7 +556,7 @@ impl Node {
     fn advance_relay(&mut self) {
         let now_ms = self.now_ms();
         if let Some(nodes) = self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster)) {
-            self.cores.tell_all(move |it, cx| it.avoid(cx, nodes));
+            self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Avoid(nodes)));
         }
         while let Some((waiters, leaders)) = self
             .relay(|it, cluster, links| it.read_index_batches.next_ended(now_ms, cluster, links))
@@ -567,7 +568,8 @@ impl Node {
                     }
                     gateway::BatchWaiter::Leases(began) => {
                         let leases = self.relay.leases_after(began, &leaders);
-                        self.cores.tell_all(move |it, _| it.take_leases(leases));
+                        self.cores
+                            .tell_all(move |it, cx| it.handle(cx, gateway::Event::Leases(leases)));
                     }
                 }
             }
@@ -616,7 +618,7 @@ impl Node {
 
     fn start_errands(&mut self) {
         for errand in self.shards(ShardSet::take_errands) {
-            self.cores.tell_first(|it, cx| it.run_errand(cx, errand));
+            self.cores.tell_first(|it, cx| it.handle(cx, gateway::Event::Errand(errand)));
         }
     }
 
@@ -651,7 +653,7 @@ impl Node {
                     Heard::Delivery(index, it) => {
                         self.cores.deliver(&self.post, (shard, index), it)
                     }
-                    Heard::Gap => self.cores.tell_all(|it, _| it.hear_gap()),
+                    Heard::Gap => self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::Gap)),
                     Heard::Nothing => {}
                 }
             }
@@ -660,7 +662,9 @@ impl Node {
             PeerMessage::RunningTime(count) => self.time.running.hear(count),
             PeerMessage::Wakeup(word) => {
                 if let WakeupMessage::Watch(shard, is_on) = word {
-                    self.cores.tell_all(move |it, _| it.watch_devices(shard, from, is_on));
+                    self.cores.tell_all(move |it, cx| {
+                        it.handle(cx, gateway::Event::WatchDevices(shard, from, is_on))
+                    });
                 }
                 self.shards(|it, cx| it.hear_wakeup(cx, from, word));
             }
@@ -710,7 +714,9 @@ impl Node {
             }
             Event::Leader { shard, leader } => {
                 self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
-                self.cores.tell_all(move |it, cx| it.leader_changed(cx, shard, leader));
+                self.cores.tell_all(move |it, cx| {
+                    it.handle(cx, gateway::Event::LeaderChanged(shard, leader))
+                });
                 if let Some(leader) = leader {
                     self.time.running.note_leader(leader == self.links.me);
                 }
@@ -720,12 +726,14 @@ impl Node {
             }
             Event::Peer { node, liveness } => {
                 self.relay.fitness.is_due = true;
-                self.cores.tell_all(move |it, cx| it.liveness_changed(node, liveness, cx.now_ms));
+                self.cores.tell_all(move |it, cx| {
+                    it.handle(cx, gateway::Event::LivenessChanged(node, liveness))
+                });
             }
             Event::Verdict => self.relay.fitness.is_due = true,
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
-                self.cores.tell_all(Gateway::update_addresses);
+                self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::MapChanged));
                 // A node that waited for its first map has been telling devices to avoid it.
                 self.relay.fitness.is_due = true;
                 self.outputs.push_back(Output::MapChanged);

@@ -8,7 +8,7 @@ use lanternpost_crypto::PublicKey;
 use lanternpost_identity::AccountId;
 
 use super::gate::{Change, OWN_SLACK_MS};
-use crate::gateway::{rate::Bucket, sessions::Session};
+use crate::gateway::rate::Bucket;
 
 /// Replaying this many facts takes as long as checking one signature.
 const FACTS_PER_SIGNATURE: u64 = 300;
@@ -37,27 +37,21 @@ type Share = Option<(PublicKey, bool)>;
 pub(crate) struct Allowances(BTreeMap<(AccountId, Share), Bucket>);
 
 impl Allowances {
-    /// Whether `session` may make `change` now. If so, it is paid for.
+    /// Whether a session may make `change` now. If so, it is paid for, by `guest` if it has no `payer`.
     pub fn spend(
         &mut self,
-        session: &mut Session,
+        payer: Option<Payer>,
+        guest: &mut Bucket,
         change: Change,
         now_ms: u64,
         per_s: u32,
     ) -> bool {
-        let own_per_s = per_s.div_ceil(OWN_SHARE);
-        // Anyone can name an account, so only a key that the store has vouched for spends its rate.
-        let Some(user) = session.user.as_ref().filter(|user| user.is_holder()) else {
-            return session.guest_changes.charge(
-                now_ms,
-                change.signatures,
-                own_per_s,
-                OWN_SLACK_MS,
-            );
-        };
-        let payer =
-            Payer { account: user.account, key: user.key, facts: user.facts, is_absent: false };
-        self.charge(payer, change, now_ms, per_s)
+        match payer {
+            Some(payer) => self.charge(payer, change, now_ms, per_s),
+            None => {
+                guest.charge(now_ms, change.signatures, per_s.div_ceil(OWN_SHARE), OWN_SLACK_MS)
+            }
+        }
     }
 
     /// As [`spend`](Self::spend), for a holder that has signed in, or has signed a fact that is new.

@@ -10,7 +10,7 @@ use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::gateway::{
-    Context, Gateway,
+    Context,
     plan::{self, Plan, Planned, Step},
 };
 
@@ -41,15 +41,13 @@ pub enum Inquiry {
     FilesCopied(ShardId, Copier),
 }
 
-impl Gateway {
-    /// Starts on an operator's inquiry. `reply` is dropped uncalled if the node knows no cluster.
-    pub fn inquire(
-        &mut self,
-        cx: &mut Context,
-        inquiry: Inquiry,
-        reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
-    ) {
-        let step = match inquiry {
+/// Takes the result of an [`Inquiry`].
+pub(crate) type Reply = Box<dyn FnOnce(Result<Outcome, Failure>) + Send>;
+
+impl Inquiry {
+    /// A plan that passes its result to `reply`. There is none if the node knows no cluster.
+    pub(super) fn plan(self, cx: &Context, reply: Reply) -> Option<Planned> {
+        let step = match self {
             Inquiry::Find(claim) => Step::current(Query::Find(claim)),
             Inquiry::List(shard, after) => Step::current(Query::Quotas { shard, after }),
             Inquiry::FileLog(shard, after) => Step::current(Query::FileLog { shard, after }),
@@ -67,38 +65,28 @@ impl Gateway {
                 Step::Do(Command::Restrict { account, restriction, seen })
             }
             Inquiry::Close(all) => {
-                let Some(shards) = cx.cluster.map().map(|map| map.placement.len() as u16) else {
-                    return;
-                };
+                let shards = cx.cluster.map()?.placement.len() as u16;
                 let commands = Closure::commands(&all, shards, cx.cluster.era());
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
-                return self.run_unowned(cx, finally(close(commands, shards), Box::new(reply)));
+                return Some(finally(close(commands, shards), Box::new(reply)));
             }
             Inquiry::LastFacts(account) => {
-                let Some(shards) = cx.cluster.map().map(|map| map.placement.len() as u16) else {
-                    return;
-                };
+                let shards = cx.cluster.map()?.placement.len() as u16;
                 let ask = |shard| Step::current(Query::LastFacts { shard, account });
-                return self.run_unowned(
-                    cx,
-                    plan::each((0..shards).map(ask).collect(), |results| {
-                        reply(results.into_iter().collect::<Result<_, _>>().map(join_facts));
-                        Ok(Plan::Answer(Answer::Done))
-                    }),
-                );
+                return Some(plan::each((0..shards).map(ask).collect(), |results| {
+                    reply(results.into_iter().collect::<Result<_, _>>().map(join_facts));
+                    Ok(Plan::Answer(Answer::Done))
+                }));
             }
             Inquiry::Revoke(id) => {
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
-                return self.run_unowned(cx, finally(plan::revoke(id), Box::new(reply)));
+                return Some(finally(plan::revoke(id), Box::new(reply)));
             }
         };
-        self.run_unowned(
-            cx,
-            step.with_result(|result| {
-                reply(result);
-                Ok(Plan::Answer(Answer::Done))
-            }),
-        );
+        Some(step.with_result(|result| {
+            reply(result);
+            Ok(Plan::Answer(Answer::Done))
+        }))
     }
 }
 

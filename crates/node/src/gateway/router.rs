@@ -11,7 +11,10 @@ use lanternpost_store::{Outcome, Query};
 use lanternpost_wire::{Failure, NodeId, Outage};
 
 use crate::{
-    gateway::admission::{Class, Permit, Scheduler, Yield},
+    gateway::{
+        Context,
+        admission::{Class, Permit, Scheduler, Yield},
+    },
     links::Links,
     message::{Barrier, Ended, Haste, PeerMessage, Work},
     outage::unavailable,
@@ -109,16 +112,9 @@ impl<W> Router<W> {
         (!self.held.is_empty()).then_some(self.retry_at_ms)
     }
 
-    pub fn start(
-        &mut self,
-        task: Task,
-        waiter: W,
-        now_ms: u64,
-        cluster: ClusterView,
-        links: &mut Links,
-    ) {
-        self.scheduler.join(task.class(), now_ms, (task, waiter));
-        self.begin_due(now_ms, cluster, links);
+    pub fn route(&mut self, cx: &mut Context, task: Task, waiter: impl Into<W>) {
+        self.scheduler.join(task.class(), cx.now_ms, (task, waiter.into()));
+        self.begin_due(cx.now_ms, cx.cluster, cx.links);
     }
 
     /// Returns whether anything began.

@@ -8,7 +8,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{Caller, Placed};
 use lanternpost_wire::NodeId;
 
-use super::{Context, Gateway};
+use super::{Context, sessions::Sessions};
 use crate::{ConnId, message::PeerMessage, wakeup::WakeupMessage};
 
 /// A new leader is told of the last messages again, so it must hear who has had them and left.
@@ -35,18 +35,22 @@ impl Watchers {
             cx.links.send(*node, PeerMessage::Wakeup(word(shard)));
         }
     }
-}
 
-impl Gateway {
-    pub(crate) fn watch_devices(&mut self, shard: ShardId, node: NodeId, is_on: bool) {
-        for set in [&mut self.watchers.all, &mut self.watchers.new] {
+    pub fn watch_devices(&mut self, shard: ShardId, node: NodeId, is_on: bool) {
+        for set in [&mut self.all, &mut self.new] {
             _ = if is_on { set.insert((shard, node)) } else { set.remove(&(shard, node)) };
         }
     }
 
     /// A connection must leave the foreground before it loses its user.
-    pub(crate) fn set_foreground(&mut self, cx: &mut Context, conn: ConnId, is_on: bool) {
-        let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
+    pub fn set_foreground(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        conn: ConnId,
+        is_on: bool,
+    ) {
+        let Some(session) = sessions.get_mut(conn) else { return };
         let Some(user) = session.user.as_mut().filter(|it| it.is_foreground != is_on) else {
             return;
         };
@@ -55,22 +59,22 @@ impl Gateway {
         let alive_ms = session.received.until_ms();
         let silent_ms = cx.now_ms.saturating_sub(alive_ms);
         if is_on {
-            self.watchers.tell(cx, who, |shard| WakeupMessage::Connected(shard, vec![who.device]));
-        } else if !self.sessions.of(&who.account).any(|(_, it)| it.key == key && it.is_foreground) {
-            self.watchers.tell(cx, who, |_| WakeupMessage::Left(who, silent_ms));
-            self.watchers.left.push_back((who, cx.now_ms, alive_ms));
+            self.tell(cx, who, |shard| WakeupMessage::Connected(shard, vec![who.device]));
+        } else if !sessions.of(&who.account).any(|(_, it)| it.key == key && it.is_foreground) {
+            self.tell(cx, who, |_| WakeupMessage::Left(who, silent_ms));
+            self.left.push_back((who, cx.now_ms, alive_ms));
         }
     }
 
-    pub(crate) fn tell_new_watchers(&mut self, cx: &mut Context) {
-        let left = &mut self.watchers.left;
+    pub fn tell_new_watchers(&mut self, cx: &mut Context, sessions: &Sessions) {
+        let left = &mut self.left;
         left.drain(..left.partition_point(|(_, at_ms, _)| at_ms + LEFT_KEPT_MS < cx.now_ms));
-        let (Ok(shards), false) = (cx.cluster.shards(), self.watchers.new.is_empty()) else {
+        let (Ok(shards), false) = (cx.cluster.shards(), self.new.is_empty()) else {
             return;
         };
-        let new = &std::mem::take(&mut self.watchers.new) & &self.watchers.all;
+        let new = &std::mem::take(&mut self.new) & &self.all;
         let mut devices = BTreeMap::from_iter(new.iter().map(|it| (it.0, Vec::new())));
-        let users = self.sessions.by_conn.values().filter_map(|it| it.user.as_ref());
+        let users = sessions.all().filter_map(|it| it.user.as_ref());
         for user in users.filter(|it| it.is_foreground) {
             if let Some(list) = devices.get_mut(&user.account.shard(shards)) {
                 list.push(DeviceId(user.key.0));
@@ -78,7 +82,7 @@ impl Gateway {
         }
         devices.values_mut().for_each(|list| list.sort_unstable());
         // These go first, since some have connected again.
-        for &(who, _, alive_ms) in &self.watchers.left {
+        for &(who, _, alive_ms) in &self.left {
             let (shard, silent_ms) =
                 (who.account.shard(shards), cx.now_ms.saturating_sub(alive_ms));
             for (_, node) in new.range((shard, 0)..=(shard, NodeId::MAX)) {

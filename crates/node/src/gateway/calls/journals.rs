@@ -12,9 +12,9 @@ use lanternpost_wire::EncodedFacts;
 
 use super::{Caller, Waiter};
 use crate::gateway::{
-    Context, Gateway,
+    Context,
     plan::{Step, StepResult},
-    router::Freshness,
+    router::{Freshness, Router},
 };
 
 const KEEP_MS: u64 = 500;
@@ -42,50 +42,45 @@ impl Journals {
             self.kept_facts -= self.kept.remove(&account).map_or(0, |page| page.facts.len());
         }
     }
-}
 
-impl Gateway {
-    /// Answers with the first page of another account's facts.
-    pub(super) fn share_journal(
+    /// The first page of another account's facts, if it is kept. Otherwise `caller` waits for a fetch.
+    pub(super) fn get(
         &mut self,
         cx: &mut Context,
+        router: &mut Router<Waiter>,
         caller: Caller,
         account: AccountId,
         shards: u16,
-    ) {
-        self.journals.trim(cx.now_ms);
-        if let Some(page) = self.journals.kept.get(&account).cloned() {
-            return self.answer_with_facts(cx, caller, &page, false);
+    ) -> Option<EncodedFacts> {
+        self.trim(cx.now_ms);
+        if let Some(page) = self.kept.get(&account) {
+            return Some(page.clone());
         }
-        if let Some(waiting) = self.journals.waiting.get_mut(&account) {
-            return waiting.push(caller);
+        let waiting = self.waiting.entry(account).or_default();
+        waiting.push(caller);
+        if waiting.len() == 1 {
+            let step = Step::Ask(Query::Facts { account, after: 0, own: false }, Freshness::Any);
+            router.route(cx, step.task(shards), Waiter::Journal(account));
         }
-        self.journals.waiting.insert(account, vec![caller]);
-        let step = Step::Ask(Query::Facts { account, after: 0, own: false }, Freshness::Any);
-        self.route(cx, step.task(shards), Waiter::Journal(account));
+        None
     }
 
-    pub(super) fn journal_fetched(
+    /// Returns those who have waited for the fetch, beginning with the one that caused it.
+    pub(super) fn fetched(
         &mut self,
-        cx: &mut Context,
+        now_ms: u64,
         account: AccountId,
-        result: StepResult,
-        current: bool,
-    ) {
-        let callers = self.journals.waiting.remove(&account).unwrap_or_default();
-        if let Ok(Outcome::Facts(page)) = &result
+        result: &StepResult,
+    ) -> Vec<Caller> {
+        if let Ok(Outcome::Facts(page)) = result
             && !page.facts.is_empty()
             && page.facts.iter().map(|(_, fact)| fact.len()).sum::<usize>() <= MAX_KEPT_PAGE_BYTES
         {
-            let journals = &mut self.journals;
-            journals.kept.insert(account, page.clone());
-            journals.ages.push_back((cx.now_ms, account));
-            journals.kept_facts += page.facts.len();
-            journals.trim(cx.now_ms);
+            self.kept.insert(account, page.clone());
+            self.ages.push_back((now_ms, account));
+            self.kept_facts += page.facts.len();
+            self.trim(now_ms);
         }
-        // The others may have asked after the barrier.
-        for (nth, &caller) in callers.iter().enumerate() {
-            self.call_done(cx, caller, result.clone(), current && nth == 0);
-        }
+        self.waiting.remove(&account).unwrap_or_default()
     }
 }

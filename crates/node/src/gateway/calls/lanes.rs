@@ -14,11 +14,10 @@ use lanternpost_wire::limits::{
 };
 use lanternpost_wire::{Outage, Read, Request};
 
-use super::{Caller, Waiter};
+use super::{Caller, Verdict};
 use crate::{
     ConnId,
-    gateway::{Checked, Context, Gateway, sessions::User},
-    outage::unavailable,
+    gateway::{Checked, Context, sessions::User},
 };
 
 /// A call that has been in line for this long is refused. A device gives its link up after 30 s.
@@ -222,7 +221,7 @@ pub(crate) struct Lanes {
     totals: BTreeMap<(AccountId, Kind), Total>,
     /// Those in which a call has ended.
     freed: BTreeSet<LaneId>,
-    pub pieces: usize,
+    pieces: usize,
 }
 
 impl Lanes {
@@ -266,7 +265,21 @@ impl Lanes {
         }
     }
 
-    fn next(&mut self) -> Option<(u64, ConnId, Checked)> {
+    /// How many pieces of files the running calls hold.
+    pub fn pieces(&self) -> usize {
+        self.pieces
+    }
+
+    /// A call that there is now room for, with why it is refused if it has waited for too long.
+    pub(super) fn next(&mut self, now_ms: u64) -> Option<(ConnId, Checked, Option<Outage>)> {
+        let (since_ms, conn, call) = self.take_first()?;
+        // Pages move at the pace of the whole node, and a device that hears so pauses all its reads.
+        let is_read = matches!(call.request, Ok(Request::Read(_)));
+        let why = if is_read { Outage::Overloaded } else { Outage::RateLimited };
+        Some((conn, call, (now_ms >= since_ms + LONGEST_WAIT_MS).then_some(why)))
+    }
+
+    fn take_first(&mut self) -> Option<(u64, ConnId, Checked)> {
         while let Some(id @ (_, kind)) = self.freed.pop_first() {
             let Some((lane, total)) = self.get(id) else { continue };
             if lane.has_room(kind, total)
@@ -287,51 +300,37 @@ impl Lanes {
         }
         None
     }
-}
 
-impl Gateway {
-    /// Starts a call that its session is ready for, or puts it in line.
-    pub(super) fn start_in_turn(&mut self, cx: &mut Context, conn: ConnId, call: Checked) {
+    /// Lets a call start that its session is ready for, or puts it in line.
+    pub(super) fn enter(
+        &mut self,
+        cx: &Context,
+        (conn, user): (ConnId, Option<&User>),
+        pieces_elsewhere: usize,
+        call: Checked,
+    ) -> Verdict {
         let caller = Caller::of(conn, &call);
-        let asked = call.request.as_ref().ok().zip(self.sessions.user(conn));
+        let asked = call.request.as_ref().ok().zip(user);
         let cost = asked.and_then(|(request, user)| Some((Cost::of(request, user)?, user.account)));
-        let Some((cost, account)) = cost else { return self.start(cx, caller, call) };
-        let pieces = self.lanes.pieces + self.router.scheduler.others.pieces;
-        let (kind, (lane, total)) = (cost.lane.1, self.lanes.open(cost.lane, account));
+        let Some((cost, account)) = cost else { return Verdict::Start(caller, call) };
+        let pieces = self.pieces + pieces_elsewhere;
+        let (kind, (lane, total)) = (cost.lane.1, self.open(cost.lane, account));
         let has_room = lane.has_room(kind, total);
-        if kind == Kind::Piece && (!has_room || pieces >= self.config.limits.open_pieces) {
-            self.lanes.freed.insert(cost.lane);
-            self.answer(cx, caller, Err(unavailable(Outage::Overloaded)));
+        if kind == Kind::Piece && (!has_room || pieces >= cx.config.limits.open_pieces) {
+            self.freed.insert(cost.lane);
+            Verdict::Refuse(caller, Outage::Overloaded)
         } else if has_room {
             lane.running += usize::from(cost.size);
             total.answer_bytes += cost.answer_bytes as usize;
-            self.lanes.pieces += usize::from(kind == Kind::Piece);
-            self.start(cx, Caller { cost: Some(cost), ..caller }, call);
+            self.pieces += usize::from(kind == Kind::Piece);
+            Verdict::Start(Caller { cost: Some(cost), ..caller }, call)
         } else if lane.line_bytes < KEY_LINE_BYTES || total.line_bytes < ACCOUNT_BYTES {
             lane.line_bytes += call.bytes as usize;
             total.line_bytes += call.bytes as usize;
             lane.line.push_back((cx.now_ms, conn, call));
+            Verdict::Wait
         } else {
-            self.answer(cx, caller, Err(unavailable(Outage::RateLimited)));
+            Verdict::Refuse(caller, Outage::RateLimited)
         }
-    }
-
-    /// Offers a call that there is now room for, if there is one. Its session may have changed.
-    pub(super) fn give_turn(&mut self, cx: &mut Context) -> bool {
-        while let Some((_, waiter)) = self.router.scheduler.next_abandoned() {
-            if let Waiter::Call(Caller { cost: Some(cost), .. }) = waiter {
-                self.lanes.end(cost);
-            }
-        }
-        let Some((since_ms, conn, call)) = self.lanes.next() else { return false };
-        if cx.now_ms < since_ms + LONGEST_WAIT_MS {
-            self.offer(cx, conn, call);
-        } else {
-            // Pages move at the pace of the whole node, and a device that hears so pauses all its reads.
-            let is_read = matches!(call.request, Ok(Request::Read(_)));
-            let why = if is_read { Outage::Overloaded } else { Outage::RateLimited };
-            self.answer(cx, Caller::of(conn, &call), Err(unavailable(why)));
-        }
-        true
     }
 }

@@ -14,12 +14,13 @@ use lanternpost_store::{AccountLimits, Command, Outcome, Placed, Quota, Usage};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Limit, Outage, Request, Role};
 
 use super::{Caller, Waiter};
-use crate::gateway::sessions::Known;
+use crate::gateway::sessions::{Known, Sessions};
 use crate::{
     ConnId,
     gateway::{
-        Checked, Context, Gateway,
+        Checked, Context,
         plan::{Step, StepResult, group},
+        router::Router,
     },
 };
 
@@ -141,19 +142,24 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
     }
 }
 
-impl Gateway {
+impl Meter {
     /// Sets the limits of an account that has none of its own.
-    pub fn set_account_limits(&mut self, defaults: AccountLimits) {
-        self.meter.defaults = defaults;
+    pub fn set_defaults(&mut self, defaults: AccountLimits) {
+        self.defaults = defaults;
     }
 
     /// Whether `call` must wait for the answer to a report, because the next one is already due.
-    pub(super) fn outruns_reports(&self, conn: ConnId, call: &Checked) -> bool {
+    pub(super) fn outruns_reports(
+        &self,
+        sessions: &Sessions,
+        conn: ConnId,
+        call: &Checked,
+    ) -> bool {
         let outruns = || {
-            let user = self.sessions.by_conn.get(&conn)?.user.as_ref()?;
-            let tab = self.meter.tabs.get(&user.account)?;
+            let user = sessions.get(conn)?.user.as_ref()?;
+            let tab = self.tabs.get(&user.account)?;
             let is_awaited = tab.open_reports > 0 && !tab.is_cut_off;
-            if !is_awaited || !self.is_report_due(&user.account) {
+            if !is_awaited || !self.is_report_due(sessions, &user.account) {
                 return None;
             }
             let (class, usage) = classify(call.request.as_ref().ok()?, user.role?, call.bytes);
@@ -163,18 +169,20 @@ impl Gateway {
     }
 
     /// Refuses a call of `bytes` that is past a limit. Otherwise it gives `caller` its bill.
-    pub(super) fn meter(
+    pub(super) fn admit(
         &mut self,
         cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<Waiter>,
         caller: &mut Caller,
         request: &Request,
         bytes: u64,
     ) -> Result<(), Failure> {
-        let user = self.sessions.user(caller.conn).filter(|user| user.is_holder());
+        let user = sessions.user(caller.conn).filter(|user| user.is_holder());
         let Some((account, role)) = user.and_then(|user| Some((user.account, user.role?))) else {
             return Ok(());
         };
-        let Some(known) = self.known_quota(&account) else { return Ok(()) };
+        let Some(known) = sessions.known_quota(&account) else { return Ok(()) };
         let (class, usage) = classify(request, role, bytes);
         let obstacle = match class {
             Class::Vital => None,
@@ -183,33 +191,24 @@ impl Gateway {
             Class::Limited => self.obstacle(cx, &account, known.quota, usage),
         };
         if let Some(limit) = obstacle {
-            return Err(self.refusal(cx, caller, limit, known));
+            return Err(self.refusal(cx, sessions, router, caller, limit, known));
         }
         if !usage.is_empty() {
             let usage = Usage { removal_index: known.quota.removal_index, ..usage };
-            self.meter.tabs.entry(account).or_default().pending.add(usage);
+            self.tabs.entry(account).or_default().pending.add(usage);
             caller.bill = Some(Bill { account, usage });
         }
         Ok(())
     }
 
     /// The limit that the account has reached, if it has reached its total or its rate of bytes.
-    pub(super) fn byte_limit(&self, cx: &Context, account: &AccountId) -> Option<Limit> {
-        self.obstacle(cx, account, self.known_quota(account)?.quota, Usage::default())
-    }
-
-    pub(crate) fn is_suspended(&self, account: &AccountId) -> bool {
-        self.known_quota(account).is_some_and(|known| known.quota.is_suspended)
-    }
-
-    /// A removal has made room, so the copy here must not decide a refusal.
-    pub(crate) fn doubt_quota(&mut self, account: &AccountId) {
-        let known = self.sessions.by_account.get_mut(account).and_then(|it| it.quota.as_mut());
-        known.into_iter().for_each(|known| known.fresh_at_ms = None);
-    }
-
-    fn known_quota(&self, account: &AccountId) -> Option<Known> {
-        self.sessions.by_account.get(account)?.quota
+    pub(super) fn byte_limit(
+        &self,
+        cx: &Context,
+        sessions: &Sessions,
+        account: &AccountId,
+    ) -> Option<Limit> {
+        self.obstacle(cx, account, sessions.known_quota(account)?.quota, Usage::default())
     }
 
     fn obstacle(
@@ -219,24 +218,26 @@ impl Gateway {
         quota: Quota,
         wanted: Usage,
     ) -> Option<Limit> {
-        let pending = self.meter.tabs.get(account).map(|tab| tab.pending).unwrap_or_default();
-        quota.obstacle((wanted, pending), &self.meter.defaults, cx.cluster.unix_ms())
+        let pending = self.tabs.get(account).map(|tab| tab.pending).unwrap_or_default();
+        quota.obstacle((wanted, pending), &self.defaults, cx.cluster.unix_ms())
     }
 
     fn refusal(
         &mut self,
         cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<Waiter>,
         caller: &Caller,
         limit: Limit,
         known: Known,
     ) -> Failure {
-        self.stats.limited += 1;
+        cx.stats.limited += 1;
         let is_fresh = known.fresh_at_ms.is_some_and(|at_ms| cx.now_ms < at_ms + FRESH_MS);
         let retry_ms = match limit.retry_ms() {
             Some(retry_ms) if retry_ms <= LONGEST_WAIT_MS => retry_ms,
             _ if is_fresh => return Denial::Limit(limit).into(),
             _ => {
-                self.check_role(cx, caller.conn);
+                sessions.check_role(cx, router, caller.conn);
                 REFRESH_MS
             }
         };
@@ -247,16 +248,18 @@ impl Gateway {
     pub(super) fn settle_bill(
         &mut self,
         cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<Waiter>,
         bill: Bill,
         result: &Result<Answer, Failure>,
     ) {
         let Bill { account, usage } = bill;
         let (Ok(shards), now_ms) = (cx.cluster.shards(), cx.cluster.unix_ms()) else { return };
-        let tab = self.meter.tabs.entry(account).or_default();
+        let tab = self.tabs.entry(account).or_default();
         tab.pending.bytes -= usage.bytes;
         tab.pending.chats -= usage.chats;
         if !std::mem::replace(&mut tab.is_listed, true) {
-            self.meter.listed.entry(account.shard(shards)).or_default().push(account);
+            self.listed.entry(account.shard(shards)).or_default().push(account);
         }
         if !result.as_ref().is_err_and(Failure::is_uncertain)
             && matches!(result, Ok(Answer::Stale(_)) | Err(_))
@@ -264,59 +267,71 @@ impl Gateway {
             return;
         }
         tab.unreported.add(usage);
-        let local = self.sessions.by_account.get_mut(&account);
+        let local = sessions.local_mut(&account);
         if let Some(Known { quota, .. }) = local.and_then(|local| local.quota.as_mut()) {
-            quota.charge(usage, &self.meter.defaults, now_ms);
+            quota.charge(usage, &self.defaults, now_ms);
         }
-        self.report_if_due(cx, account.shard(shards), account);
+        self.report_if_due(cx, sessions, router, account.shard(shards), account);
     }
 
     /// Takes an account's quota from its shard, unless the copy here is newer.
-    pub(crate) fn learn_quota(&mut self, cx: &Context, account: &AccountId, mut quota: Quota) {
-        let Some(local) = self.sessions.by_account.get_mut(account) else { return };
+    pub(crate) fn learn_quota(
+        &mut self,
+        cx: &Context,
+        sessions: &mut Sessions,
+        account: &AccountId,
+        mut quota: Quota,
+    ) {
+        let Some(local) = sessions.local_mut(account) else { return };
         let before = local.quota.map(|known| known.quota);
         match before {
             Some(before) if before.index > quota.index => return,
             Some(before) if before.index == quota.index => quota = before,
             _ => {
-                if let Some(tab) = self.meter.tabs.get(account) {
-                    quota.charge(tab.unreported, &self.meter.defaults, cx.cluster.unix_ms());
+                if let Some(tab) = self.tabs.get(account) {
+                    quota.charge(tab.unreported, &self.defaults, cx.cluster.unix_ms());
                 }
             }
         }
         local.quota = Some(Known { quota, fresh_at_ms: Some(cx.now_ms) });
         if before.is_some_and(|before| before.is_suspended != quota.is_suspended) {
-            self.resyncs.extend(&local.conns);
+            sessions.conns_of(account).into_iter().for_each(|conn| sessions.resync(conn));
         }
     }
 
     /// Gives the next shard its turn, if that is due.
-    pub(crate) fn sweep_meter(&mut self, cx: &mut Context) {
-        let (last, at_ms) = self.meter.last_turn;
+    pub(crate) fn sweep(&mut self, cx: &mut Context, router: &mut Router<Waiter>) {
+        let (last, at_ms) = self.last_turn;
         let Ok(shards) = cx.cluster.shards() else { return };
         if cx.now_ms >= at_ms + TURN_MS {
             let shard = (last + 1) % shards;
-            self.meter.last_turn = (shard, cx.now_ms);
-            self.report_listed(cx, shard, |tab| tab.open_reports == 0);
+            self.last_turn = (shard, cx.now_ms);
+            self.report_listed(cx, router, shard, |tab| tab.open_reports == 0);
         }
     }
 
     /// Starts reporting all that accounts have used here. Returns a mark for [`Self::has_reported`].
-    pub fn report_usage(&mut self, cx: &mut Context) -> u64 {
-        let shards: Vec<_> = self.meter.listed.keys().copied().collect();
-        shards.into_iter().for_each(|shard| self.report_listed(cx, shard, |_| true));
-        self.meter.last_report
+    pub fn report_usage(&mut self, cx: &mut Context, router: &mut Router<Waiter>) -> u64 {
+        let shards: Vec<_> = self.listed.keys().copied().collect();
+        shards.into_iter().for_each(|shard| self.report_listed(cx, router, shard, |_| true));
+        self.last_report
     }
 
     /// Whether every report up to `mark` has been answered or given up. Later ones don't count.
     pub fn has_reported(&self, mark: u64) -> bool {
-        self.meter.open_reports.first().is_none_or(|first| *first > mark)
+        self.open_reports.first().is_none_or(|first| *first > mark)
     }
 
     /// Reports the tabs that are `picked`, and forgets those that have been idle.
-    fn report_listed(&mut self, cx: &mut Context, shard: ShardId, picked: fn(&Tab) -> bool) {
-        let Some(mut accounts) = self.meter.listed.remove(&shard) else { return };
-        let tabs = &mut self.meter.tabs;
+    fn report_listed(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router<Waiter>,
+        shard: ShardId,
+        picked: fn(&Tab) -> bool,
+    ) {
+        let Some(mut accounts) = self.listed.remove(&shard) else { return };
+        let tabs = &mut self.tabs;
         accounts.retain(|account| {
             let is_busy = |tab: &Tab| {
                 tab.open_reports > 0 || !tab.unreported.is_empty() || !tab.pending.is_empty()
@@ -325,29 +340,43 @@ impl Gateway {
         });
         let due = accounts.iter().filter(|account| tabs.get(account).is_some_and(picked));
         let due: Vec<_> = due.copied().collect();
-        due.chunks(REPORT_ACCOUNTS).for_each(|some| self.report(cx, shard, some));
-        self.meter.listed.extend((!accounts.is_empty()).then_some((shard, accounts)));
+        due.chunks(REPORT_ACCOUNTS).for_each(|some| self.report(cx, router, shard, some));
+        self.listed.extend((!accounts.is_empty()).then_some((shard, accounts)));
     }
 
     /// Whether the account has used too much here to wait for its shard's turn.
-    fn is_report_due(&self, account: &AccountId) -> bool {
-        let Some(Tab { unreported, .. }) = self.meter.tabs.get(account) else { return false };
-        let defaults = self.meter.defaults;
-        let limits = self.known_quota(account).map_or(defaults, |it| it.quota.limits(&defaults));
+    fn is_report_due(&self, sessions: &Sessions, account: &AccountId) -> bool {
+        let Some(Tab { unreported, .. }) = self.tabs.get(account) else { return false };
+        let defaults = self.defaults;
+        let limits =
+            sessions.known_quota(account).map_or(defaults, |it| it.quota.limits(&defaults));
         let bytes = UNREPORTED_BYTES.min(limits.burst_bytes.min(limits.total_bytes) / 16);
         unreported.bytes > bytes || unreported.chats > UNREPORTED_CHATS.min(limits.burst_chats / 16)
     }
 
-    fn report_if_due(&mut self, cx: &mut Context, shard: ShardId, account: AccountId) {
-        let is_free = self.meter.tabs.get(&account).is_some_and(|tab| tab.open_reports == 0);
-        if is_free && self.is_report_due(&account) {
-            self.report(cx, shard, &[account]);
+    fn report_if_due(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        router: &mut Router<Waiter>,
+        shard: ShardId,
+        account: AccountId,
+    ) {
+        let is_free = self.tabs.get(&account).is_some_and(|tab| tab.open_reports == 0);
+        if is_free && self.is_report_due(sessions, &account) {
+            self.report(cx, router, shard, &[account]);
         }
     }
 
-    fn report(&mut self, cx: &mut Context, shard: ShardId, accounts: &[AccountId]) {
+    fn report(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router<Waiter>,
+        shard: ShardId,
+        accounts: &[AccountId],
+    ) {
         let take = |account: &AccountId| {
-            let tab = self.meter.tabs.get_mut(account)?;
+            let tab = self.tabs.get_mut(account)?;
             (!tab.unreported.is_empty()).then(|| {
                 tab.open_reports += 1;
                 (*account, std::mem::take(&mut tab.unreported))
@@ -355,46 +384,52 @@ impl Gateway {
         };
         let usage: Vec<_> = accounts.iter().filter_map(take).collect();
         if !usage.is_empty() {
-            self.meter.last_report += 1;
-            let number = self.meter.last_report;
-            self.meter.open_reports.insert(number);
-            self.send_report(cx, Report { number, shard, usage, is_repeated: false });
+            self.last_report += 1;
+            let number = self.last_report;
+            self.open_reports.insert(number);
+            self.send_report(cx, router, Report { number, shard, usage, is_repeated: false });
         }
     }
 
-    fn send_report(&mut self, cx: &mut Context, report: Report) {
+    fn send_report(&mut self, cx: &mut Context, router: &mut Router<Waiter>, report: Report) {
         let shards = cx.cluster.shards().expect("calls have been served, so there is a map");
-        let (defaults, at_ms) = (self.meter.defaults, cx.cluster.unix_ms());
+        let (defaults, at_ms) = (self.defaults, cx.cluster.unix_ms());
         let (shard, usage) = (report.shard, report.usage.clone());
         let charge = Command::Charge { shard, usage, defaults, at_ms };
-        self.route(cx, Step::Do(charge).task(shards), Waiter::Report(report));
+        router.route(cx, Step::Do(charge).task(shards), Waiter::Report(report));
     }
 
-    pub(super) fn reported(&mut self, cx: &mut Context, mut report: Report, result: StepResult) {
+    /// Returns the accounts whose calls need wait for it no longer.
+    pub(super) fn reported(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<Waiter>,
+        mut report: Report,
+        result: StepResult,
+    ) -> Vec<AccountId> {
         // What may have been counted is not counted again: too little harms no one's chats.
         if !matches!(result, Err(Failure::Unavailable { .. })) {
             report.usage.iter_mut().for_each(|(_, usage)| *usage = Usage::default());
         }
         // One failure may be a failover. Only a second shows the shard to be out of reach.
         if result.is_err() && !report.is_repeated {
-            return self.send_report(cx, Report { is_repeated: true, ..report });
+            self.send_report(cx, router, Report { is_repeated: true, ..report });
+            return Vec::new();
         }
-        self.meter.open_reports.remove(&report.number);
+        self.open_reports.remove(&report.number);
         for (account, usage) in &report.usage {
-            let Some(tab) = self.meter.tabs.get_mut(account) else { continue };
+            let Some(tab) = self.tabs.get_mut(account) else { continue };
             tab.open_reports -= 1;
             tab.is_cut_off = result.is_err();
             tab.unreported.add(*usage);
         }
         if let Ok(Outcome::Quotas(quotas)) = result {
             for (account, quota) in quotas {
-                self.learn_quota(cx, &account, quota);
-                self.report_if_due(cx, report.shard, account);
+                self.learn_quota(cx, sessions, &account, quota);
+                self.report_if_due(cx, sessions, router, report.shard, account);
             }
         }
-        for (account, _) in report.usage {
-            let conns = Vec::from_iter(self.sessions.of(&account).map(|(conn, _)| conn));
-            conns.into_iter().for_each(|conn| self.resume(cx, conn));
-        }
+        report.usage.into_iter().map(|(account, _)| account).collect()
     }
 }

@@ -1,27 +1,21 @@
-//! Learns from an account's shard what a session's key may do, and keeps that true.
+//! Learns from an account's shard what a session's key may do, and lets its calls go on.
 
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
-use lanternpost_replica::Liveness;
+use lanternpost_identity::{DeviceId, EpochId};
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
 
-use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, Whose, kind};
+use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, kind};
 use crate::{
-    ConnId, Output,
+    ConnId,
     gateway::{
         Checked, Context, Gateway,
-        addresses::Addresses,
+        notices::Addresses,
         plan::{Step, StepResult, unexpected},
         router::Freshness,
-        sessions::{Trust, User},
+        sessions::{SignInStage, Trust, User, Whose},
     },
     outage::unavailable,
 };
-
-/// How many epochs a session remembers being a member at.
-const EPOCHS_KEPT: usize = 4;
-/// How many doubted roles are asked for on one sweep, so that the questions are spread out.
-const CHECKS_PER_SWEEP: usize = 500;
 
 fn session(result: StepResult) -> Result<store::Session, Failure> {
     match result? {
@@ -33,34 +27,13 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
         let SignIn { account, key, nodes_version, background, .. } = proof;
-        let user = User {
-            account,
-            key,
-            signing_in: true,
-            role: None,
-            voucher: 0,
-            facts: 0,
-            trust: Trust::Asking,
-            quarantine: None,
-            owes_check_in: false,
-            is_overtaken: false,
-            has_missed: false,
-            epochs: Vec::new(),
-            checking_epoch: false,
-            expects_pushes: false,
-            is_in_line: false,
-            is_foreground: false,
-            watched_chats: Vec::new(),
-            leased_shard: None,
-            home: None,
-        };
-        self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
-        self.advise(cx, caller.conn);
-        self.withheld.forget(caller.conn);
-        self.set_foreground(cx, caller.conn, false);
+        let user = User::new(account, key);
+        let Self { sessions, watchers, .. } = self;
+        self.notices.end_standby(cx, sessions, caller.conn);
+        watchers.set_foreground(cx, sessions, caller.conn, false);
         // Presence goes first, so that a removal after the answer is pushed here.
-        self.sessions.set_user(caller.conn, Some(user), cx.links);
-        self.set_foreground(cx, caller.conn, background != Some(true));
+        sessions.set_user(caller.conn, Some(user), cx.links);
+        watchers.set_foreground(cx, sessions, caller.conn, background != Some(true));
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
@@ -68,7 +41,7 @@ impl Gateway {
             let question = AfterReadIndexBatch::Question(Box::new((query, waiter)));
             self.read_index_batches.join(question);
         } else {
-            self.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
+            self.router.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
         }
     }
 
@@ -81,27 +54,41 @@ impl Gateway {
         current: bool,
     ) {
         let conn = caller.conn;
-        match session(result)
-            .and_then(|session| self.welcome(cx, conn, &session, nodes_version, current))
-        {
+        let is_overtaken =
+            self.sessions.user(conn).is_some_and(|user| user.sign_in == SignInStage::Overtaken);
+        let welcome = session(result)
+            .and_then(|session| self.welcome(cx, conn, &session, nodes_version, current));
+        let is_welcome = welcome.is_ok();
+        match welcome {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
-                self.tell_if_overtaken(cx, conn);
-                self.close_surplus(cx, conn);
-                self.charge_waiting_guest(cx, conn);
-                self.resume_as_checked(cx, conn, current);
+                if let Some(user) =
+                    self.sessions.user(conn).filter(|it| is_overtaken && it.is_holder())
+                {
+                    cx.notify(conn, Notice::Account { facts: user.facts });
+                }
+                let surplus = self.sessions.surplus(conn, cx.config.limits.connections_per_key);
+                self.close(cx, surplus, Some(unavailable(Outage::TooManyConnections)));
             }
             Err(failure) => {
-                self.set_foreground(cx, conn, false);
+                self.watchers.set_foreground(cx, &mut self.sessions, conn, false);
                 self.sessions.set_user(conn, None, cx.links);
                 self.answer(cx, caller, Err(failure.clone()));
                 if !matches!(failure, Failure::Denied(_)) {
                     self.fail_waiting(cx, conn, &failure, |call| kind(call) != Kind::Session);
                 }
-                self.charge_waiting_guest(cx, conn);
-                self.resume(cx, conn);
             }
+        }
+        let session = self.sessions.get_mut(conn);
+        let refused = session.map(|it| it.charge_waiting_guest(cx.now_ms, cx.config.limits));
+        for call in refused.into_iter().flatten() {
+            self.answer(cx, Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
+        }
+        if is_welcome {
+            self.resume_as_checked(cx, conn, current);
+        } else {
+            self.resume(cx, conn);
         }
     }
 
@@ -116,7 +103,7 @@ impl Gateway {
         let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
         // A removal that was pushed meanwhile is newer than any answer.
         let role = *user.role.get_or_insert(session.role);
-        (user.signing_in, user.voucher) = (false, session.index);
+        (user.sign_in, user.voucher) = (SignInStage::Answered, session.index);
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
         user.quarantine = session.attendance.as_ref().and_then(|it| it.quarantine);
@@ -127,15 +114,15 @@ impl Gateway {
             self.run_plan(cx, Owner::Nobody, Step::Do(store::Command::Connected(who)).last());
         }
         self.sessions.announce(&account, cx.links);
-        self.learn_quota(cx, &account, *session.quota);
+        self.meter.learn_quota(cx, &mut self.sessions, &account, *session.quota);
 
         let map = cx.cluster.map().ok_or(unavailable(Outage::NoMajority))?;
-        let Addresses { version, nodes, .. } = &self.addresses;
+        let Addresses { version, nodes, .. } = self.notices.addresses();
         Ok(Welcome {
             active: cx.cluster.active_version(),
             role,
             current,
-            node: self.config.me,
+            node: cx.config.me,
             home: cx.cluster.leader(account.shard(map.placement.len() as u16)),
             era: cx.cluster.era(),
             nodes_version: *version,
@@ -157,101 +144,15 @@ impl Gateway {
         })
     }
 
-    /// A quarantine may have ended, since time alone can end it.
-    pub(crate) fn check_quarantine(&mut self, cx: &mut Context, conn: ConnId) {
-        if self.sessions.user(conn).is_some_and(|user| user.quarantine.is_some()) {
-            self.check_role(cx, conn);
-        }
-    }
-
-    fn tell_if_overtaken(&mut self, cx: &mut Context, conn: ConnId) {
-        if let Some(&mut User { facts, .. }) =
-            self.sessions.user(conn).filter(|user| user.is_overtaken && user.is_holder())
-        {
-            self.notify(cx, conn, Notice::Account { facts });
-        }
-    }
-
-    /// Closes the oldest connections of this one's key. Refusing the newest instead would let dead
-    /// connections lock a device out.
-    fn close_surplus(&mut self, cx: &mut Context, conn: ConnId) {
-        let Some(&mut User { account, key, .. }) = self.sessions.user(conn) else { return };
-        let same_key: Vec<_> = self
-            .sessions
-            .of(&account)
-            .filter(|(_, user)| user.key == key)
-            .map(|(conn, _)| conn)
-            .collect();
-        let surplus = same_key.len().saturating_sub(self.config.limits.connections_per_key);
-        for old in same_key.into_iter().filter(|&old| old != conn).take(surplus) {
-            self.notify(cx, old, Notice::Closing(unavailable(Outage::TooManyConnections)));
-            cx.outputs.push_back(Output::Close(old));
-            self.disconnected(cx, old);
-        }
-    }
-
-    /// Ends the connections of an account that has been closed. Its devices hear why when they sign in.
-    pub(crate) fn shut_out(&mut self, cx: &mut Context, account: &AccountId) {
-        for conn in Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn)) {
-            self.notify(cx, conn, Notice::Closing(Denial::Closed.into()));
-            cx.outputs.push_back(Output::Close(conn));
-            self.disconnected(cx, conn);
-        }
-    }
-
-    /// Lets the waiting calls go on the answer just had, which lasts only if it was current, and
-    /// nothing has been missed since it was asked for.
+    /// Lets the waiting calls go on the answer just had, even if it does not last.
     fn resume_as_checked(&mut self, cx: &mut Context, conn: ConnId, current: bool) {
-        let Some(user) = self.sessions.user(conn) else { return };
-        user.trust = Trust::Watched;
-        let has_missed = std::mem::take(&mut user.has_missed);
-        if has_missed {
-            self.resyncs.insert(conn);
-        }
-        let lasts = current && !has_missed;
-        if lasts {
-            self.release_withheld(cx, conn);
-        }
+        let Some(lasts) = self.sessions.trust(cx, conn, current) else { return };
         self.resume(cx, conn);
         if let Some(user) =
             self.sessions.user(conn).filter(|user| !lasts && user.trust == Trust::Watched)
         {
             user.trust = Trust::Lapsed;
-            self.doubted.insert(conn);
-        }
-    }
-
-    /// Asks again for the roles that no current answer has vouched for, once their shards have
-    /// leaders. A removed device that makes no calls would otherwise keep its pushes.
-    pub(crate) fn check_doubted(&mut self, cx: &mut Context) {
-        let Ok(shards) = cx.cluster.shards() else { return };
-        let (cluster, sessions) = (cx.cluster, &mut self.sessions);
-        let is_due = |conn: &ConnId| {
-            sessions.user(*conn).is_none_or(|user| {
-                let leader = cluster.leader(user.account.shard(shards));
-                leader
-                    .is_some_and(|it| it == self.config.me || cluster.liveness(it) == Liveness::Up)
-            })
-        };
-        let due: Vec<_> = self.doubted.extract_if(.., is_due).take(CHECKS_PER_SWEEP).collect();
-        for conn in due {
-            if self.sessions.user(conn).is_some_and(|user| user.trust == Trust::Lapsed) {
-                self.check_role(cx, conn);
-            } else {
-                self.check_quarantine(cx, conn);
-            }
-        }
-    }
-
-    pub(crate) fn check_role(&mut self, cx: &mut Context, conn: ConnId) {
-        let Ok(shards) = cx.cluster.shards() else { return };
-        let Some(user) = self.sessions.user(conn) else { return };
-        if user.role != Some(Role::Out)
-            && std::mem::replace(&mut user.trust, Trust::Asking) != Trust::Asking
-        {
-            let (account, key) = (user.account, user.key);
-            let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
-            self.route(cx, step.task(shards), Waiter::Role { conn, whose: (account, key) });
+            self.sessions.ask_later(conn);
         }
     }
 
@@ -266,7 +167,7 @@ impl Gateway {
         let Some(user) = self
             .sessions
             .user(conn)
-            .filter(|user| (user.account, user.key) == whose && !user.signing_in)
+            .filter(|user| (user.account, user.key) == whose && !user.is_signing_in())
         else {
             return;
         };
@@ -279,46 +180,33 @@ impl Gateway {
                 let owes = session.attendance.as_ref().is_some_and(|it| it.owes_account);
                 let is_called = !std::mem::replace(&mut user.owes_check_in, owes) && owes;
                 if session.role == Role::Out {
-                    self.put_out(cx, conn);
+                    self.sessions.put_out(cx, conn);
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
-                    self.change_bar(cx, conn, by);
+                    self.sessions.change_bar(cx, conn, by);
                 } else if was != quarantine
                     || is_called
-                    || session.removing && self.common.follower().has_jumped()
+                    || session.removing && cx.common.follower().has_jumped()
                 {
                     // Only a sign-in tells a device of those, or of a removal that has been opened again.
-                    self.notify(cx, conn, Notice::Role);
+                    cx.notify(conn, Notice::Role);
                 } else if !current || session.proposals > 0 {
                     // Their own notices may be among those that were missed, and a replica that
                     // may be behind can't say that there are none.
-                    self.notify(cx, conn, Notice::Account { facts: session.facts });
+                    cx.notify(conn, Notice::Account { facts: session.facts });
                 }
-                self.learn_quota(cx, &whose.0, *session.quota);
+                self.meter.learn_quota(cx, &mut self.sessions, &whose.0, *session.quota);
                 self.resume_as_checked(cx, conn, current);
             }
             Err(Failure::Denied(Denial::Closed)) => self.shut_out(cx, &whose.0),
             Err(failure) => {
                 user.trust = Trust::Lapsed;
                 if !matches!(failure, Failure::Denied(_)) {
-                    self.doubted.insert(conn);
+                    self.sessions.ask_later(conn);
                 }
                 self.fail_waiting(cx, conn, &failure, |call| kind(call) == Kind::Other);
                 self.resume(cx, conn);
             }
-        }
-    }
-
-    pub(super) fn check_epoch(&mut self, cx: &mut Context, conn: ConnId, epoch: EpochId) {
-        let Ok(shards) = cx.cluster.shards() else { return };
-        let Some(user) = self.sessions.user(conn) else { return };
-        if !std::mem::replace(&mut user.checking_epoch, true) {
-            let (account, key) = (user.account, user.key);
-            let step = Step::Ask(
-                Query::MemberAt { account, device: DeviceId(key.0), epoch },
-                Freshness::Any,
-            );
-            self.route(cx, step.task(shards), Waiter::Epoch { conn, whose: (account, key), epoch });
         }
     }
 
@@ -334,18 +222,10 @@ impl Gateway {
         else {
             return;
         };
-        user.checking_epoch = false;
-        match result {
-            Ok(_) => {
-                if user.epochs.len() == EPOCHS_KEPT {
-                    user.epochs.remove(0);
-                }
-                user.epochs.push(epoch);
-            }
-            Err(failure) => {
-                let names_it = |call: &Checked| matches!(&call.request, Ok(Request::Append(append) | Request::ChangeGroup { append, .. }) if append.entry.epoch == epoch);
-                self.fail_waiting(cx, conn, &failure, names_it);
-            }
+        user.end_epoch_check(result.is_ok().then_some(epoch));
+        if let Err(failure) = result {
+            let names_it = |call: &Checked| matches!(&call.request, Ok(Request::Append(append) | Request::ChangeGroup { append, .. }) if append.entry.epoch == epoch);
+            self.fail_waiting(cx, conn, &failure, names_it);
         }
         self.resume(cx, conn);
     }

@@ -9,11 +9,13 @@ use lanternpost_wire::{
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::gateway::admission::Reader;
+use crate::gateway::delivery::{take_signals, watch_signals};
 use crate::gateway::gate::Change;
 use crate::gateway::plan::{self, Adder, Plan, Planned, Step};
-use crate::gateway::router::{Freshness, Task};
+use crate::gateway::router::{Freshness, Router, Task};
+use crate::gateway::sessions::Sessions;
 use crate::gateway::{Checked, Context, Gateway};
-use crate::message::{Barrier, Work};
+use crate::message::{Barrier, Haste, Work};
 use crate::outage::unavailable;
 
 enum Start {
@@ -37,7 +39,14 @@ impl Gateway {
     pub(super) fn start(&mut self, cx: &mut Context, mut caller: Caller, call: Checked) {
         let started = cx.cluster.shards().and_then(|shards| {
             let request = call.request?;
-            self.meter(cx, &mut caller, &request, call.bytes)?;
+            self.meter.admit(
+                cx,
+                &mut self.sessions,
+                &mut self.router,
+                &mut caller,
+                &request,
+                call.bytes,
+            )?;
             let task = match request {
                 Request::SignIn(proof) => {
                     self.sign_in(cx, caller, proof, shards);
@@ -47,7 +56,8 @@ impl Gateway {
                     Start::Step(step) => step.task(shards),
                     Start::Task(task) => task,
                     Start::Page(account, read) => {
-                        return self.queue_page(cx, caller, account, read, shards);
+                        let Self { sessions, router, .. } = self;
+                        return queue_page(cx, sessions, router, caller, account, read, shards);
                     }
                     Start::Journal(account) => {
                         self.share_journal(cx, caller, account, shards);
@@ -59,7 +69,7 @@ impl Gateway {
                     }
                 },
             };
-            self.route(cx, task, Waiter::Call(caller));
+            self.router.route(cx, task, Waiter::Call(caller));
             Ok(())
         });
         if let Err(failure) = started {
@@ -67,33 +77,17 @@ impl Gateway {
         }
     }
 
-    fn queue_page(
+    /// Answers with the first page of another account's facts.
+    pub(super) fn share_journal(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         caller: Caller,
         account: AccountId,
-        read: Read,
         shards: u16,
-    ) -> Result<(), Failure> {
-        let reader = Reader { conn: caller.conn, is_short: read.is_short() };
-        let asker = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?.asker();
-        let query = Query::Read { account, asker, read };
-        let task = Task {
-            shard: query.shard(shards),
-            work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
-            // Nothing fetches the history checkpoints that a replica which is behind would leave out.
-            freshness: match read.filter {
-                lanternpost_wire::Filter::HistoryCheckpoints => Freshness::Current,
-                _ => Freshness::Any,
-            },
-        };
-        let work = (task, Waiter::Call(caller));
-        let has_joined = self.router.scheduler.join_read(reader, cx.now_ms, work);
-        has_joined.then_some(()).ok_or(unavailable(Outage::Overloaded))
-    }
-
-    pub(super) fn route(&mut self, cx: &mut Context, task: Task, waiter: Waiter) {
-        self.router.start(task, waiter, cx.now_ms, cx.cluster, cx.links);
+    ) {
+        if let Some(page) = self.journals.get(cx, &mut self.router, caller, account, shards) {
+            self.answer_with_facts(cx, caller, &page, false);
+        }
     }
 
     fn work_for(
@@ -105,10 +99,16 @@ impl Gateway {
         shards: u16,
     ) -> Result<Start, Failure> {
         if let Some(change) = Change::of(&request)
-            && let Some(session) = self.sessions.by_conn.get_mut(&caller.conn)
+            && let Some(session) = self.sessions.get_mut(caller.conn)
         {
-            let per_s = self.config.limits.account_signatures_per_s;
-            if !self.common.allowances().spend(session, change, cx.now_ms, per_s) {
+            let per_s = cx.config.limits.account_signatures_per_s;
+            if !cx.common.allowances().spend(
+                session.payer(),
+                &mut session.guest_changes,
+                change,
+                cx.now_ms,
+                per_s,
+            ) {
                 return Err(unavailable(Outage::RateLimited));
             }
         }
@@ -116,12 +116,12 @@ impl Gateway {
         Ok(match request {
             Request::Ping => done,
             Request::Foreground(is_on) => {
-                self.set_foreground(cx, caller.conn, is_on);
+                self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, is_on);
                 done
             }
             Request::Unknown(request) => {
                 let answer = lanternpost_wire::next::answer(&request).ok_or(Denial::Unsupported)?;
-                match (self.member(caller), answer) {
+                match (member(&mut self.sessions, caller), answer) {
                     (Some(store::Caller { account, .. }), Answer::Turn(number)) => {
                         Start::Step(Step::Do(Command::Echo { account, number }))
                     }
@@ -130,7 +130,7 @@ impl Gateway {
             }
             Request::SignUp(sign_up) => Start::Plan(plan::sign_up(
                 *sign_up,
-                &self.config,
+                &cx.config,
                 cx.cluster.era(),
                 cx.cluster.date()?,
             )),
@@ -146,25 +146,19 @@ impl Gateway {
             Request::GiveUpLink(withdrawal) => {
                 Start::Step(Step::Do(Command::GiveUpLink(withdrawal)))
             }
-            Request::GetOffer(id) => {
-                Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
-            }
+            Request::GetOffer(id) => Start::Plan(plan::get_offer(
+                id,
+                member(&mut self.sessions, caller).map(|it| it.account),
+            )),
             Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
                 Start::Plan(plan::submit_as_guest(facts, cx.cluster.times()?))
             }
             Request::GiveBack(lost) => {
-                let member = self.member(caller);
-                Start::Plan(plan::give_back(*lost, member, cx.cluster.times()?, &self.config))
+                let member = member(&mut self.sessions, caller);
+                Start::Plan(plan::give_back(*lost, member, cx.cluster.times()?, cx.config))
             }
             request => return self.signed_in_work(cx, caller, request, hash, shards),
         })
-    }
-
-    /// The caller, if it is a member of its account and not barred.
-    fn member(&mut self, caller: Caller) -> Option<store::Caller> {
-        let user = self.sessions.user(caller.conn)?;
-        let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
-        (user.role == Some(Role::Member)).then_some(who)
     }
 
     fn signed_in_work(
@@ -200,7 +194,7 @@ impl Gateway {
                 return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
             }
             Request::GiveBackTogether(all) if holder => {
-                return Ok(Start::Plan(plan::give_back_together(all, times?, &self.config)));
+                return Ok(Start::Plan(plan::give_back_together(all, times?, cx.config)));
             }
             Request::Resubmit(facts) if holder => {
                 let origin = Origin::Claimed(who.device);
@@ -210,7 +204,7 @@ impl Gateway {
             Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
             Request::Cast(cast) => return Ok(Start::Plan(plan::cast(who, cast, times?))),
             Request::ReturnBallots(ballots) => {
-                let key = &self.config.receipt_key;
+                let key = &cx.config.receipt_key;
                 return Ok(Start::Plan(plan::return_ballots(who, ballots, times?, key)));
             }
             Request::CancelAttempts { chat, .. } if user.role == Some(Role::Out) => {
@@ -270,11 +264,11 @@ impl Gateway {
                 let adder = Adder { account, chat: append.entry.chat, at_ms };
                 let added = plan::group::added(&facts)?;
                 let resigns = added.is_empty() && plan::group::resigns(&facts, &account);
-                let is_waived = !self.config.holds_resignations
+                let is_waived = !cx.config.holds_resignations
                     && cx.cluster.active_version() >= store::RESIGNATIONS_VERSION;
                 let resigner = is_waived
                     .then_some(store::Resigner { say: store::Say::Final, times: <_>::default() });
-                let limit = self.byte_limit(cx, &account);
+                let limit = self.meter.byte_limit(cx, &self.sessions, &account);
                 let new = NewFacts { facts, era: cx.cluster.era(), limit, resigner };
                 let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
                 return Ok(Start::Plan(match resigns {
@@ -286,7 +280,7 @@ impl Gateway {
             | Request::PutPiece { chat, .. }
             | Request::GetPiece { chat, .. } => {
                 let (shard, limit_bytes) =
-                    (chat.shard(shards), self.config.limits.account_file_bytes);
+                    (chat.shard(shards), cx.config.limits.account_file_bytes);
                 let call = plan::files::FileCall {
                     account,
                     asker,
@@ -294,23 +288,23 @@ impl Gateway {
                     shard,
                     at_ms,
                     limit_bytes,
-                    is_backed_up: self.config.are_files_backed_up,
+                    is_backed_up: cx.config.are_files_backed_up,
                 };
                 return Ok(Start::Plan(call.plan(request)));
             }
             Request::GroupFacts { chat, after } => {
                 let query = Query::GroupFacts { account, asker, chat, after };
-                return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));
+                return Ok(Start::Plan(plan::group::list(query, cx.config.receipt_key.clone())));
             }
             Request::ReturnFacts { chat, facts, cuts } => {
                 let (shard, era) = (chat.shard(shards), cx.cluster.era());
                 let call = plan::group::Return { chat, shard, era, at_ms, cuts };
-                return Ok(Start::Plan(call.plan(facts, &self.config)));
+                return Ok(Start::Plan(call.plan(facts, cx.config)));
             }
             Request::CancelAttempts { chat, attempt } => {
                 let cancel_attempts =
                     Step::Do(Command::CancelAttempts { chat, caller: who, voucher, attempt });
-                match self.byte_limit(cx, &account) {
+                match self.meter.byte_limit(cx, &self.sessions, &account) {
                     Some(limit) => {
                         return Ok(Start::Plan(plan::cancel_if_joined(
                             chat,
@@ -327,22 +321,27 @@ impl Gateway {
                 return Ok(Start::Plan(plan::set_stance(who, taken)));
             }
             Request::PushKey => {
-                let key = Answer::PushKey(self.config.wakeups.key.clone());
+                let key = Answer::PushKey(cx.config.wakeups.key.clone());
                 return Ok(Start::Plan(Ok(Plan::Answer(key))));
             }
             Request::Subscribe(new) => {
-                let services = &self.config.wakeups.services;
+                let services = &cx.config.wakeups.services;
                 return Ok(Start::Plan(plan::wakeups::subscribe(who, new, services)));
             }
             Request::SetMuted { chats, turn } => {
                 Step::Do(Command::Wakeups(who, store::WakeupChange::Mute(chats, turn)))
             }
             Request::Signals(all) => {
-                let answer = self.take_signals(cx, (account, asker), all);
+                let has_time = self.router.scheduler.has_time_to_spare();
+                let haste =
+                    if self.read_index_batches.is_busy { Haste::Lazy } else { Haste::Urgent };
+                let answer =
+                    take_signals(cx, &mut self.sessions, has_time, haste, (account, asker), all);
                 return Ok(Start::Plan(answer.map(Plan::Answer)));
             }
             Request::WatchSignals(chat) => {
-                return self.watch_signals(caller, chat, shards).map(Start::Task);
+                let has_time = self.router.scheduler.has_time_to_spare();
+                return watch_signals(user, has_time, caller.id, chat, shards).map(Start::Task);
             }
             Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
             Request::Acquaintances { after } => {
@@ -358,7 +357,7 @@ impl Gateway {
                 consent: Consent::Accept,
             }),
             Request::Open(chat) => {
-                self.note_open(cx, caller.conn, chat, shards);
+                self.pushes.leasing.note_open(cx, &mut self.sessions, caller.conn, chat, shards);
                 Step::current(Query::Open { chat, caller: who, asker })
             }
             Request::Proof { chat, device, after_n, until } => {
@@ -392,4 +391,37 @@ impl Gateway {
             }
         }))
     }
+}
+
+fn queue_page(
+    cx: &Context,
+    sessions: &mut Sessions,
+    router: &mut Router<Waiter>,
+    caller: Caller,
+    account: AccountId,
+    read: Read,
+    shards: u16,
+) -> Result<(), Failure> {
+    let reader = Reader { conn: caller.conn, is_short: read.is_short() };
+    let asker = sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?.asker();
+    let query = Query::Read { account, asker, read };
+    let task = Task {
+        shard: query.shard(shards),
+        work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
+        // Nothing fetches the history checkpoints that a replica which is behind would leave out.
+        freshness: match read.filter {
+            lanternpost_wire::Filter::HistoryCheckpoints => Freshness::Current,
+            _ => Freshness::Any,
+        },
+    };
+    let work = (task, Waiter::Call(caller));
+    let has_joined = router.scheduler.join_read(reader, cx.now_ms, work);
+    has_joined.then_some(()).ok_or(unavailable(Outage::Overloaded))
+}
+
+/// The caller, if it is a member of its account and not barred.
+fn member(sessions: &mut Sessions, caller: Caller) -> Option<store::Caller> {
+    let user = sessions.user(caller.conn)?;
+    let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
+    (user.role == Some(Role::Member)).then_some(who)
 }

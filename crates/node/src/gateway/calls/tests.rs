@@ -8,11 +8,11 @@ use lanternpost_wire::{Body, ChatId, Entry, Saved};
 
 use super::*;
 use crate::{
-    Config, Core, Host, Node, Time,
+    Config, Core, Host, Node, Output, Time,
     gateway::{
         plan::Step,
         router::{Freshness, Got},
-        sessions::User,
+        sessions::{SignInStage, Trust, User},
     },
     message::{Barrier, Delivery, Ended, PeerMessage, Work},
 };
@@ -78,28 +78,10 @@ fn connect(
     role: Option<Role>,
     trust: Trust,
 ) {
-    let user = User {
-        quarantine: None,
-        owes_check_in: false,
-        account: ACCOUNT,
-        key: DeviceId::default().key(),
-        signing_in: role.is_none(),
-        role,
-        voucher: 0,
-        facts: 0,
-        trust,
-        is_overtaken: false,
-        has_missed: false,
-        epochs: Vec::new(),
-        checking_epoch: false,
-        expects_pushes: true,
-        is_in_line: false,
-        is_foreground: false,
-        watched_chats: Vec::new(),
-        leased_shard: None,
-        home: None,
-    };
-    gateway.connected(cx, conn);
+    let mut user = User::new(ACCOUNT, DeviceId::default().key());
+    (user.role, user.trust, user.expects_pushes) = (role, trust, true);
+    user.sign_in = if role.is_none() { SignInStage::Asked } else { SignInStage::Answered };
+    gateway.adopt(cx, conn, Default::default());
     gateway.sessions.set_user(conn, Some(user), cx.links);
     cx.outputs.clear();
 }
@@ -138,7 +120,7 @@ fn next_ask(gateway: &mut Gateway, cx: &mut Context) -> (u64, Barrier) {
 fn a_late_answer_without_a_barrier_is_not_taken_for_the_one_with() {
     serving().gateway(|gateway, cx| {
         let find = Step::Ask(Query::Find(Claim::Name("ada".into())), Freshness::Any);
-        gateway.route(cx, find.task(1), Waiter::Journal(ACCOUNT));
+        gateway.router.route(cx, find.task(1), Waiter::Journal(ACCOUNT));
         let (stale, barrier) = next_ask(gateway, cx);
         assert_eq!(barrier, Barrier::Without);
         // In a larger cluster another replica gives this denial, while the first is silent.
@@ -165,7 +147,7 @@ fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
         connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
         let pushes_after_answer = |seq| {
             let (at_ms, hash, tip, seals, hints, bars) = Default::default();
-            gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls += 1;
+            gateway.sessions.get_mut(1).unwrap().open_calls += 1;
             let answer = Answer::Saved(Saved { seq: 5, at_ms, hash, tip });
             gateway.answer(cx, Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
             cx.outputs.clear();
@@ -198,7 +180,7 @@ fn other_answers_may_come_between_an_answer_and_its_delivery_but_not_two_sweeps(
         connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
         let (at_ms, hash, tip) = Default::default();
         for seq in 1..=3 {
-            gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls += 1;
+            gateway.sessions.get_mut(1).unwrap().open_calls += 1;
             let answer = Answer::Saved(Saved { seq, at_ms, hash, tip });
             gateway.answer(cx, Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
         }
@@ -218,7 +200,7 @@ fn other_answers_may_come_between_an_answer_and_its_delivery_but_not_two_sweeps(
             let delivery = &Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true };
             gateway.deliver(cx, (0, 0), delivery);
             gateway.sweep_shards(cx);
-            std::mem::take(&mut gateway.stats.pushes)
+            std::mem::take(&mut cx.stats.pushes)
         };
         assert_eq!([1, 2, 3].map(pushes_then_sweep), [0, 0, 1]);
     });
@@ -229,10 +211,7 @@ fn the_calls_that_wait_for_a_sign_in_are_bounded_in_bytes() {
     serving().gateway(|gateway, cx| {
         connect(gateway, cx, 1, None, Trust::Asking);
         (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Pending, 4 << 20)));
-        assert_eq!(
-            (gateway.sessions.by_conn[&1].waiting.len(), gateway.stats.unavailable),
-            (4, 96)
-        );
+        assert_eq!((gateway.sessions.get(1).unwrap().waiting.len(), cx.stats.unavailable), (4, 96));
     });
 }
 
@@ -243,14 +222,14 @@ fn a_role_that_got_no_current_answer_is_asked_again_without_a_call() {
         connect(gateway, cx, 1, Some(Role::Member), Trust::Asking);
         let whose = (ACCOUNT, DeviceId::default().key());
         gateway.role_checked(cx, 1, whose, Err(unavailable(Outage::NoMajority)), false);
-        let session = gateway.sessions.by_conn.get_mut(&1).unwrap();
+        let session = gateway.sessions.get_mut(1).unwrap();
         session.open_calls += 1;
         session.waiting.push_back(call(Request::Pending, 0));
     });
     run_for_half_a_second(node);
     // The shard knows no such account, so the check ends by failing the call that waited for it.
-    node.gateway(|gateway, _| {
-        assert_eq!(gateway.stats.denied, 1);
+    node.gateway(|_, cx| {
+        assert_eq!(cx.stats.denied, 1);
     });
 }
 
@@ -288,7 +267,7 @@ fn a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
 fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
     serving().gateway(|gateway, cx| {
     connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
-    gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls = 3;
+    gateway.sessions.get_mut(1).unwrap().open_calls = 3;
     let (caller, other) = (Caller::of(1, &call(Request::Ping, 0)), AccountId([2; 32]));
     let facts = vec![(FactId(other.0), vec![0; 65].into())];
     let page = lanternpost_wire::EncodedFacts { facts, next: 1, ..Default::default() };
@@ -314,7 +293,7 @@ fn no_call_waits_in_line_for_as_long_as_a_device_waits_for_an_answer() {
             gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
             gateway.finish_done(cx);
         }
-        assert_eq!(gateway.sessions.by_conn[&1].open_calls, 0);
+        assert_eq!(gateway.sessions.get(1).unwrap().open_calls, 0);
     });
 }
 
@@ -333,8 +312,8 @@ fn a_key_has_no_more_running_by_connecting_again() {
         gateway.admit(cx, 21, call(Request::Proposals, 0));
     });
     run_for_half_a_second(node);
-    node.gateway(|gateway, _| {
-        assert_eq!((gateway.sessions.by_conn[&21].open_calls, gateway.stats.unavailable), (0, 0));
+    node.gateway(|gateway, cx| {
+        assert_eq!((gateway.sessions.get(21).unwrap().open_calls, cx.stats.unavailable), (0, 0));
     });
 }
 
@@ -414,6 +393,6 @@ fn the_calls_in_line_are_bounded_in_bytes() {
     serving().gateway(|gateway, cx| {
         connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
         (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Proposals, 4 << 20)));
-        assert_eq!(gateway.sessions.by_conn[&1].open_calls, 8);
+        assert_eq!(gateway.sessions.get(1).unwrap().open_calls, 8);
     });
 }

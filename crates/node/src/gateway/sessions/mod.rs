@@ -1,6 +1,10 @@
-//! The devices that are connected to one core.
+//! The devices that are connected to one core, and what is known of their keys' roles.
 
-use std::collections::VecDeque;
+mod received;
+mod roles;
+mod withhold;
+
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use lanternpost_crypto::PublicKey;
@@ -8,11 +12,17 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_store::{Asker, Quota};
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
-use crate::ConnId;
+pub(crate) use self::roles::{Check, Whose};
 use crate::gateway::Checked;
+use crate::gateway::allowance::Payer;
 use crate::gateway::rate::Bucket;
 use crate::links::Links;
 use crate::message::PeerMessage;
+use crate::{ConnId, Limits};
+
+/// A connection that is neither signed in nor a standby is closed after one to two such spells
+/// without a call.
+const GUEST_IDLE_MS: u64 = 300_000;
 
 /// One connection.
 #[derive(Debug, Default)]
@@ -26,11 +36,40 @@ pub(crate) struct Session {
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
-    pub received: super::received::Received,
+    pub received: received::Received,
     /// The node that this standby connection watches.
     pub watches: Option<NodeId>,
     /// Which list of nodes to avoid it was last sent, or 0.
     pub avoid_version: u64,
+}
+
+impl Session {
+    /// Holds the calls behind a sign-in to a guest's rate, if it has given the session no better one.
+    /// Returns those that are past it.
+    pub fn charge_waiting_guest(&mut self, now_ms: u64, limits: Limits) -> VecDeque<Checked> {
+        if self.user.as_ref().is_some_and(|user| !user.is_shut_out()) {
+            return VecDeque::new();
+        }
+        let fits = |_: &_| self.guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
+        let taken = (0..self.waiting.len()).take_while(fits).count();
+        self.waiting.split_off(taken)
+    }
+
+    /// Anyone can name an account, so only a key that the store has vouched for spends its rate.
+    pub fn payer(&self) -> Option<Payer> {
+        let user = self.user.as_ref().filter(|user| user.is_holder())?;
+        Some(Payer { account: user.account, key: user.key, facts: user.facts, is_absent: false })
+    }
+}
+
+/// How far a connection's sign-in has come. No other may start before it is answered, or that one
+/// would take its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SignInStage {
+    Asked,
+    /// The account has changed since it was asked, so the answer may be older.
+    Overtaken,
+    Answered,
 }
 
 /// The key that a connection has proved.
@@ -38,8 +77,7 @@ pub(crate) struct Session {
 pub(crate) struct User {
     pub account: AccountId,
     pub key: PublicKey,
-    /// Whether the sign-in awaits its answer. No other may start, or it would take that answer.
-    pub signing_in: bool,
+    pub sign_in: SignInStage,
     /// `None` until the store has answered the sign-in, or has pushed that the key is out.
     pub role: Option<Role>,
     /// The account's index at which `role` held.
@@ -51,14 +89,12 @@ pub(crate) struct User {
     pub quarantine: Option<lanternpost_wire::Quarantine>,
     /// As of its last check. A roll call can begin while it is connected.
     pub owes_check_in: bool,
-    /// Whether the account changed while the sign-in awaited its answer, which may be older.
-    pub is_overtaken: bool,
     /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.
-    pub has_missed: bool,
+    has_missed: bool,
     /// Epochs at which the device is known to be a member, newest last.
     pub epochs: Vec<EpochId>,
     /// An append waits for the store to say whether the device is a member at its epoch.
-    pub checking_epoch: bool,
+    checking_epoch: bool,
     /// Whether the device counts on pushes of entries since some answer.
     pub expects_pushes: bool,
     /// Whether it has been told to wait for its turn to catch up, by a node with no time to spare. That
@@ -75,6 +111,39 @@ pub(crate) struct User {
 }
 
 impl User {
+    /// A key whose sign-in has yet to be answered.
+    pub fn new(account: AccountId, key: PublicKey) -> Self {
+        Self {
+            account,
+            key,
+            sign_in: SignInStage::Asked,
+            role: None,
+            voucher: 0,
+            facts: 0,
+            trust: Trust::Asking,
+            quarantine: None,
+            owes_check_in: false,
+            has_missed: false,
+            epochs: Vec::new(),
+            checking_epoch: false,
+            expects_pushes: false,
+            is_in_line: false,
+            is_foreground: false,
+            watched_chats: Vec::new(),
+            leased_shard: None,
+            home: None,
+        }
+    }
+
+    pub fn is_signing_in(&self) -> bool {
+        self.sign_in != SignInStage::Answered
+    }
+
+    /// A sign-in's answer may still be on its way: what comes before it is covered by `ChangesSince`.
+    pub fn takes_pushes(&self) -> bool {
+        self.role == Some(Role::Member)
+    }
+
     /// What a shard needs to tell whether it is barred.
     pub fn asker(&self) -> Asker {
         Asker { device: DeviceId(self.key.0), voucher: self.voucher, quarantine: self.quarantine }
@@ -115,13 +184,82 @@ pub(crate) struct Local {
 }
 
 /// Hash maps are only iterated through [`Sessions::matching`], which sorts.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Sessions {
-    pub by_conn: HashMap<ConnId, Session>,
-    pub by_account: HashMap<AccountId, Local>,
+    by_conn: HashMap<ConnId, Session>,
+    by_account: HashMap<AccountId, Local>,
+    /// Connections whose devices are to be told to sync.
+    resyncs: BTreeSet<ConnId>,
+    /// Connections whose keys' roles are to be asked again, since no current answer has come.
+    doubted: BTreeSet<ConnId>,
+    withheld: withhold::Withheld,
+    /// Whether a gap has been heard that the sessions have yet to be doubted for.
+    lost_track: bool,
+    guests_checked_ms: u64,
 }
 
 impl Sessions {
+    pub fn insert(&mut self, conn: ConnId, session: Session) {
+        self.by_conn.insert(conn, session);
+    }
+
+    /// Returns what is left of the session.
+    pub fn remove(&mut self, conn: ConnId, links: &mut Links) -> Option<Session> {
+        self.set_user(conn, None, links);
+        self.doubted.remove(&conn);
+        self.withheld.forget(conn);
+        self.by_conn.remove(&conn)
+    }
+
+    pub fn get(&self, conn: ConnId) -> Option<&Session> {
+        self.by_conn.get(&conn)
+    }
+
+    pub fn get_mut(&mut self, conn: ConnId) -> Option<&mut Session> {
+        self.by_conn.get_mut(&conn)
+    }
+
+    /// In no order.
+    pub fn all(&self) -> impl ExactSizeIterator<Item = &Session> {
+        self.by_conn.values()
+    }
+
+    pub fn local_mut(&mut self, account: &AccountId) -> Option<&mut Local> {
+        self.by_account.get_mut(account)
+    }
+
+    pub fn known_quota(&self, account: &AccountId) -> Option<Known> {
+        self.by_account.get(account)?.quota
+    }
+
+    pub fn is_suspended(&self, account: &AccountId) -> bool {
+        self.known_quota(account).is_some_and(|known| known.quota.is_suspended)
+    }
+
+    /// The account's connections, oldest first.
+    pub fn conns_of(&self, account: &AccountId) -> Vec<ConnId> {
+        self.of(account).map(|(conn, _)| conn).collect()
+    }
+
+    /// The guests that have made no call since the last look, if another is due.
+    pub fn idle_guests(&mut self, now_ms: u64) -> Vec<ConnId> {
+        if now_ms < self.guests_checked_ms + GUEST_IDLE_MS {
+            return Vec::new();
+        }
+        let since_ms = std::mem::replace(&mut self.guests_checked_ms, now_ms);
+        self.matching(|it| it.user.is_none() && it.watches.is_none() && it.last_call_ms < since_ms)
+    }
+
+    /// The oldest connections of this one's key, past the `most` that it may have. Refusing the newest
+    /// instead would let dead connections lock a device out.
+    pub fn surplus(&mut self, conn: ConnId, most: usize) -> Vec<ConnId> {
+        let Some(&mut User { account, key, .. }) = self.user(conn) else { return Vec::new() };
+        let same_key = self.of(&account).filter(|(_, user)| user.key == key);
+        let same_key = Vec::from_iter(same_key.map(|(conn, _)| conn));
+        let surplus = same_key.len().saturating_sub(most);
+        same_key.into_iter().filter(|&old| old != conn).take(surplus).collect()
+    }
+
     pub fn user(&mut self, conn: ConnId) -> Option<&mut User> {
         self.by_conn.get_mut(&conn)?.user.as_mut()
     }
@@ -133,15 +271,18 @@ impl Sessions {
         conns
     }
 
-    /// The account's connections, oldest first.
+    /// The account's connections, oldest first, with their users.
     pub fn of(&self, account: &AccountId) -> impl Iterator<Item = (ConnId, &User)> {
         let conns = self.by_account.get(account).into_iter().flat_map(|local| &local.conns);
         conns.filter_map(|&conn| Some((conn, self.by_conn.get(&conn)?.user.as_ref()?)))
     }
 
-    /// Replaces the connection's user.
+    /// Replaces the connection's user. A new one has nothing that shards allowed the last.
     pub fn set_user(&mut self, conn: ConnId, user: Option<User>, links: &mut Links) {
         let Some(session) = self.by_conn.get_mut(&conn) else { return };
+        if user.is_some() {
+            self.withheld.forget(conn);
+        }
         let new = user.as_ref().map(|user| user.account);
         let old = std::mem::replace(&mut session.user, user).map(|user| user.account);
         if let Some(local) = old.and_then(|account| self.by_account.get_mut(&account)) {
@@ -173,7 +314,7 @@ impl Sessions {
 /// A gateway's copy of a quota, with all that the gateway has charged since.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Known {
-    pub(super) quota: Quota,
+    pub quota: Quota,
     /// When the account's shard last vouched for it, unless it is known to be out of date.
-    pub(super) fresh_at_ms: Option<u64>,
+    pub fresh_at_ms: Option<u64>,
 }

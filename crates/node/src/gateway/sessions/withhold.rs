@@ -10,13 +10,13 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::Query;
 use lanternpost_wire::{Denial, Failure};
 
-use super::Waiter;
+use super::{Check, Sessions};
 use crate::{
     ConnId, Output,
     gateway::{
-        Context, Gateway,
+        Context,
         plan::{Step, StepResult},
-        router::Freshness,
+        router::{Freshness, Router},
     },
 };
 
@@ -35,7 +35,7 @@ enum Leave {
 }
 
 #[derive(Default)]
-pub(crate) struct Withheld {
+pub(super) struct Withheld {
     leaves: BTreeMap<ConnId, BTreeMap<ShardId, Leave>>,
     last_question: u64,
 }
@@ -47,35 +47,36 @@ impl Withheld {
     }
 }
 
-impl Gateway {
+impl Sessions {
     /// Pushes the entry at this `index` of `shard`, once that shard has allowed the session to read.
-    pub(crate) fn push_if_allowed(
+    pub fn push_if_allowed(
         &mut self,
         cx: &mut Context,
+        router: &mut Router<impl From<Check>>,
         conn: ConnId,
         (shard, index): (ShardId, u64),
         frame: Bytes,
     ) {
-        let (Ok(shards), Some(user)) = (cx.cluster.shards(), self.sessions.user(conn)) else {
+        let (Ok(shards), Some(user)) = (cx.cluster.shards(), self.user(conn)) else {
             return;
         };
+        let (account, asker) = (user.account, user.asker());
         let leaves = self.withheld.leaves.entry(conn).or_default();
         match leaves.get_mut(&shard) {
-            Some(Leave::Given) => cx.outputs.push_back(Output::ToDevice { conn, frame }),
+            Some(Leave::Given) => cx.send(conn, frame),
             Some(Leave::Asked(_, frames)) => frames.push(frame),
             None => {
                 self.withheld.last_question += 1;
                 let number = self.withheld.last_question;
                 leaves.insert(shard, Leave::Asked(number, vec![frame]));
-                let query =
-                    Query::MayRead { shard, account: user.account, asker: user.asker(), index };
-                let waiter = Waiter::MayRead(Question { conn, shard, number });
-                self.route(cx, Step::Ask(query, Freshness::Any).task(shards), waiter);
+                let query = Query::MayRead { shard, account, asker, index };
+                let waiter = Check::MayRead(Question { conn, shard, number });
+                router.route(cx, Step::Ask(query, Freshness::Any).task(shards), waiter);
             }
         }
     }
 
-    pub(super) fn reader_judged(
+    pub fn reader_judged(
         &mut self,
         cx: &mut Context,
         Question { conn, shard, number }: Question,
@@ -107,7 +108,7 @@ impl Gateway {
     }
 
     fn push_withheld(&mut self, cx: &mut Context, conn: ConnId, frames: Vec<Bytes>) {
-        if self.sessions.user(conn).is_some_and(|user| user.takes_pushes()) {
+        if self.user(conn).is_some_and(|user| user.takes_pushes()) {
             cx.outputs.extend(frames.into_iter().map(|frame| Output::ToDevice { conn, frame }));
         }
     }

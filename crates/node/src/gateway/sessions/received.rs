@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use lanternpost_wire::{LogHash, Request};
 
-use super::gate::Checked;
+use crate::gateway::Checked;
 
 /// The calls that end a sync may have left before a later message could be shown.
 const SYNC_END_MS: u64 = 5_000;

@@ -8,8 +8,8 @@ use lanternpost_replica::{ClusterMap, NodeState};
 use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, Retired, encode, to_bytes};
 
 use crate::{
-    ConnId, Output,
-    gateway::{Context, Gateway},
+    ConnId,
+    gateway::{Context, sessions::Sessions},
 };
 
 /// How many devices are told on one sweep.
@@ -39,6 +39,24 @@ impl Addresses {
         let notice = encode(&FromNode::Notice(Notice::Nodes { version, nodes: nodes.clone() }));
         Self { version, nodes, notice, untold: Vec::new() }
     }
+
+    pub(super) fn update(&mut self, cx: &mut Context, sessions: &Sessions) {
+        let addresses = Addresses::of(cx.cluster.map());
+        if addresses.version != self.version {
+            let untold = sessions.matching(|session| session.user.is_some());
+            *self = Addresses { untold, ..addresses };
+            self.sweep(cx, sessions);
+        }
+    }
+
+    pub(super) fn sweep(&mut self, cx: &mut Context, sessions: &Sessions) {
+        let Addresses { notice, untold, .. } = self;
+        for conn in untold.drain(untold.len().saturating_sub(TOLD_PER_SWEEP)..) {
+            if sessions.get(conn).is_some() {
+                cx.send(conn, notice.clone());
+            }
+        }
+    }
 }
 
 pub(crate) fn retired(map: &ClusterMap) -> Retired {
@@ -47,25 +65,5 @@ pub(crate) fn retired(map: &ClusterMap) -> Retired {
         era: map.era,
         below: map.nodes.keys().next().copied().unwrap_or(0),
         nodes: removed.map(|(id, _)| *id).collect(),
-    }
-}
-
-impl Gateway {
-    pub(crate) fn update_addresses(&mut self, cx: &mut Context) {
-        let addresses = Addresses::of(cx.cluster.map());
-        if addresses.version != self.addresses.version {
-            let untold = self.sessions.matching(|session| session.user.is_some());
-            self.addresses = Addresses { untold, ..addresses };
-            self.tell_addresses(cx);
-        }
-    }
-
-    pub(crate) fn tell_addresses(&mut self, cx: &mut Context) {
-        let Addresses { notice, untold, .. } = &mut self.addresses;
-        for conn in untold.drain(untold.len().saturating_sub(TOLD_PER_SWEEP)..) {
-            if self.sessions.by_conn.contains_key(&conn) {
-                cx.outputs.push_back(Output::ToDevice { conn, frame: notice.clone() });
-            }
-        }
     }
 }

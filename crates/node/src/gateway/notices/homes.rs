@@ -6,7 +6,10 @@
 use lanternpost_store::Placed;
 use lanternpost_wire::{NodeId, Notice};
 
-use super::{Context, Gateway, sessions::User};
+use crate::gateway::{
+    Context,
+    sessions::{Sessions, User},
+};
 use crate::{ConnId, view::ClusterView};
 
 /// How long after a change of leader the first device is invited. A node's shards take 10 s to return.
@@ -17,7 +20,7 @@ const SPREAD_MS: u64 = 60_000;
 const LONGEST_GAP_MS: u64 = 500;
 
 #[derive(Debug)]
-pub(crate) struct Homes {
+pub(super) struct Homes {
     /// Cores take turns to invite.
     core: u64,
     cores: u64,
@@ -34,6 +37,29 @@ impl Homes {
     pub fn leader_changed(&mut self, now_ms: u64) {
         self.review_at_ms.get_or_insert(now_ms + SETTLE_MS);
     }
+
+    pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        while let Some((_, conn)) = self.away.pop_if(|(at_ms, _)| *at_ms <= cx.now_ms) {
+            if let Some(user) = sessions.user(conn)
+                && let Some(home) = new_home(user, cx.cluster)
+            {
+                user.home = Some(home);
+                cx.notify(conn, Notice::Home(home));
+            }
+        }
+        let is_due = |at_ms: &mut u64| *at_ms <= cx.now_ms && self.away.is_empty();
+        if self.review_at_ms.take_if(is_due).is_some() {
+            let away = sessions.matching(|session| {
+                session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
+            });
+            let (count, Homes { core, cores, .. }) = (away.len() as u64, &*self);
+            let spread_ms = SPREAD_MS.min(count * cores * LONGEST_GAP_MS);
+            let timed = |(nth, conn)| {
+                (cx.now_ms + spread_ms * (nth * cores + core) / (count * cores), conn)
+            };
+            self.away = (0..count).rev().zip(away).map(timed).collect();
+        }
+    }
 }
 
 /// The device's home, if that is not the one that it was told. A leader that only stands in is none.
@@ -42,29 +68,4 @@ fn new_home(user: &User, cluster: ClusterView) -> Option<NodeId> {
     let first = *cluster.map()?.placement.get(usize::from(shard))?.first()?;
     let is_news = user.takes_pushes() && user.home != Some(first);
     (is_news && cluster.leader(shard) == Some(first)).then_some(first)
-}
-
-impl Gateway {
-    pub(super) fn sweep_homes(&mut self, cx: &mut Context) {
-        while let Some((_, conn)) = self.homes.away.pop_if(|(at_ms, _)| *at_ms <= cx.now_ms) {
-            if let Some(user) = self.sessions.user(conn)
-                && let Some(home) = new_home(user, cx.cluster)
-            {
-                user.home = Some(home);
-                self.notify(cx, conn, Notice::Home(home));
-            }
-        }
-        let is_due = |at_ms: &mut u64| *at_ms <= cx.now_ms && self.homes.away.is_empty();
-        if self.homes.review_at_ms.take_if(is_due).is_some() {
-            let away = self.sessions.matching(|session| {
-                session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
-            });
-            let (count, Homes { core, cores, .. }) = (away.len() as u64, &self.homes);
-            let spread_ms = SPREAD_MS.min(count * cores * LONGEST_GAP_MS);
-            let timed = |(nth, conn)| {
-                (cx.now_ms + spread_ms * (nth * cores + core) / (count * cores), conn)
-            };
-            self.homes.away = (0..count).rev().zip(away).map(timed).collect();
-        }
-    }
 }

@@ -1,0 +1,104 @@
+//! Tells devices which nodes to avoid.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use lanternpost_replica::Liveness;
+use lanternpost_wire::{Answer, FromNode, NodeId, Notice, encode};
+
+use crate::{
+    ConnId,
+    gateway::{Context, sessions::Sessions},
+};
+
+/// The list is repeated this often to those who should have left, and still have not.
+const REPEAT_MS: u64 = 10_000;
+/// News that is not urgent is spread over this many sweeps.
+const SWEEPS_TO_TELL: usize = 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Avoid {
+    /// What devices are told now, as a list and as a frame.
+    nodes: BTreeSet<NodeId>,
+    notice: Bytes,
+    /// Rises whenever the list is worth sending again.
+    version: u64,
+    repeat_at_ms: u64,
+    /// The list that all devices were last sent.
+    told_to_all: BTreeSet<NodeId>,
+    untold: Vec<ConnId>,
+    told_per_sweep: usize,
+}
+
+impl Avoid {
+    pub fn new() -> Self {
+        Self { notice: notice(&BTreeSet::new()), ..Self::default() }
+    }
+
+    /// Makes `conn` a standby for its device's connection to `watched`. That needs no sign-in: it
+    /// gets nothing that a guest does not, only sooner.
+    pub fn stand_by(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        conn: ConnId,
+        call: u64,
+        watched: NodeId,
+    ) {
+        let Some(session) = sessions.get_mut(conn) else { return };
+        session.watches = Some(watched);
+        cx.stats.calls += 1;
+        self.advise(cx, sessions, conn);
+        let frame = encode(&FromNode::Answer { id: call, result: Ok(Answer::Done) });
+        cx.send(conn, frame);
+    }
+
+    /// Sends the list, unless the connection has it or there is nothing to say.
+    pub fn advise(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
+        let Some(session) = sessions.get_mut(conn) else { return };
+        let is_news = !self.nodes.is_empty() || session.avoid_version != 0;
+        if is_news && session.avoid_version != self.version {
+            session.avoid_version = self.version;
+            cx.send(conn, self.notice.clone());
+        }
+    }
+
+    /// Takes the latest list, and at once tells those who must move or need not after all.
+    pub fn update(&mut self, cx: &mut Context, sessions: &mut Sessions, nodes: BTreeSet<NodeId>) {
+        let (me, now_ms) = (cx.config.me, cx.now_ms);
+        let repeats = nodes.contains(&me) && now_ms >= self.repeat_at_ms;
+        if nodes == self.nodes && !repeats {
+            return;
+        }
+        let changed: BTreeSet<_> = nodes.symmetric_difference(&self.nodes).copied().collect();
+        // A process that dies closes its connections. Otherwise only this tells a device that its
+        // standby is gone.
+        let concerns_all =
+            nodes.difference(&self.nodes).any(|node| cx.cluster.liveness(*node) != Liveness::Down);
+        // Devices must hear that a zone is back, or their standbys would go on avoiding it.
+        let is_back = !self.told_to_all.is_subset(&nodes);
+        self.notice = notice(&nodes);
+        self.nodes = nodes;
+        self.version += 1;
+        self.repeat_at_ms = now_ms + REPEAT_MS;
+        let urgent = sessions.matching(|session| {
+            changed.contains(&me) || session.watches.is_some_and(|node| changed.contains(&node))
+        });
+        urgent.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
+        if concerns_all || is_back || repeats {
+            self.told_to_all = self.nodes.clone();
+            self.untold = sessions.matching(|session| is_back || session.watches.is_none());
+            self.told_per_sweep = self.untold.len().div_ceil(SWEEPS_TO_TELL);
+        }
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let Avoid { untold, told_per_sweep, .. } = self;
+        let told = untold.split_off(untold.len().saturating_sub(*told_per_sweep));
+        told.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
+    }
+}
+
+fn notice(nodes: &BTreeSet<NodeId>) -> Bytes {
+    encode(&FromNode::Notice(Notice::Avoid(nodes.iter().copied().collect())))
+}

@@ -1,0 +1,216 @@
+//! Keeps what is known of each session's role true, by asking again whenever a change may have been missed.
+
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_replica::Liveness;
+use lanternpost_store::{Placed, Query};
+use lanternpost_wire::{Notice, Role};
+
+use super::{Sessions, Trust, User, withhold::Question};
+use crate::{
+    ConnId,
+    gateway::{
+        Context,
+        plan::Step,
+        router::{Freshness, Router},
+    },
+};
+
+/// How many epochs a session remembers being a member at.
+const EPOCHS_KEPT: usize = 4;
+/// How many doubted roles are asked for on one sweep, so that the questions are spread out.
+const CHECKS_PER_SWEEP: usize = 500;
+/// How many devices are told to resync on one sweep, so that their questions are spread out.
+const RESYNCS_PER_SWEEP: usize = 2_000;
+
+/// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
+pub(crate) type Whose = (AccountId, PublicKey);
+
+/// What a shard has been asked about a session.
+#[derive(Debug)]
+pub(crate) enum Check {
+    /// A lapsed session's role.
+    Role { conn: ConnId, whose: Whose },
+    /// Whether a session's device is a member at an epoch.
+    Epoch { conn: ConnId, whose: Whose, epoch: EpochId },
+    /// Pushes that are kept from a doubted session.
+    MayRead(Question),
+}
+
+impl User {
+    /// Ends the check of an epoch, with the epoch if the device is a member at it.
+    pub fn end_epoch_check(&mut self, confirmed: Option<EpochId>) {
+        self.checking_epoch = false;
+        if let Some(epoch) = confirmed {
+            if self.epochs.len() == EPOCHS_KEPT {
+                self.epochs.remove(0);
+            }
+            self.epochs.push(epoch);
+        }
+    }
+}
+
+impl Sessions {
+    /// Some shard's changes may have been missed.
+    pub fn hear_gap(&mut self) {
+        self.lost_track = true;
+    }
+
+    /// Has the connection's device told to sync, on one of the next sweeps.
+    pub fn resync(&mut self, conn: ConnId) {
+        self.resyncs.insert(conn);
+    }
+
+    pub fn owes_resync(&self, conn: ConnId) -> bool {
+        self.resyncs.contains(&conn)
+    }
+
+    /// Takes an answer about the role. Returns whether it lasts, which it does only if it was
+    /// current, and nothing has been missed since it was asked for.
+    pub fn trust(&mut self, cx: &mut Context, conn: ConnId, current: bool) -> Option<bool> {
+        let user = self.user(conn)?;
+        user.trust = Trust::Watched;
+        let has_missed = std::mem::take(&mut user.has_missed);
+        if has_missed {
+            self.resyncs.insert(conn);
+        }
+        let lasts = current && !has_missed;
+        if lasts {
+            self.release_withheld(cx, conn);
+        }
+        Some(lasts)
+    }
+
+    /// Has the role asked for again once its shard has a leader, since no lasting answer has come.
+    pub fn ask_later(&mut self, conn: ConnId) {
+        self.doubted.insert(conn);
+    }
+
+    /// The session's key has gone out: from now on it may only read its account's facts.
+    pub fn put_out(&mut self, cx: &mut Context, conn: ConnId) {
+        let Some(user) = self.user(conn) else { return };
+        let account = user.account;
+        if user.role.replace(Role::Out).is_some_and(|role| role != Role::Out) {
+            cx.notify(conn, Notice::Out);
+        }
+        self.announce(&account, cx.links);
+    }
+
+    /// A bar holds from now on. The end of one holds once the device has signed in again.
+    pub fn change_bar(&mut self, cx: &mut Context, conn: ConnId, by: Option<DeviceId>) {
+        if let Some(user) = self.user(conn).filter(|user| user.role != Some(Role::Out)) {
+            user.role = by.map(|by| Role::Barred { by }).or(user.role);
+            cx.notify(conn, Notice::Role);
+        }
+    }
+
+    /// Acts on any gap: some shard's changes may have been missed, among them perhaps a removal.
+    pub fn lose_track(&mut self) {
+        if std::mem::take(&mut self.lost_track) {
+            let conns = self.matching(|session| session.user.is_some());
+            conns.into_iter().for_each(|conn| self.doubt(conn));
+        }
+    }
+
+    /// Nothing that has been said of the session counts any more, and its device is to sync.
+    pub fn doubt(&mut self, conn: ConnId) {
+        let Some(user) = self.user(conn) else { return };
+        if user.trust == Trust::Asking {
+            user.has_missed = true;
+        } else {
+            user.trust = Trust::Lapsed;
+        }
+        self.withheld.forget(conn);
+        self.resyncs.insert(conn);
+    }
+
+    pub fn send_resyncs(&mut self, cx: &mut Context, router: &mut Router<impl From<Check>>) {
+        for _ in 0..RESYNCS_PER_SWEEP {
+            let Some(conn) = self.resyncs.pop_first() else { break };
+            let Some(user) = self.user(conn) else { continue };
+            let is_lapsed = user.trust == Trust::Lapsed;
+            // A device counts on hearing of its account's changes from its sign-in on.
+            if user.is_holder() && !user.is_signing_in() {
+                cx.stats.resyncs += 1;
+                cx.notify(conn, Notice::Resync);
+            }
+            // A device that only listens is told of a bar or a removal too.
+            if is_lapsed {
+                self.check_role(cx, router, conn);
+            }
+        }
+    }
+
+    /// A quarantine may have ended, since time alone can end it.
+    pub fn check_quarantine(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router<impl From<Check>>,
+        conn: ConnId,
+    ) {
+        if self.user(conn).is_some_and(|user| user.quarantine.is_some()) {
+            self.check_role(cx, router, conn);
+        }
+    }
+
+    /// Asks again for the roles that no current answer has vouched for, once their shards have
+    /// leaders. A removed device that makes no calls would otherwise keep its pushes.
+    pub fn check_doubted(&mut self, cx: &mut Context, router: &mut Router<impl From<Check>>) {
+        let Ok(shards) = cx.cluster.shards() else { return };
+        let (cluster, sessions) = (cx.cluster, &self.by_conn);
+        let is_due = |conn: &ConnId| {
+            sessions.get(conn).and_then(|it| it.user.as_ref()).is_none_or(|user| {
+                let leader = cluster.leader(user.account.shard(shards));
+                leader.is_some_and(|it| it == cx.config.me || cluster.liveness(it) == Liveness::Up)
+            })
+        };
+        let due: Vec<_> = self.doubted.extract_if(.., is_due).take(CHECKS_PER_SWEEP).collect();
+        for conn in due {
+            if self.user(conn).is_some_and(|user| user.trust == Trust::Lapsed) {
+                self.check_role(cx, router, conn);
+            } else {
+                self.check_quarantine(cx, router, conn);
+            }
+        }
+    }
+
+    pub fn check_role(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router<impl From<Check>>,
+        conn: ConnId,
+    ) {
+        let Ok(shards) = cx.cluster.shards() else { return };
+        let Some(user) = self.user(conn) else { return };
+        if user.role != Some(Role::Out)
+            && std::mem::replace(&mut user.trust, Trust::Asking) != Trust::Asking
+        {
+            let (account, key) = (user.account, user.key);
+            let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
+            router.route(cx, step.task(shards), Check::Role { conn, whose: (account, key) });
+        }
+    }
+
+    pub fn check_epoch(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router<impl From<Check>>,
+        conn: ConnId,
+        epoch: EpochId,
+    ) {
+        let Ok(shards) = cx.cluster.shards() else { return };
+        let Some(user) = self.user(conn) else { return };
+        if !std::mem::replace(&mut user.checking_epoch, true) {
+            let (account, key) = (user.account, user.key);
+            let step = Step::Ask(
+                Query::MemberAt { account, device: DeviceId(key.0), epoch },
+                Freshness::Any,
+            );
+            router.route(
+                cx,
+                step.task(shards),
+                Check::Epoch { conn, whose: (account, key), epoch },
+            );
+        }
+    }
+}
