@@ -130,7 +130,7 @@ impl Gateway {
             }
             Request::SignUp(sign_up) => Start::Plan(plan::sign_up(
                 *sign_up,
-                &cx.config,
+                cx.config,
                 cx.cluster.era(),
                 cx.cluster.date()?,
             )),

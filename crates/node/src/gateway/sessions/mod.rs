@@ -12,7 +12,6 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_store::{Asker, Quota};
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
-pub(crate) use self::roles::{Check, Whose};
 use crate::gateway::Checked;
 use crate::gateway::allowance::Payer;
 use crate::gateway::rate::Bucket;
@@ -167,6 +166,20 @@ pub(crate) enum Trust {
     /// refuses a device that is out or barred by itself.
     Lapsed,
     Asking,
+}
+
+/// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
+pub(crate) type Whose = (AccountId, PublicKey);
+
+/// What a shard has been asked about a session.
+#[derive(Debug)]
+pub(crate) enum Check {
+    /// A lapsed session's role.
+    Role { conn: ConnId, whose: Whose },
+    /// Whether a session's device is a member at an epoch.
+    Epoch { conn: ConnId, whose: Whose, epoch: EpochId },
+    /// Pushes that are kept from a doubted session.
+    MayRead(withhold::Question),
 }
 
 /// An account's connections to this node.

@@ -1,12 +1,11 @@
 //! Keeps what is known of each session's role true, by asking again whenever a change may have been missed.
 
-use lanternpost_crypto::PublicKey;
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_identity::{DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{Placed, Query};
 use lanternpost_wire::{Notice, Role};
 
-use super::{Sessions, Trust, User, withhold::Question};
+use super::{Check, Sessions, Trust, User};
 use crate::{
     ConnId,
     gateway::{
@@ -22,20 +21,6 @@ const EPOCHS_KEPT: usize = 4;
 const CHECKS_PER_SWEEP: usize = 500;
 /// How many devices are told to resync on one sweep, so that their questions are spread out.
 const RESYNCS_PER_SWEEP: usize = 2_000;
-
-/// Whom a check is about. One key can be in two accounts, and a connection can sign in again.
-pub(crate) type Whose = (AccountId, PublicKey);
-
-/// What a shard has been asked about a session.
-#[derive(Debug)]
-pub(crate) enum Check {
-    /// A lapsed session's role.
-    Role { conn: ConnId, whose: Whose },
-    /// Whether a session's device is a member at an epoch.
-    Epoch { conn: ConnId, whose: Whose, epoch: EpochId },
-    /// Pushes that are kept from a doubted session.
-    MayRead(Question),
-}
 
 impl User {
     /// Ends the check of an epoch, with the epoch if the device is a member at it.
