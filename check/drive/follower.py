@@ -38,6 +38,7 @@ class Follower:
         self._note("ready")
 
     def take_the_ledger(self) -> None:
+        self._record.add(Followed(now(), "starting"))
         self._operator.operate("ledger", str(self.folder)).check_returncode()
         self._note("ready")
 

@@ -84,6 +84,12 @@ pub fn is_sound(name: &str, object: Bytes) -> bool {
     !has_hash || check(name, Some(object)).is_ok()
 }
 
+/// The name of the record that is stored before this one, if it is a record and not the first.
+pub fn record_before(name: &str) -> Option<String> {
+    let (folder, number) = name.rsplit_once('/').filter(|it| it.0.contains("/records/"))?;
+    Some(format!("{folder}/{:016x}", parse_number(number)?.checked_sub(1)?))
+}
+
 /// Something that is said of a whole ledger, and never taken back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {

@@ -130,9 +130,9 @@ pub struct Report {
     /// The ledger, and how the shards that it leads stand with that.
     #[serde(default)]
     pub ledger: lanternpost_node::LedgerStatus,
-    /// The identities of the folders whose followers are connected, to keep a ledger.
+    /// The [places](crate::ledger::Place::text) whose followers are connected, or to which it has a key.
     #[serde(default)]
-    pub ledger_holders: Vec<u64>,
+    pub ledger_routes: Vec<String>,
     /// How its files' pieces stand.
     #[serde(default)]
     pub files: lanternpost_files::FileStatus,

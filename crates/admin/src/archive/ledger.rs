@@ -8,6 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_backup::{is_sound, record_before};
 use lanternpost_replica::sync_path;
 use lanternpost_server::files;
 use walkdir::WalkDir;
@@ -74,26 +75,29 @@ impl LedgerFolder {
     }
 
     pub(super) fn verify(&self) -> Result<()> {
-        self.names().try_for_each(|name| {
+        for name in self.names() {
             let (name, path) = name.map(|name| (name.clone(), self.path.join(name)))?;
             let bytes =
                 fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
-            ensure!(
-                lanternpost_backup::is_sound(&name, bytes.into()),
-                "{} is damaged",
-                path.display()
-            );
-            Ok(())
-        })
+            ensure!(is_sound(&name, bytes.into()), "{} is damaged", path.display());
+            if let Some(before) = record_before(&name).map(|it| self.path.join(it)) {
+                ensure!(before.exists(), "{} is missing", before.display());
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn copy_into(&self, backup: &Path) -> Result<()> {
         let copy = Self::of(backup, self.identity).path;
         fs::create_dir(&copy)?;
         for name in self.names() {
-            let (from, to) = name.map(|name| (self.path.join(&name), copy.join(name)))?;
-            to.parent().iter().try_for_each(fs::create_dir_all)?;
-            fs::copy(&from, to).with_context(|| format!("can't copy {}", from.display()))?;
+            // The listing of a folder that grows can have a record and miss the one before it.
+            let names = std::iter::successors(Some(name?), |it| record_before(it));
+            let paths = names.map(|name| (self.path.join(&name), copy.join(name)));
+            for (from, to) in paths.take_while(|(from, to)| from.exists() && !to.exists()) {
+                to.parent().iter().try_for_each(fs::create_dir_all)?;
+                fs::copy(&from, to).with_context(|| format!("can't copy {}", from.display()))?;
+            }
         }
         // One sync for each of so many small files would take hours.
         Ok(rustix::fs::syncfs(File::open(copy)?)?)

@@ -23,7 +23,7 @@ use super::backup_pieces::PieceCopier;
 use super::headway::Headway;
 use super::ledger_links::LedgerLinks;
 use super::whereabouts::Whereabouts;
-use super::{LedgerState, Line, ORDER_TIMEOUT, Operator};
+use super::{Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, Coverage, NewCopy, Pieces, Writer, read_chunk,
     write_chunk,
@@ -242,12 +242,7 @@ impl Operator {
                     .map(|it| Self::open(&self.dir).map(|own| it.watch(own)))
                     .transpose()?;
             }
-            if let Some(ledger) = awaited_ledger.as_ref().and_then(|it| it.try_recv().ok()) {
-                if ledger.state != LedgerState::Whole {
-                    (driver.tell)(BackupEvent::Ledger(ledger.to_string()))?;
-                }
-                (driver.tell)(BackupEvent::Ready)?;
-            }
+            awaited_ledger.iter().flat_map(Receiver::try_iter).try_for_each(&mut *driver.tell)?;
             let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
             let is_stuck = driver.copying == 0 && driver.moved.at.elapsed() >= patience;
             if goal == Goal::Once && is_stuck {

@@ -23,6 +23,9 @@ impl Operator {
             .filter(|it| [path, &here].contains(&Path::new(&it.folder.path)));
         let (running, silent): (Vec<_>, Vec<_>) = named.partition(|it| it.running);
         let was_ledger = self.retire_ledger_at(&status, path)? || has_left(&status, path);
+        if !was_ledger && self.retire_unused_ledger(&status, path)? {
+            return Ok(());
+        }
         // The command may have run before, on a machine that does not have the folder.
         let is_retired = crate::archive::Backup::open(path).is_ok_and(|backup| {
             backup.authority() == self.credentials.authority

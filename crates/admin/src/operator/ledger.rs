@@ -1,12 +1,12 @@
 //! Naming the cluster's ledger, and giving it up.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Op};
+use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Op, Survey};
 use lanternpost_replica::NodeState;
-use lanternpost_server::control::{LedgerOrder, Order, Report};
+use lanternpost_server::control::{LedgerOrder, Order};
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_server::token::{InvitationKey, TokenLedger};
 
@@ -25,7 +25,8 @@ impl Operator {
         let place = access.place();
         let store = self.open_ledger(access)?;
         let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
-        store.run_all(probes).with_context(|| format!("can't use {place}"))?;
+        let replies = store.run_all(probes).with_context(|| format!("can't use {place}"))?;
+        let found = replies.last().map(Survey::of).and_then(|it| it.live());
         // Even if no node answers, since `restore` may need it.
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
         let status = self.status_for_naming()?;
@@ -41,6 +42,13 @@ impl Operator {
         if status.ledger.live().as_ref() == Some(&place) {
             return Ok(());
         }
+        // A restore takes a store's latest ledger, so a rehearsal must begin none beside the real one.
+        let own = status.ledger.choice.as_ref().and_then(Choice::retired).map(|it| it.0);
+        ensure!(
+            found.is_none() || found == own || place == Place::SharedFolder,
+            "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
+             cluster uses it any more, first run `cluster retire-backup {place}`"
+        );
         self.move_ledger(&status, LedgerOrder::Name(place.text()))
     }
 
@@ -83,25 +91,40 @@ impl Operator {
         Ok(())
     }
 
-    /// Waits for as long as the ledger is getting nearer to whole.
+    /// Waits for as long as the ledger is getting nearer to whole, or may just have come back.
     pub fn wait_for_ledger(&self, patience: Duration) -> Result<LedgerSummary> {
-        let mut ledger = self.status()?.ledger;
+        let (mut ledger, started) = (self.status()?.ledger, Instant::now());
         self.wait(patience, |status| {
             ledger = status.ledger.clone();
-            let is_due =
-                ledger.is_on_its_way() && (ledger.live().is_some() || !ledger.holders.is_empty());
+            let is_due = match ledger.state {
+                LedgerState::Down => started.elapsed() < RETURN,
+                LedgerState::None if ledger.holders.is_empty() => false,
+                _ => ledger.is_on_its_way(),
+            };
             is_due.then(|| ledger.to_string())
         })
         .ok();
         Ok(ledger)
     }
 
-    /// Names the store that this folder has a key to, if the cluster has never had a ledger.
+    /// Has a cluster on one machine keep the ledger in its own folder, if it has never had one.
     pub fn adopt_ledger(&self) -> Result<()> {
         let status = self.status()?;
         let is_due = status.ledger.state == LedgerState::None && status.ledger.choice.is_none();
-        let access = Access::load_all(&self.dir)?.pop().filter(|_| is_due);
+        let access = Access::load(&self.dir, &Place::SharedFolder)?.filter(|_| is_due);
         access.iter().try_for_each(|access| self.keep_ledger_in(access))
+    }
+
+    /// Retires a ledger that a restore has left in the bucket `name`. Says whether there was one.
+    pub(super) fn retire_unused_ledger(&self, status: &ClusterStatus, name: &Path) -> Result<bool> {
+        let is_unused =
+            |it: &Access| is_named(&it.place(), name) && status.ledger.live() != Some(it.place());
+        let Some(access) = Access::load_all(&self.dir)?.into_iter().find(is_unused) else {
+            return Ok(false);
+        };
+        let store = self.open_ledger(&access)?;
+        let found = Survey::of(&store.run(Mark::list())?).live();
+        store.run_all(found.map(|it| Mark::Retired.put(it))).map(|_| true)
     }
 
     /// Retires the ledger if `name` is its bucket, or the folder of its stopped follower. Says whether it has.
@@ -109,7 +132,7 @@ impl Operator {
         let Some(place) = status.ledger.live().filter(|it| is_named(it, name)) else {
             return Ok(false);
         };
-        let is_held = place.identity().is_some_and(|it| status.ledger.holders.contains(&it));
+        let is_held = place.identity().is_some_and(|it| status.ledger.holders.contains_key(&it));
         ensure!(!is_held, "the follower of {name:?} is connected; stop it, and then try again");
         self.ensure_latest(status)?;
         self.retire_ledger(status)?;
@@ -155,26 +178,27 @@ impl Operator {
         Ok(())
     }
 
-    /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back.
-    /// Their shards then compare themselves with it. Returns whether there were any.
+    /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back, and
+    /// gives them a key that they have missed. Returns whether there were any.
     pub(super) fn remind_of_ledger(&self, status: &ClusterStatus, roster: &Roster) -> bool {
         let (Some(word), Some(place)) = (&roster.ledger, roster.live_ledger()) else {
             return false;
         };
-        let has_forgotten = |report: &Report| {
-            report.status.active_version >= LEDGER_VERSION
-                && report.ledger.choice.as_ref().is_none_or(|it| it.id < word.id)
-        };
-        let members = status.nodes.iter().filter(|it| it.is_in_cluster());
-        let forgetful =
-            Vec::from_iter(members.filter(|it| it.report.as_ref().is_some_and(has_forgotten)));
-        for node in &forgetful {
-            let grant = Access::load(&self.dir, &place).ok().flatten().map(LedgerOrder::Grant);
-            for order in grant.into_iter().chain([LedgerOrder::Learn(word.clone())]) {
-                self.order_ledger(&node.info.addr, order).ok();
+        let (access, mut has_told) = (Access::load(&self.dir, &place).ok().flatten(), false);
+        for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
+            let report = node.report.as_ref();
+            let Some(report) = report.filter(|it| it.status.active_version >= LEDGER_VERSION)
+            else {
+                continue;
+            };
+            let grant = access.clone().filter(|_| !report.ledger_routes.contains(&word.place));
+            let has_forgotten = report.ledger.choice.as_ref().is_none_or(|it| it.id < word.id);
+            let reminder = has_forgotten.then(|| LedgerOrder::Learn(word.clone()));
+            for order in grant.map(LedgerOrder::Grant).into_iter().chain(reminder) {
+                has_told |= self.order_ledger(&node.info.addr, order).is_ok();
             }
         }
-        !forgetful.is_empty()
+        has_told
     }
 
     /// What a node that joins needs.

@@ -16,7 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{LedgerState, LedgerSummary, Operator, REPORT_TIMEOUT, line};
+use super::{BackupEvent, ClusterStatus, LedgerState, Operator, REPORT_TIMEOUT, line};
 use crate::archive::LedgerFolder;
 
 /// Well within the second that disks wait for a follower of which they don't know.
@@ -64,17 +64,27 @@ impl LedgerLinks {
         }
     }
 
-    /// Gives the ledger's state once this follower can make that no better.
-    pub fn watch(&self, operator: Operator) -> Receiver<LedgerSummary> {
+    /// Says when this follower can make the ledger no better, and what only an operator can mend meanwhile.
+    pub fn watch(&self, operator: Operator) -> Receiver<BackupEvent> {
         let ((tell, told), own) = (mpsc::channel(), Arc::downgrade(&self.holding));
+        let mut is_stuck = false;
         std::thread::spawn(move || {
-            while let Some(identity) = own.upgrade().map(|it| it.holder.identity) {
-                if let Ok(status) = operator.status() {
-                    let ledger = status.ledger;
-                    let is_here = ledger.live().and_then(|it| it.identity()) == Some(identity);
-                    let is_awaited = is_here && ledger.state == LedgerState::Down;
-                    if !is_awaited && !ledger.is_on_its_way() {
-                        return drop(tell.send(ledger));
+            while let Some(Holder { path, identity, .. }) =
+                own.upgrade().map(|it| it.holder.clone())
+            {
+                if let Ok(ClusterStatus { ledger, .. }) = operator.status() {
+                    let place = ledger.live().filter(|_| ledger.state == LedgerState::Down);
+                    let place =
+                        place.filter(|it| it.name() == path || it.identity() == Some(identity));
+                    if place.is_none() && !ledger.is_on_its_way() {
+                        if ledger.state != LedgerState::Whole {
+                            tell.send(BackupEvent::Ledger(ledger.to_string())).ok();
+                        }
+                        return drop(tell.send(BackupEvent::Ready));
+                    }
+                    let is_other = place.is_some_and(|it| it.identity() != Some(identity));
+                    if is_other && !std::mem::replace(&mut is_stuck, true) {
+                        tell.send(BackupEvent::Behind(ledger.to_string())).ok();
                     }
                 }
                 std::thread::sleep(POLL);

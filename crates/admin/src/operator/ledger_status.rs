@@ -1,6 +1,6 @@
 //! What `cluster status` says of the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use lanternpost_backup::{Choice, Halt, LEDGER_VERSION};
@@ -25,9 +25,12 @@ pub struct LedgerSummary {
     /// The latest word on it.
     #[serde(skip)]
     pub choice: Option<Choice>,
-    /// The identities of the folders whose followers are connected.
+    /// The paths of the folders whose followers are connected, by their identities.
     #[serde(skip)]
-    pub(super) holders: BTreeSet<u64>,
+    pub(super) holders: BTreeMap<u64, String>,
+    /// How many shards take changes without it, since they have yet to open it.
+    #[serde(skip)]
+    pub(super) unrecorded_shards: usize,
     #[serde(skip)]
     pub(super) followers: usize,
 }
@@ -82,10 +85,12 @@ impl LedgerSummary {
         leaders: &[Option<&ShardLedger>],
     ) -> Self {
         let choice = reports.clone().filter_map(|it| it.ledger.choice.clone()).max();
-        let place = choice.as_ref().filter(|it| !it.is_retired).map(|it| Place::parse(&it.place));
-        let holders = BTreeSet::from_iter(reports.clone().flat_map(|it| it.ledger_holders.clone()));
+        let routes = reports.clone().flat_map(|it| &it.ledger_routes).map(|it| Place::parse(it));
+        let holders =
+            BTreeMap::from_iter(routes.filter_map(|it| Some((it.identity()?, it.name().into()))));
+        let place = present_place(choice.as_ref(), &holders);
         let followers = reports.clone().flat_map(|it| &it.followers).map(|it| &it.0);
-        let is_away = place.iter().flat_map(Place::identity).any(|it| !holders.contains(&it));
+        let is_away = place.iter().flat_map(Place::identity).any(|it| !holders.contains_key(&it));
         let least = match &place {
             Some(_) if is_away => LedgerState::Down,
             Some(_) => LedgerState::Whole,
@@ -100,12 +105,19 @@ impl LedgerSummary {
         let state = states.filter(counts).fold(least, LedgerState::max);
         let shards = || leaders.iter().flatten();
         let outage = || shards().find_map(|it| it.outage.clone());
-        let cause = is_away.then(|| "its follower is not connected".into()).or_else(outage);
+        let is_replaced = holders.values().any(|it| Some(&**it) == place.as_ref().map(Place::name));
+        let away = match is_replaced {
+            true => "the follower there runs on a copy or a new folder, which is not the ledger",
+            false => "its follower is not connected",
+        };
+        let cause = is_away.then(|| away.into()).or_else(outage);
+        let is_unrecorded = |it: &&&ShardLedger| it.serves && it.stage <= LedgerStage::Opening;
         Self {
             state,
             whole_shards: shards()
                 .filter(|it| place.is_some() && it.stage == LedgerStage::Whole)
                 .count(),
+            unrecorded_shards: shards().filter(is_unrecorded).count(),
             waiting_shards: shards().filter(|it| !it.serves).count(),
             cause: cause.filter(|_| place.is_some()),
             place: place.map(|it| it.name().into()),
@@ -117,7 +129,7 @@ impl LedgerSummary {
 
     /// Where the ledger is, unless there is none.
     pub(super) fn live(&self) -> Option<Place> {
-        self.choice.as_ref().filter(|it| !it.is_retired).map(|it| Place::parse(&it.place))
+        present_place(self.choice.as_ref(), &self.holders)
     }
 
     /// Whether an operator must act.
@@ -128,7 +140,7 @@ impl LedgerSummary {
     /// Whether its follower is connected, and some shard has yet to notice.
     pub fn is_returning(&self) -> bool {
         let holder = self.live().and_then(|it| it.identity());
-        self.state == LedgerState::Down && holder.is_some_and(|it| self.holders.contains(&it))
+        self.state == LedgerState::Down && holder.is_some_and(|it| self.holders.contains_key(&it))
     }
 
     /// Whether it will get better by itself, given that a follower runs.
@@ -139,6 +151,13 @@ impl LedgerSummary {
             _ => false,
         }
     }
+}
+
+/// A follower's folder may have moved since it became the ledger.
+fn present_place(choice: Option<&Choice>, holders: &BTreeMap<u64, String>) -> Option<Place> {
+    let named = Place::parse(&choice.filter(|it| !it.is_retired)?.place);
+    let held = named.identity().and_then(|it| holders.get_key_value(&it));
+    Some(held.map_or(named, |(&identity, path)| Place::Follower { path: path.clone(), identity }))
 }
 
 impl fmt::Display for LedgerSummary {
@@ -179,7 +198,17 @@ impl fmt::Display for LedgerSummary {
                 if self.waiting_shards > 0 {
                     write!(f, "{} shards wait for it, and ", self.waiting_shards)?;
                 }
+                if self.unrecorded_shards > 0 {
+                    write!(
+                        f,
+                        "{} shards that have yet to open it take changes without it. In any others, ",
+                        self.unrecorded_shards
+                    )?;
+                }
                 let mend = match place {
+                    _ if self.holders.values().any(|it| it == name) && !self.is_returning() => {
+                        "Start a follower on the original folder"
+                    }
                     Some(Place::Follower { .. }) => "Start or mend its follower",
                     _ => "Mend the store",
                 };

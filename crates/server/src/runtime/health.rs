@@ -170,7 +170,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
         ledger: visit(shared, Node::ledger_status).await?,
-        ledger_holders: shared.ledger.holders(),
+        ledger_routes: shared.ledger.places(),
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
         backups_skip_bucket: !shared.settings.files.are_backed_up(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use lanternpost_backup::{Choice, LedgerId, Mark, Op, Survey};
 use lanternpost_node::{LedgerRequest, LedgerResult, Node};
+use lanternpost_replica::BackupFolder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -67,9 +68,11 @@ impl Routes {
         self.known().stores.insert(access.place().text(), store.map(Arc::new));
     }
 
-    /// The identities of the folders whose followers are connected.
-    pub fn holders(&self) -> Vec<u64> {
-        self.known().followers.keys().copied().collect()
+    /// Where they lead.
+    pub fn places(&self) -> Vec<String> {
+        let known = self.known();
+        let followers = known.followers.values().map(|(place, _)| place.text());
+        followers.chain(known.stores.keys().cloned()).collect()
     }
 
     pub fn note(&self, word: Choice) {
@@ -86,7 +89,7 @@ impl Routes {
             return in_time(follower.ok_or("its follower is not connected")?.ask(op)).await;
         }
         let store = self.known().stores.get(place).cloned();
-        let store = store.ok_or("this node has no key to it; repeat `cluster ledger`")??;
+        let store = store.ok_or("this node has no key to it")??;
         in_time(store.run(op)).await
     }
 }
@@ -100,6 +103,7 @@ pub(super) fn send(shared: &Arc<Shared>, request: LedgerRequest) {
     let (LedgerRequest { ticket, place, op, .. }, own) = (request, shared.clone());
     shared.ledger.runtime.spawn(async move {
         let result = own.ledger.run(&place, op).await;
+        let result = result.map_err(|cause| format!("{}: {cause}", own.settings.node.name));
         own.hub.send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
     });
 }
@@ -181,7 +185,12 @@ fn offer(
     folder: u64,
     is_alone: bool,
 ) -> bool {
-    let place = as_first_named(node, place);
+    let (here, place) = (place.name(), as_first_named(node, place));
+    let first = BackupFolder { number: folder, path: Place::parse(&place).name().into() };
+    if first.path != here && node.followers().contains(&(first.clone(), false)) {
+        // It is the very folder, so no follower will come from where it was.
+        node.retire_follower(&first);
+    }
     if let Some(id) = found {
         node.learn_ledger(Choice { id, is_retired: false, place: place.clone(), previous: None });
     }

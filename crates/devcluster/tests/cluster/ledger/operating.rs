@@ -41,7 +41,12 @@ fn follow_too(cluster: &Cluster, dir: &Path) {
     let (operator, dir) =
         (Operator::open(&cluster.dir().join("operator")).unwrap(), dir.to_owned());
     let (tell, events) = std::sync::mpsc::channel();
-    std::thread::spawn(move || operator.follow(&dir, &mut |event| tell.send(event).or(Ok(()))));
+    std::thread::spawn(move || {
+        operator.follow(&dir, &mut |event| {
+            tell.send(event).ok();
+            Ok(())
+        })
+    });
     assert!(events.iter().any(|event| event == BackupEvent::Ready));
 }
 
@@ -167,6 +172,8 @@ fn a_lost_ledger_is_not_begun_anew_until_it_is_retired() {
     // As when its disk is not mounted.
     std::fs::rename(&dir, &away).unwrap();
     cluster.follow(PATIENCE).unwrap();
+    let told = || std::fs::read_to_string(cluster.dir().join("backup.log")).unwrap();
+    wait_until("the follower says why it is not ready", || told().contains("is not the ledger"));
     assert_eq!(cluster.status().unwrap().ledger.state, LedgerState::Down);
     shell.fails(&command(&cluster, "trust-disk"), "nothing was changed");
     assert!(shell.run(&command(&cluster, &retire)).contains("has every change"));
@@ -235,15 +242,34 @@ fn a_second_follower_is_cold_until_the_ledger_is_moved_to_it() {
 }
 
 #[test]
+fn a_folder_that_is_moved_stays_the_ledger_and_nothing_waits_at_its_old_path() {
+    let (mut cluster, ada) = followed(1);
+    let moved = cluster.dir().join("moved");
+    cluster.kill_follower().unwrap();
+    std::fs::rename(cluster.backup_dir(), &moved).unwrap();
+    follow_too(&cluster, &moved);
+    ada.remove_stolen();
+    let status = cluster.wait_for_status("one follower is listed", |it| {
+        matches!(&it.followers[..], [only] if only.running && Path::new(&only.folder.path) == moved)
+    });
+    assert_eq!(status.ledger.place.as_deref(), moved.to_str());
+}
+
+#[test]
 fn a_damaged_record_is_found_by_verify_and_is_restored_without_only_on_the_operators_word() {
-    let ((mut cluster, _ada), shell) = (followed(1), Shell::new());
+    let ((mut cluster, ada), shell) = (followed(1), Shell::new());
+    ada.remove_stolen();
     cluster.kill(0).unwrap();
     cluster.kill_follower().unwrap();
     let dir = cluster.backup_dir();
     let mut files = walkdir::WalkDir::new(&dir).into_iter().flatten().map(|it| it.into_path());
-    let record = files.find(|it| it.is_file() && it.to_string_lossy().contains("/records/"));
-    crate::files::flip_a_bit(&record.unwrap());
-    shell.fails(&format!("cluster verify {}", dir.display()), "is damaged");
+    let second = files.find(|it| it.ends_with("0000000000000001")).unwrap();
+    let (record, verify) =
+        (second.with_file_name("0000000000000000"), format!("cluster verify {}", dir.display()));
+    crate::files::flip_a_bit(&record);
+    shell.fails(&verify, "is damaged");
+    std::fs::remove_file(record).unwrap();
+    shell.fails(&verify, "is missing");
     let restore = format!("restore {} new={}", dir.display(), cluster.nodes()[0].addr);
     shell.fails(&command(&cluster, &restore), "--without-ledger");
     let output = shell.output(&command(&cluster, &format!("{restore} --without-ledger")));
@@ -304,9 +330,14 @@ mod bucket {
         assert_eq!(cluster.status().unwrap().ledger.state, LedgerState::Whole);
         server.ask_garage(&format!("bucket allow --write files --key {KEY_ID}")).unwrap();
         assert!(shell.run(&command(&cluster, &naming(&url))).contains("has every change"));
-        cluster.add_node().unwrap();
+        let new = cluster.add_node().unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
         cluster.drain(&[0], PATIENCE).unwrap();
+        // As if its token had been made earlier.
+        cluster.stop(new).unwrap();
+        std::fs::remove_file(cluster.dir().join("n2/ledger-access.json")).unwrap();
+        cluster.revive(new);
+        wait_for(&cluster, LedgerState::Whole);
         cluster.kill_follower().unwrap();
         ada.remove_stolen();
 
@@ -317,6 +348,28 @@ mod bucket {
         shell.run(&command(&cluster, &format!("retire-backup {url}")));
         wait_for(&cluster, LedgerState::None);
         ada.runtime.block_on(ada.phone.rotate()).unwrap();
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_cluster_that_was_restored_without_its_ledger_begins_none_beside_it_unasked() {
+        let (mut cluster, server) = (Cluster::with(1, |it| it.replicas = 1), S3Server::minio());
+        let shell = Shell::new();
+        keep_ledger_in(&cluster, &server);
+        crate::founding::back_up(&cluster, &shell.path("kept"));
+        cluster.kill(0).unwrap();
+        let options = RestoreOptions { without_ledger: true, ..Default::default() };
+        let sites = [site("new", &cluster.nodes()[0].addr)];
+        let restoring = cluster.operator().restore_with(&shell.path("kept"), &sites, &options);
+        let _new =
+            crate::founding::join(&shell, &restoring.unwrap().tokens[0], "new", "--backup kept");
+        cluster.wait_settled(PATIENCE).unwrap();
+        assert!(shell.run(&command(&cluster, "upgrade")).contains("There is no ledger"));
+        let (url, key) = (server.access().url(), server.s3.credentials.display());
+        let naming = command(&cluster, &format!("ledger {url} --region here --credentials {key}"));
+        shell.fails(&naming, "has a live ledger");
+        shell.run(&command(&cluster, &format!("retire-backup {url}")));
+        shell.run(&naming);
     }
 
     #[test]
