@@ -43,7 +43,7 @@ pub enum LedgerState {
     Whole,
     /// Some shard has no leader that could say.
     Unknown,
-    /// It has all that the cluster has, which may lack changes until its quarantine ends.
+    /// It has all that the cluster has, which may lack changes for the three days of a quarantine.
     InQuarantine,
     /// Shards are opening it, or copying their earlier changes.
     Incomplete,
@@ -174,7 +174,7 @@ impl fmt::Display for LedgerSummary {
             }
             LedgerState::InQuarantine => write!(
                 f,
-                "{ledger} is incomplete until the quarantine has ended: ask everyone to connect all their devices"
+                "{ledger} counts as incomplete for the three days of the quarantine, so a further restore would begin another"
             ),
             LedgerState::Incomplete => write!(
                 f,

@@ -37,7 +37,7 @@ fn begin_restore(cluster: &Cluster, operator: &Operator, from: &Path) -> anyhow:
 }
 
 /// A further follower, which runs until the test ends.
-fn follow_too(cluster: &Cluster, dir: &Path) {
+fn start_follower(cluster: &Cluster, dir: &Path) -> impl Iterator<Item = BackupEvent> + use<> {
     let (operator, dir) =
         (Operator::open(&cluster.dir().join("operator")).unwrap(), dir.to_owned());
     let (tell, events) = std::sync::mpsc::channel();
@@ -47,7 +47,11 @@ fn follow_too(cluster: &Cluster, dir: &Path) {
             Ok(())
         })
     });
-    assert!(events.iter().any(|event| event == BackupEvent::Ready));
+    std::iter::from_fn(move || events.recv_timeout(PATIENCE).ok())
+}
+
+fn follow_too(cluster: &Cluster, dir: &Path) {
+    assert!(start_follower(cluster, dir).any(|event| event == BackupEvent::Ready));
 }
 
 #[test]
@@ -171,12 +175,15 @@ fn a_lost_ledger_is_not_begun_anew_until_it_is_retired() {
     cluster.kill_follower().unwrap();
     // As when its disk is not mounted.
     std::fs::rename(&dir, &away).unwrap();
-    cluster.follow(PATIENCE).unwrap();
-    let told = || std::fs::read_to_string(cluster.dir().join("backup.log")).unwrap();
-    wait_until("the follower says why it is not ready", || told().contains("is not the ledger"));
+    let mut events = start_follower(&cluster, &dir);
+    assert!(events.any(|event| {
+        assert_ne!(event, BackupEvent::Ready);
+        matches!(event, BackupEvent::Behind(why) if why.contains("is not the ledger"))
+    }));
     assert_eq!(cluster.status().unwrap().ledger.state, LedgerState::Down);
     shell.fails(&command(&cluster, "trust-disk"), "nothing was changed");
     assert!(shell.run(&command(&cluster, &retire)).contains("has every change"));
+    assert!(events.any(|event| event == BackupEvent::Ready));
     ada.remove_stolen();
 
     // Once the old folder is back, the nodes tell it that it is retired.
