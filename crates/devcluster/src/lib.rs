@@ -4,4 +4,4 @@ mod dev;
 mod local;
 
 pub use dev::DevArgs;
-pub use local::{LocalCluster, LocalNode, LocalOptions, Ports, Twin, TwinData};
+pub use local::{LocalCluster, LocalNode, LocalOptions, Ports, Process, Twin, TwinData};

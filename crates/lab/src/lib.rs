@@ -18,11 +18,13 @@ pub mod nodes;
 pub mod record;
 pub mod remote;
 pub mod report;
+pub mod rig;
 pub mod scenario;
 pub mod schedule;
 mod tally;
 pub mod versus;
 mod wakeups;
+pub mod watch;
 pub mod workload;
 
 /// Microseconds from the start of the first phase. Setup happens at negative times.

@@ -1,26 +1,18 @@
-//! The servers under test: injects a schedule's faults into them, and meters what they use.
+//! The servers under test: how they are metered and made to fail.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_devcluster::{LocalCluster, LocalOptions};
-use lanternpost_server::LinkFaults;
+use lanternpost_server::{LinkFaults, Usage};
 use lanternpost_wire::ClusterFile;
-use rand::SeedableRng;
-use rand::seq::SliceRandom;
-use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-use crate::clock::Clock;
-use crate::record::{self, Record};
-use crate::schedule::{Fault, Schedule};
-use crate::workload::{EventKind, Target};
-use crate::{Micros, SECOND_US};
+use crate::schedule::Fault;
+use crate::workload::EventKind;
 
-/// How many readings, a second apart, decide which node is busiest.
-const BUSY_READINGS: usize = 11;
 /// How long a restarted node may take to be back in all its shards.
 const RESTART_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -29,14 +21,32 @@ const RESTART_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Reading {
     /// User and system time.
     pub cpu_s: f64,
+    /// The memory that it holds now.
+    pub memory_bytes: u64,
     /// The most memory that it has held.
     pub peak_memory_bytes: u64,
+}
+
+impl From<Usage> for Reading {
+    fn from(Usage { cpu, memory_bytes, peak_memory_bytes }: Usage) -> Self {
+        Self { cpu_s: cpu.as_secs_f64(), memory_bytes, peak_memory_bytes }
+    }
 }
 
 /// Servers that can be metered, and perhaps made to fail.
 pub trait Servers: Send {
     /// Reads each server's use. Empty if that cannot be known.
     fn read(&mut self) -> Vec<Reading>;
+
+    /// The same for the fronts before them.
+    fn read_fronts(&mut self) -> Vec<Reading> {
+        Vec::new()
+    }
+
+    /// The same for the generators.
+    fn read_generators(&mut self) -> Vec<Reading> {
+        Vec::new()
+    }
 
     /// The bytes on each one's disk.
     fn stored_bytes(&mut self) -> Vec<u64>;
@@ -91,13 +101,7 @@ pub fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
 
 impl Servers for Local {
     fn read(&mut self) -> Vec<Reading> {
-        let usages = (0..self.cluster.nodes().len()).map(|index| self.cluster.usage(index));
-        usages
-            .map(|usage| Reading {
-                cpu_s: usage.cpu.as_secs_f64(),
-                peak_memory_bytes: usage.peak_memory_bytes,
-            })
-            .collect()
+        (0..self.cluster.nodes().len()).map(|index| self.cluster.usage(index).into()).collect()
     }
 
     fn stored_bytes(&mut self) -> Vec<u64> {
@@ -161,117 +165,4 @@ impl Servers for Local {
         }
         Ok(())
     }
-}
-
-/// What happened to the servers during the phases.
-#[derive(Default)]
-pub struct Watched {
-    faults: Vec<record::Fault>,
-    usage: Option<record::Usage>,
-}
-
-impl Watched {
-    /// Adds it to a record, with what the servers store by now.
-    pub fn add_to(self, record: &mut Record, servers: &mut dyn Servers) {
-        record.faults = self.faults;
-        let stored = servers.stored_bytes();
-        record.run.usage = self.usage.map(|usage| record::Usage {
-            stored_bytes: stored.iter().sum(),
-            least_stored_bytes: stored.iter().copied().min().unwrap_or(0),
-            ..usage
-        });
-    }
-}
-
-/// In the order in which things due at one instant are done.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Task {
-    Read,
-    EndPhase,
-    Begin(usize),
-    End(usize),
-}
-
-/// Follows the schedule's phases and faults until the last phase ends. Faults block, so this belongs on the
-/// runtime's main thread, where no device runs.
-pub async fn watch(
-    servers: &mut dyn Servers,
-    schedule: &Schedule,
-    clock: &Clock,
-) -> Result<Watched> {
-    let mut tasks: Vec<(Micros, Task)> =
-        (0..=schedule.end_us() / SECOND_US).map(|s| (s * SECOND_US, Task::Read)).collect();
-    tasks.extend(
-        std::iter::once(&0).chain(&schedule.phase_ends_us).map(|&at_us| (at_us, Task::EndPhase)),
-    );
-    for (nth, fault) in schedule.faults.iter().enumerate() {
-        tasks.extend([(fault.from_us, Task::Begin(nth)), (fault.until_us, Task::End(nth))]);
-    }
-    tasks.sort();
-    let mut rng = ChaCha8Rng::seed_from_u64(schedule.steps.len() as u64);
-    let (mut watched, mut recent, mut cpu_s) = (Watched::default(), VecDeque::new(), Vec::new());
-    let mut open = std::collections::BTreeMap::<usize, (Fault, Vec<usize>)>::new();
-    for (at_us, task) in tasks {
-        clock.sleep_until(at_us).await;
-        let faulty = open.values().flat_map(|(_, nodes)| nodes).copied().collect();
-        match task {
-            Task::Read => {
-                servers.check_alive(&faulty)?;
-                recent.push_front(servers.read());
-                recent.truncate(BUSY_READINGS);
-            }
-            Task::EndPhase => {
-                cpu_s.push(servers.read().iter().map(|reading| reading.cpu_s).sum::<f64>())
-            }
-            Task::Begin(nth) => {
-                let fault @ Fault { kind, until_us, .. } = schedule.faults[nth];
-                let mut nodes = pick(&fault, schedule.zones, &recent, &faulty, &mut rng);
-                let from_us = clock.now_us();
-                if servers.begin(&fault, &nodes)? {
-                    tracing::info!("{kind:?} of nodes {nodes:?}");
-                    open.insert(nth, (fault, nodes.clone()));
-                } else {
-                    tracing::info!("now due, from outside: {kind:?} of nodes {nodes:?}");
-                    nodes.clear();
-                }
-                watched.faults.push(record::Fault { kind, nodes, from_us, until_us });
-            }
-            Task::End(nth) => {
-                if let Some((fault, nodes)) = open.remove(&nth) {
-                    servers.end(&fault, &nodes, &open.values().cloned().collect::<Vec<_>>())?;
-                }
-            }
-        }
-    }
-    watched.usage = servers.read().iter().map(|reading| reading.peak_memory_bytes).max().map(
-        |peak_memory_bytes| {
-            let phase_cpu_s = cpu_s.windows(2).map(|pair| pair[1] - pair[0]).collect();
-            record::Usage { phase_cpu_s, peak_memory_bytes, ..Default::default() }
-        },
-    );
-    Ok(watched)
-}
-
-/// Picks a fault's healthy nodes. `recent` has the latest readings first.
-fn pick(
-    fault: &Fault,
-    zones: usize,
-    recent: &VecDeque<Vec<Reading>>,
-    faulty: &BTreeSet<usize>,
-    rng: &mut ChaCha8Rng,
-) -> Vec<usize> {
-    let (Some(now), Some(then)) = (recent.front(), recent.back()) else { return Vec::new() };
-    let mut healthy: Vec<usize> =
-        (0..now.len().min(then.len())).filter(|node| !faulty.contains(node)).collect();
-    healthy.shuffle(rng);
-    if let (Target::Zone, Some(&first)) = (fault.target, healthy.first()) {
-        healthy.retain(|node| node % zones == first % zones);
-        return healthy;
-    }
-    if fault.target == Target::Busiest {
-        let busy_s = |node: usize| now[node].cpu_s - then[node].cpu_s;
-        healthy.sort_by(|&a, &b| busy_s(b).total_cmp(&busy_s(a)));
-    }
-    healthy.truncate(fault.count as usize);
-    healthy
 }

@@ -6,7 +6,7 @@ use std::io::{BufRead, Write};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Churn, EventKind};
+use crate::workload::{Churn, EventKind, Tier};
 use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, SECOND_US, User};
 
 /// The version of the JSON lines.
@@ -97,13 +97,31 @@ impl Census {
     }
 }
 
-/// What all nodes together used.
+/// What all processes of one kind used together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Usage {
+pub struct Consumption {
+    /// How many there were.
+    #[serde(default)]
+    pub processes: usize,
     /// CPU time in each phase.
     pub phase_cpu_s: Vec<f64>,
-    /// The most memory that any one node held.
+    /// Resident memory at the end of each phase. The kernel's memory for sockets is not in it.
+    #[serde(default)]
+    pub phase_memory_bytes: Vec<u64>,
+    /// The most memory that any one of them held.
     pub peak_memory_bytes: u64,
+}
+
+/// What a run's processes used. Only the first generator knows, so it never passes between them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The nodes' part.
+    #[serde(flatten)]
+    pub nodes: Consumption,
+    /// The fronts' part, if the lab started any.
+    pub fronts: Option<Consumption>,
+    /// The generators' part, if the lab started them.
+    pub generators: Option<Consumption>,
     /// Bytes on all nodes' disks at the end.
     pub stored_bytes: u64,
     /// Bytes on the emptiest node's disk then.
@@ -312,7 +330,10 @@ impl Comparison {
 pub struct Fault {
     /// Which fault.
     pub kind: EventKind,
-    /// The nodes that it hit; empty if it was left to be injected from outside.
+    /// Whether it hit nodes or fronts.
+    #[serde(default)]
+    pub on: Tier,
+    /// Those that it hit; empty if it was left to be injected from outside.
     pub nodes: Vec<usize>,
     /// When it began.
     pub from_us: Micros,

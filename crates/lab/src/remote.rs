@@ -37,6 +37,7 @@ impl Remote {
                         } else {
                             report.cpu_s - last_cpu_s
                         };
+                        reading.memory_bytes = report.memory_bytes;
                         reading.peak_memory_bytes =
                             reading.peak_memory_bytes.max(report.peak_memory_bytes);
                         (last_cpu_s, *stored_bytes) = (report.cpu_s, report.stored_bytes);

@@ -64,6 +64,8 @@ pub struct Workload {
     #[serde(default)]
     pub sleeper_bytes: Dist,
     #[serde(default)]
+    pub missed_messages: u32,
+    #[serde(default)]
     pub delay_ms: Dist,
     #[serde(default)]
     pub duplicate_share: f64,
@@ -80,17 +82,20 @@ pub struct Workload {
     pub events: Vec<Event>,
 }
 
-/// How users form circles, which take turns online.
+/// How users form circles, which may take turns online.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Circles {
     /// The users in each.
     pub users: u32,
-    /// How many have their turn at once.
+    /// How many have their turn at once. With 0 there are no turns, and all take part all the time.
+    #[serde(default)]
     pub awake: u32,
     /// A device that missed a turn comes within this long of its end.
+    #[serde(default)]
     pub away_s: f64,
     /// How long it then stays.
+    #[serde(default)]
     pub visit_s: f64,
 }
 
@@ -111,7 +116,11 @@ impl Circles {
     fn validate(&self, workload: &Workload) -> Result<()> {
         ensure!(self.users > 1, "`users` must be at least 2");
         let count = workload.circle_count();
-        ensure!((1..count).contains(&self.awake), "`awake` must be above 0 and below {count}");
+        ensure!(self.awake < count, "`awake` must be below {count}");
+        ensure!(
+            self.awake > 0 || self.away_s + self.visit_s == 0.0,
+            "`away_s` and `visit_s` need `awake`"
+        );
         within("away_s", self.away_s, MAX_SECS)?;
         within("visit_s", self.visit_s, MAX_SECS)?;
         ensure!(workload.online_share > 0.0, "circles need an `online_share` above 0");
@@ -184,6 +193,7 @@ pub struct Event {
     pub share: Option<f64>,
     pub over_s: Option<f64>,
     pub for_s: Option<f64>,
+    pub on: Option<Tier>,
     pub target: Option<Target>,
     pub count: Option<u32>,
     pub ms: Option<u32>,
@@ -228,7 +238,24 @@ impl EventKind {
     }
 }
 
-/// How a fault picks its nodes.
+/// The servers that a fault hits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tier {
+    /// Storage nodes.
+    #[default]
+    Nodes,
+    /// The fronts before them.
+    Fronts,
+}
+
+impl std::fmt::Display for Tier {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// How a fault picks its nodes or fronts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Target {
@@ -237,6 +264,8 @@ pub enum Target {
     Random,
     /// The healthy node with the most CPU time in the previous 10 s.
     Busiest,
+    /// The healthy node that has gone longest without a fault, and so has all its devices.
+    Unharmed,
     /// Every healthy node of one zone.
     Zone,
 }
@@ -276,6 +305,11 @@ impl Workload {
         Some(self.part(self.seed.wrapping_add(1 + i64::from(first)), users))
     }
 
+    /// The circles, if they take turns.
+    pub fn turns(&self) -> Option<Circles> {
+        self.circles.filter(|circles| circles.awake > 0)
+    }
+
     /// How many circles there are.
     pub fn circle_count(&self) -> u32 {
         self.circles.map_or(0, |circles| self.users.div_ceil(circles.users))
@@ -301,6 +335,7 @@ impl Workload {
             online_share: 0.0,
             hot_size: 0,
             sleepers: 0,
+            missed_messages: 0,
             circles: None,
             delay_ms: Dist::default(),
             phases: Vec::new(),
@@ -316,6 +351,7 @@ impl Workload {
             ("dormant_users", &mut self.dormant_users),
             ("groups", &mut self.groups),
             ("sleepers", &mut self.sleepers),
+            ("missed_messages", &mut self.missed_messages),
             ("awake", self.circles.as_mut().map_or(&mut 0, |circles| &mut circles.awake)),
         ] {
             // 1000 * 0.07 is a hair above 70, and must not round up to 71.
@@ -380,6 +416,7 @@ impl Workload {
         let steps = self.phases.iter().map(|phase| phase.secs * arrivals(phase)).sum::<f64>()
             + f64::from(self.sleepers)
                 * (f64::from(self.sleeper_messages) + f64::from(self.sleeper_epochs))
+            + f64::from(self.missed_messages)
             + people * self.contacts.mean().min(people)
             + people / f64::from(self.users) * f64::from(self.groups) * self.group_size.mean();
         ensure!(
@@ -443,7 +480,7 @@ impl Phase {
 
 impl Event {
     fn validate(&self, workload: &Workload) -> Result<()> {
-        use EventKind::{BadLink, Restart, SlowDisk, Stutter, Wake};
+        use EventKind::{BadLink, Kill, Pause, Restart, SlowDisk, Stutter, Wake};
         within("at_s", self.at_s, workload.secs())
             .context("an event must fall within the phases")?;
         let (kind, fault) = (self.kind, self.kind.is_fault());
@@ -453,6 +490,7 @@ impl Event {
             ("over_s", self.over_s, !fault, MAX_SECS),
             ("for_s", self.for_s, !matches!(kind, Wake | Restart), MAX_SECS),
             ("count", self.count.map(f64::from), fault, 1_000.0),
+            ("on", self.on.map(|_| 0.0), matches!(kind, Kill | Pause | Stutter | Restart), 0.0),
             ("target", self.target.map(|_| 0.0), fault, 0.0),
             ("ms", self.ms.map(f64::from), matches!(kind, SlowDisk | BadLink | Stutter), 3.6e6),
             ("every_ms", self.every_ms.map(f64::from), kind == Stutter, 3.6e6),
@@ -468,6 +506,7 @@ impl Event {
             within(key, value, most)?;
         }
         ensure!(!is_zone || workload.zones > 0, "a fault of a zone needs `zones`");
+        ensure!(!is_zone || self.on != Some(Tier::Fronts), "fronts have no zones");
         ensure!(!is_zone || self.count.is_none(), "`count` does not apply to a whole zone");
         ensure!(self.mbit_s.is_none_or(|mbit_s| mbit_s >= 0.01), "`mbit_s` must be 0.01 or more");
         ensure!(kind != Stutter || self.every_ms > self.ms, "`every_ms` must be above `ms`");
@@ -515,6 +554,8 @@ mod tests {
             ),
             ("", "[[event]]\nat_s = 1\nkind = \"kill\"\ntarget = \"zone\"\n", "needs `zones`"),
             ("", "[[event]]\nat_s = 1\nkind = \"stutter\"\nms = 9\n", "above `ms`"),
+            ("", "[[event]]\nat_s = 1\nkind = 'wipe'\non = 'fronts'\n", "`on` does not apply"),
+            ("circles = { users = 9, away_s = 1 }\n", "", "need `awake`"),
             ("", "[[event]]\nat_s = 1\nkind = \"melt\"\n", "unknown variant `melt`"),
         ] {
             let error =

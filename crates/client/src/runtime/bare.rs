@@ -19,6 +19,7 @@ use super::link;
 use super::shaper::{Filter, Shaper};
 use super::shaping::Shaping;
 use super::traffic::Traffic;
+use super::transport::Route;
 use crate::session::{Happening, Lost, Session};
 use crate::{Content, Error, Input, LinkId, Options, Output};
 
@@ -93,6 +94,15 @@ impl Dialler {
         }
     }
 
+    /// Devices that came through a front go on reaching every node through it.
+    fn learn_nodes(&self, version: u64, list: &NodeList) {
+        let mut list = list.clone();
+        if let Some(front) = self.options.cluster.as_ref().and_then(|it| it.front()) {
+            list.addresses.iter_mut().for_each(|node| *node = front.tunnel_to(node.id));
+        }
+        self.nodes.send_replace((version, list));
+    }
+
     fn list_nodes<T>(&self, session: &mut Session<T>) {
         let NodeList { addresses, zones, .. } = self.nodes.borrow().1.clone();
         session.set_nodes(addresses);
@@ -147,8 +157,7 @@ impl<T> Connection<'_, T> {
             Happening::Answer(purpose, Ok(answer)) => {
                 if let Answer::Welcome(welcome) = &answer {
                     if !welcome.nodes.addresses.is_empty() {
-                        let list = NodeList::clone(&welcome.nodes);
-                        self.dialler.nodes.send_replace((welcome.nodes_version, list));
+                        self.dialler.learn_nodes(welcome.nodes_version, &welcome.nodes);
                         self.dialler.list_nodes(&mut self.session);
                     }
                     self.session.signed_in(self.dialler.now_ms(), welcome.home);
@@ -184,8 +193,9 @@ impl<T> Connection<'_, T> {
         let (frames, outbound) = mpsc::unbounded_channel();
         let (retired, inbound) =
             (self.dialler.nodes.borrow().1.retired.clone(), self.inbound.clone());
-        let task =
-            link::run(id, addr.into(), Some(tls), retired, outbound, inbound, Default::default());
+        let opening = self.dialler.options.transport.as_ref().map(|it| it.open(&addr));
+        let route = Route { addr, opening };
+        let task = link::run(id, route, Some(tls), retired, outbound, inbound, Default::default());
         while self.tasks.try_join_next().is_some() {}
         self.links.insert(id, (frames, self.tasks.spawn(task)));
     }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::mistakes::{Twin, TwinData};
 pub use self::ports::Ports;
-use self::process::Process;
+pub use self::process::Process;
 use lanternpost_admin::{ClusterStatus, Operator, Site};
 use lanternpost_server::Plan;
 use lanternpost_server::Usage;

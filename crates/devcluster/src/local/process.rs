@@ -1,4 +1,4 @@
-//! One node's child process, across restarts.
+//! One server's child process, across restarts.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -14,8 +14,10 @@ use lanternpost_server::{Usage, measure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A child process that can be signalled, metered and started again. Dropping it kills it.
 #[derive(Default)]
-pub(super) struct Process {
+pub struct Process {
     child: Option<Child>,
     paused: bool,
     /// The thread that keeps freezing it, which ends when the sender is dropped.
@@ -26,6 +28,7 @@ pub(super) struct Process {
 }
 
 impl Process {
+    /// Starts `argv`, with its standard error added to `log`, and returns its id.
     pub fn spawn(&mut self, argv: &[String], log: &Path) -> Result<u32> {
         self.earlier = self.usage();
         self.current = Usage::default();
@@ -42,6 +45,7 @@ impl Process {
         Ok(self.child.insert(child).id())
     }
 
+    /// Whether it exists, paused or not.
     pub fn is_running(&mut self) -> bool {
         self.child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
         if self.child.is_none() {
@@ -50,7 +54,7 @@ impl Process {
         self.child.is_some()
     }
 
-    pub fn is_awake(&mut self) -> bool {
+    pub(super) fn is_awake(&mut self) -> bool {
         self.is_running() && !self.paused
     }
 
@@ -75,6 +79,7 @@ impl Process {
         Ok(())
     }
 
+    /// Freezes it for the first `frozen` of each `period`, until it is paused or resumed.
     pub fn stutter(&mut self, frozen: Duration, period: Duration) {
         self.end_stutter();
         let Some(pid) = self.child.as_ref().map(Pid::from_child) else { return };
@@ -99,12 +104,13 @@ impl Process {
         }
     }
 
+    /// Sends SIGTERM.
     pub fn terminate(&mut self) -> Result<()> {
         self.signal(Signal::TERM)?;
         self.set_paused(false)
     }
 
-    pub fn terminate_at_once(&mut self) -> Result<()> {
+    pub(super) fn terminate_at_once(&mut self) -> Result<()> {
         self.terminate()?;
         // A node takes the end of its input as a second request.
         self.child.as_mut().map(|child| child.stdin.take());
@@ -112,7 +118,7 @@ impl Process {
     }
 
     /// Tells the node to read its faults again. A pipe keeps the news for one that is still starting.
-    pub fn poke(&mut self) {
+    pub(super) fn poke(&mut self) {
         use std::io::Write;
         if let Some(stdin) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) {
             // A node that has ended reads its faults when it next starts.
@@ -120,6 +126,7 @@ impl Process {
         }
     }
 
+    /// Waits for it to end, and kills it if that takes too long.
     pub fn wait_for_exit(&mut self) -> Result<()> {
         let deadline = Instant::now() + STOP_TIMEOUT;
         while self.is_running() {
@@ -132,6 +139,7 @@ impl Process {
         Ok(())
     }
 
+    /// What all the processes started for it have used.
     pub fn usage(&mut self) -> Usage {
         match self.child.as_ref().and_then(|child| measure(child.id())) {
             Some(usage) => self.current = usage,

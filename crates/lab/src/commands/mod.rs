@@ -41,6 +41,10 @@ enum Command {
     Node(lanternpost_admin::NodeArgs),
     #[command(hide = true)]
     Cluster(lanternpost_admin::ClusterArgs),
+    #[command(hide = true)]
+    Front(lanternpost_front::FrontArgs),
+    #[command(hide = true)]
+    Tied(crate::rig::TiedArgs),
 }
 
 impl Cli {
@@ -50,6 +54,10 @@ impl Cli {
         let clean = match self.command {
             Command::Node(args) => return args.run(self.json),
             Command::Cluster(args) => return args.run(self.json),
+            Command::Front(args) => {
+                return args.run(self.json, |_| lanternpost_front::Site::new([], Vec::new()));
+            }
+            Command::Tied(args) => return args.run(),
             Command::Chaos(args) => return generate(args.run(self.json)),
             Command::Files(args) => return generate(args.run(self.json)),
             Command::Scenario(args) => generate(args.run(out)),

@@ -2,43 +2,59 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use lanternpost_client::Failover;
+use lanternpost_devcluster::Ports;
 use lanternpost_wire::ClusterFile;
+use tokio::net::TcpListener;
 
-use super::{FailoverArg, Output, cpus, generate};
+use super::{FailoverArg, Output, cpus, generate_on};
 use crate::dormant::{Dormant, circles};
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
-use crate::nodes::{Local, Servers, read_cluster_file};
+use crate::nodes::{Servers, read_cluster_file};
 use crate::record::Record;
 use crate::remote::Remote;
 use crate::report::{Report, plot};
-use crate::schedule::{Schedule, Start};
+use crate::rig::{Generators, Layout, Network, Rig, Sockets};
+use crate::schedule::Schedule;
 use crate::wakeups::PushService;
-use crate::workload::Workload;
-
-/// Open files that a generator needs besides those of its online devices.
-const SPARE_FILES: usize = 700;
+use crate::workload::{Tier, Workload};
 
 #[derive(clap::Args)]
 pub struct RunArgs {
     /// The workload file.
     workload: PathBuf,
-    /// Multiplies the users, dormant users, groups, sleepers and rates, in place of the file's own scale.
+    /// Multiplies the users, dormant users, groups, sleepers, missed messages and rates, in place of the file's own scale.
     #[arg(long)]
     scale: Option<f64>,
     /// Starts this many nodes, and injects the file's faults into them.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=256), conflicts_with = "cluster")]
     nodes: u16,
+    /// Starts this many fronts before those nodes. Every device then comes through them.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(0..=256), conflicts_with = "cluster")]
+    fronts: u16,
+    /// The `lanternpost` that those nodes and fronts run, such as an earlier release [default: the lab's own code]
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    program: Option<PathBuf>,
+    /// Loads those nodes from a backup of the workload's circles in this folder. The first run makes it.
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    population: Option<PathBuf>,
+    /// How many shards their cluster has.
+    #[arg(long, default_value_t = 48, conflicts_with = "cluster")]
+    shards: u16,
+    /// Each node's memory for caches, buffers and queues [default: the node's own]
+    #[arg(long, value_name = "MIB", conflicts_with = "cluster")]
+    memory_mib: Option<u32>,
     // It makes capacity and faults measurable on one machine, which has no figure of its own. It is
     // off because it needs more cores than the nodes are given. Turn it on for any run near a
     // cluster's limit. See journal/faults-at-capacity.md.
-    /// Gives each of those nodes this many cores of its own, so that a dead one frees nothing. The generator gets the rest.
+    /// Gives each of those nodes and fronts this many cores of its own, so that a dead one frees nothing. The generators get the rest.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "cluster")]
     cores_each: Option<u16>,
     /// Keeps those nodes' data and logs in this folder.
@@ -56,14 +72,17 @@ pub struct RunArgs {
     /// That cluster's operator folder, to read the nodes' CPU time, memory and stored bytes.
     #[arg(long, value_name = "DIR", requires = "cluster")]
     operator: Option<PathBuf>,
-    /// How many generators share the users.
-    #[arg(long, requires_all = ["cluster", "generator", "meet"])]
-    generators: Option<usize>,
+    /// The file in which the lab that started this generator describes its network.
+    #[arg(long, hide = true, requires = "cluster")]
+    network: Option<PathBuf>,
+    /// How many generators share the users. With `--nodes` the lab starts them [default: as many as the sockets need]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    generators: Option<u16>,
     /// This generator's number, from 0. Generator 0 checks and reports for all.
-    #[arg(long, requires = "generators")]
+    #[arg(long, requires_all = ["cluster", "generators", "meet"])]
     generator: Option<usize>,
     /// Where generator 0 listens for the others.
-    #[arg(long, value_name = "HOST:PORT", requires = "generators")]
+    #[arg(long, value_name = "HOST:PORT", requires = "generator")]
     meet: Option<String>,
     /// Begins the phases at this Unix time, rather than as soon as setup ends.
     #[arg(long, value_name = "SECS")]
@@ -131,94 +150,186 @@ impl RunArgs {
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
         let plot_file = create(self.plot.as_deref().filter(|_| first))?;
-        let cpus = self.cores_each.map(|each| usize::from(each) * usize::from(self.nodes));
-        let cpus = cpus.map(cpus::set_aside).transpose()?.unwrap_or_default();
-        let record = generate(self.play(&workload, cpus, out))?;
+        let schedule = Schedule::of(&workload);
+        let generators = self.count_generators(&workload, &schedule)?;
+        let cpus = self.set_cpus_aside()?;
+        // Threads that mostly sleep cost more in waking than they do in work.
+        let sharers = if self.cluster.is_none() || self.network.is_some() { generators } else { 1 };
+        let threads = std::thread::available_parallelism()?.get().div_ceil(sharers).max(2);
+        let run = Run { args: &self, workload: &workload, generators, out };
+        let record = generate_on(threads, async {
+            match &self.cluster {
+                Some(cluster) => run.play_on(cluster, schedule).await,
+                None => run.play_here(schedule, cpus).await,
+            }
+        })?;
         if let Some(file) = record_file {
             record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
         }
         if first { conclude(&record, plot_file, out) } else { Ok(true) }
     }
 
-    async fn play(&self, workload: &Workload, cpus: Vec<usize>, out: Output) -> Result<Record> {
-        let schedule = Schedule::of(workload);
-        let failover = self.failover.into();
-        let online = schedule.devices.iter().filter(|device| device.start == Start::Online).count();
-        let visitors = workload.circles.map_or(0.0, |circles| {
-            workload.reconnects_per_s * (1.0 - workload.online_share) * circles.visit_s
-        });
-        let sockets = (online + visitors as usize)
-            * if failover == Failover::Standby { 2 } else { 1 }
-            / self.generators.unwrap_or(1).max(1);
-        let limit = lanternpost_server::raise_open_file_limit();
+    fn count_generators(&self, workload: &Workload, schedule: &Schedule) -> Result<usize> {
+        let each = if Failover::from(self.failover) == Failover::Standby { 2 } else { 1 };
+        let sockets = Sockets::of(workload, schedule, each);
+        let files = usize::try_from(lanternpost_server::raise_open_file_limit())?;
+        let may_start = self.cluster.is_none() && self.wakeups.is_none() && !self.signals;
+        let usual = if may_start { sockets.generators(files) } else { 1 };
+        let count = self.generators.map_or(usual, usize::from);
         ensure!(
-            (sockets + SPARE_FILES) as u64 <= limit,
-            "this generator would hold {sockets} connections, but may open only {limit} files; \
-             raise `ulimit -n`, lower --scale, add generators, or use --failover background"
+            count == 1 || may_start || self.generator.is_some(),
+            "the lab starts no generators with --cluster, --wakeups or --signals; start each \
+             yourself, with --cluster, --generator and --meet"
         );
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-        let push_stub = listener.local_addr()?;
-        let (cluster, mut nodes) = self.nodes(schedule.zones, cpus, push_stub)?;
-        let mut fleet = match (&self.meet, self.generator, self.generators) {
-            (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
-            _ => Fleet::solo(),
+        ensure!(
+            sockets.fit(count, files),
+            "each generator would hold {} connections, but may open only {files} files; \
+             add generators, lower --scale, or use --failover background",
+            sockets.0 / count
+        );
+        Ok(count)
+    }
+
+    /// The CPUs of each node and front.
+    fn set_cpus_aside(&self) -> Result<Vec<Vec<usize>>> {
+        let Some(each) = self.cores_each.map(usize::from) else { return Ok(Vec::new()) };
+        let cpus = cpus::set_aside(each * usize::from(self.nodes + self.fronts))?;
+        Ok(cpus.chunks(each).map(Vec::from).collect())
+    }
+
+    fn layout(&self, zones: usize, cpus: Vec<Vec<usize>>, stub: SocketAddr) -> Result<Layout> {
+        Ok(Layout {
+            program: self
+                .program
+                .as_ref()
+                .map_or_else(std::env::current_exe, std::path::absolute)?,
+            nodes: self.nodes.into(),
+            fronts: self.fronts.into(),
+            shards: self.shards,
+            zones,
+            cpus,
+            memory_mib: self.memory_mib,
+            push_stub: self.wakeups.map(|_| stub),
+            host: Ipv4Addr::LOCALHOST,
+        })
+    }
+
+    /// What a further generator needs to play its part of this run.
+    fn for_others(&self, rig: &Rig, meet: &str) -> Vec<String> {
+        let failover = self.failover.to_possible_value();
+        let mut args = vec![
+            Path::new(".").join(&self.workload).display().to_string(),
+            format!("--cluster={}", rig.nodes.cluster.cluster_file().display()),
+            format!("--network={}", rig.network_file().display()),
+            format!("--meet={meet}"),
+            format!("--real-share={}", self.real_share),
+        ];
+        args.extend(failover.map(|it| format!("--failover={}", it.get_name())));
+        args.extend(self.scale.map(|scale| format!("--scale={scale}")));
+        args
+    }
+}
+
+/// One generator's run.
+struct Run<'a> {
+    args: &'a RunArgs,
+    workload: &'a Workload,
+    generators: usize,
+    out: Output,
+}
+
+/// What a generator plays against.
+struct Target<'a> {
+    cluster: ClusterFile,
+    servers: &'a mut dyn Servers,
+    /// Only a cluster on this machine has one.
+    network: Option<Network>,
+    push_listener: Option<TcpListener>,
+}
+
+impl Run<'_> {
+    /// Starts the nodes, the fronts and the other generators, and is the first generator.
+    async fn play_here(&self, schedule: Schedule, cpus: Vec<Vec<usize>>) -> Result<Record> {
+        let args = self.args;
+        ensure!(
+            args.fronts > 0 || schedule.faults.iter().all(|fault| fault.on == Tier::Nodes),
+            "the workload has faults of fronts, so it needs --fronts"
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let layout = args.layout(schedule.zones, cpus, listener.local_addr()?)?;
+        let population = args.population.as_deref().map(|store| (store, self.workload));
+        let mut rig = Rig::start(&layout, args.dir.as_deref(), population).await?;
+        if args.follow {
+            rig.nodes.cluster.follow(Duration::from_secs(600))?;
+        }
+        let mut ports = Ports::default();
+        let meet = ports.take()?;
+        let mut others = Generators::start(self.generators, &args.for_others(&rig, &meet))?;
+        rig.generators = others.ids();
+        let (cluster, network) = (rig.nodes.file.clone(), Some(rig.network.clone()));
+        let target = Target { cluster, servers: &mut rig, network, push_listener: Some(listener) };
+        let playing = async {
+            self.play(schedule, Fleet::meet(&meet, 0, self.generators).await?, target).await
         };
+        Ok(tokio::try_join!(others.wait(), playing)?.1)
+    }
+
+    /// Is one generator for a cluster that something else runs.
+    async fn play_on(&self, cluster: &Path, schedule: Schedule) -> Result<Record> {
+        let (args, cluster) = (self.args, read_cluster_file(cluster)?);
+        let fleet = match args.meet.as_ref().zip(args.generator) {
+            Some((addr, index)) => Fleet::meet(addr, index, self.generators).await?,
+            None => Fleet::solo(),
+        };
+        let operator = args.operator.as_ref().filter(|_| fleet.is_first());
+        let remote = operator.map(|dir| Remote::meter(&cluster, dir)).transpose()?;
+        let servers = &mut remote.unwrap_or_default();
+        let network = args.network.as_deref().map(Network::read).transpose()?;
+        self.play(schedule, fleet, Target { cluster, servers, network, push_listener: None }).await
+    }
+
+    async fn play(
+        &self,
+        schedule: Schedule,
+        mut fleet: Fleet,
+        target: Target<'_>,
+    ) -> Result<Record> {
+        let Self { args, workload, out, .. } = self;
+        let Target { cluster, servers, network, push_listener } = target;
         circles::complete(workload, &cluster, &fleet).await?;
-        let options = |_| driver::device_options(&cluster, failover);
+        let options = |_| driver::device_options(&cluster, args.failover.into());
         let shaping = driver::shaping(workload);
-        let crowd = Crowd::mixed(schedule, self.real_share, shaping, &mut fleet, options).await?;
+        let way = network.as_ref().map(Network::way).transpose()?;
+        let way = |options| match &way {
+            Some(way) => way(options),
+            None => options,
+        };
+        let crowd =
+            Crowd::mixed(schedule, args.real_share, shaping, &mut fleet, options, way).await?;
         let start =
-            self.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
+            args.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
         crowd.make(&mut fleet).await?;
         // In between, so that the active accounts are the oldest in the store, and in no cache.
         let dormant = Dormant::preload(workload, &cluster, &fleet).await?;
         fleet.barrier().await?;
         let mut wakeups = None;
-        if let Some(share) = self.wakeups {
+        if let Some((share, listener)) = args.wakeups.zip(push_listener) {
+            let push_stub = listener.local_addr()?;
             let light = crowd.light.as_ref().context("--wakeups needs a --real-share below 1")?;
             let service = PushService::start(listener, crowd.stage.clone());
             wakeups = Some((service, light.subscribe(push_stub, share).await?));
         }
         crowd.connect().await?;
         let light = || crowd.light.as_ref().context("--signals needs a --real-share below 1");
-        let signals = self.signals.then(light).transpose()?.map(|it| it.start_signals());
+        let signals = args.signals.then(light).transpose()?.map(|it| it.start_signals());
         crowd.start(&mut fleet, start).await?;
-        let mut record = driver::conclude(&crowd, &mut fleet, &mut *nodes, crowd.play()).await?;
+        let mut record = driver::conclude(&crowd, &mut fleet, servers, crowd.play()).await?;
         record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
         signals.map(|counts| out.print(counts)).transpose()?;
         if let Some((service, subscribed)) = wakeups {
             out.print(&service.summarise(&record, &crowd.stage, &subscribed))?;
         }
         Ok(record)
-    }
-
-    fn nodes(
-        &self,
-        zones: usize,
-        cpus: Vec<usize>,
-        push_stub: SocketAddr,
-    ) -> Result<(ClusterFile, Box<dyn Servers>)> {
-        let Some(path) = &self.cluster else {
-            let mut local = Local::start(
-                &std::env::current_exe()?,
-                self.dir.as_deref(),
-                self.nodes.into(),
-                |options| {
-                    options.zones = zones;
-                    options.cpus = cpus;
-                    options.push_stub = self.wakeups.map(|_| push_stub);
-                    options.cpus_each = self.cores_each.unwrap_or(0).into();
-                },
-            )?;
-            if self.follow {
-                local.cluster.follow(Duration::from_secs(600))?;
-            }
-            return Ok((local.file.clone(), Box::new(local)));
-        };
-        let cluster = read_cluster_file(path)?;
-        let operator = self.operator.as_ref().filter(|_| self.generator.unwrap_or(0) == 0);
-        let remote = operator.map(|dir| Remote::meter(&cluster, dir)).transpose()?;
-        Ok((cluster, Box::new(remote.unwrap_or_default())))
     }
 }
 

@@ -28,10 +28,11 @@ pub(crate) use self::setup::in_time;
 pub use self::stage::{Stage, plaintext};
 use crate::fleet::{Fleet, Offset};
 use crate::light::{self, LightCrowd};
-use crate::nodes::{Servers, watch};
+use crate::nodes::Servers;
 use crate::record::{self, Record};
 use crate::report::Spread;
 use crate::schedule::Schedule;
+use crate::watch::watch;
 use crate::workload::Workload;
 use crate::{DeviceNo, Micros, SECOND_US, User};
 
@@ -133,17 +134,20 @@ impl Crowd {
         fleet: &mut Fleet,
         options: impl Fn(DeviceNo) -> Options,
     ) -> Result<Arc<Self>> {
-        Self::mixed(schedule, 1.0, shaping, fleet, options).await
+        Self::mixed(schedule, 1.0, shaping, fleet, options, |it| it).await
     }
 
     /// As [`Self::new`], but with real devices for only `real_share` of the users. See [`light::choose`].
+    /// `way` puts each device on its network, while the calls of setup and of checks go straight to the nodes.
     pub async fn mixed(
         schedule: Schedule,
         real_share: f64,
         shaping: Shaping,
         fleet: &mut Fleet,
         options: impl Fn(DeviceNo) -> Options,
+        way: impl Fn(Options) -> Options,
     ) -> Result<Arc<Self>> {
+        let cluster = Arc::new(options(0).cluster.context("a device needs a cluster")?);
         let outline = (
             schedule.devices.len(),
             schedule.messages.len(),
@@ -159,14 +163,18 @@ impl Crowd {
         let plays = |user: User, light| {
             fleet.owns(stage.schedule.lot(user)) && is_light[user as usize] == light
         };
-        let light = is_light
-            .contains(&true)
-            .then(|| LightCrowd::new(stage.clone(), options(0), shaping, |user| plays(user, true)));
+        let light = is_light.contains(&true).then(|| {
+            let (cluster, options) = (cluster.clone(), way(options(0)));
+            LightCrowd::new(stage.clone(), cluster, options, shaping, |user| plays(user, true))
+        });
         let (mut puppets, mut people) = (BTreeMap::new(), BTreeMap::<_, Person>::new());
         for (device, planned) in
             (0..).zip(&stage.schedule.devices).filter(|(_, planned)| plays(planned.user, false))
         {
-            puppets.insert(device, Puppet::open(&stage, device, options(device))?);
+            puppets.insert(
+                device,
+                Puppet::open(&stage, device, cluster.clone(), way(options(device)))?,
+            );
             people.entry(planned.user).or_default().devices.push(device);
         }
         let (record, chores, offset, own_steps) = Default::default();

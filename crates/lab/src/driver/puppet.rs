@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use lanternpost_client::{ChatEvent, Client, ClusterFile, Event, Options};
 use lanternpost_identity::DeviceId;
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ pub struct Puppet {
     pub client: Client,
     /// Its id, once it has asked to join an account.
     pub id: OnceLock<DeviceId>,
-    pub(super) cluster: ClusterFile,
+    pub(super) cluster: Arc<ClusterFile>,
     pub(super) log: Arc<Mutex<record::Device>>,
     /// The place in its conversation of each message that the log has as history.
     history_seqs: Arc<Mutex<Vec<u64>>>,
@@ -71,6 +71,7 @@ impl Puppet {
     pub(super) fn open(
         stage: &Arc<Stage>,
         device: DeviceNo,
+        cluster: Arc<ClusterFile>,
         options: Options,
     ) -> Result<Arc<Self>> {
         let user = stage.schedule.devices[device as usize].user;
@@ -99,7 +100,7 @@ impl Puppet {
             }
         };
         let puppet = Arc::new(Self {
-            cluster: options.cluster.clone().context("a device needs a cluster")?,
+            cluster,
             client: Client::open(Options { online: false, ..options }, on_event)?,
             id: OnceLock::new(),
             log,

@@ -50,6 +50,7 @@ impl Crowd {
     /// Makes all that exists when the first phase begins.
     pub async fn set_up(self: &Arc<Self>, fleet: &mut Fleet) -> Result<()> {
         self.make(fleet).await?;
+        fleet.barrier().await?;
         self.connect().await
     }
 
@@ -110,6 +111,7 @@ impl Crowd {
         if let Some(light) = &self.light {
             light.connect().await.context("while light devices caught up")?;
         }
+        self.send_missed().await.context("while writing what offline devices miss")?;
         for (&device, puppet) in &self.puppets {
             let delay =
                 Duration::from_millis(self.stage.schedule.devices[device as usize].delay_ms.into());
@@ -117,6 +119,19 @@ impl Crowd {
         }
         self.progress("all devices current");
         Ok(())
+    }
+
+    /// Sends this generator's part of the missed messages, as fast as they are saved.
+    async fn send_missed(&self) -> Result<()> {
+        let missed = &self.stage.schedule.missed;
+        self.hand_out(missed.clone()).await?;
+        for puppet in self.puppets.values() {
+            in_time(puppet.finished(puppet.handed())).await?;
+        }
+        match &self.light {
+            Some(light) => light.hand_out(missed.clone()).await,
+            None => Ok(()),
+        }
     }
 
     fn progress(&self, done: &str) {

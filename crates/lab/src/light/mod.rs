@@ -20,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{Options, Shaping};
+use lanternpost_wire::ClusterFile;
 use rand::{RngExt, SeedableRng};
 
 use self::commons::Commons;
@@ -27,7 +28,7 @@ use self::device::{Order, Slot};
 use crate::driver::{Stage, in_time};
 use crate::record::{Arrival, Record};
 use crate::schedule::{Action, Schedule, Start, draw};
-use crate::{DeviceNo, Micros, NEVER, User};
+use crate::{DeviceNo, MessageNo, Micros, NEVER, User};
 
 /// How many devices catch up at once, in setup and in the drain.
 const AT_ONCE: usize = 256;
@@ -54,6 +55,8 @@ pub fn choose(schedule: &Schedule, real_share: f64) -> Vec<bool> {
 /// One generator's light users and their devices.
 pub(crate) struct LightCrowd {
     stage: Arc<Stage>,
+    /// The nodes themselves, whichever way devices take.
+    cluster: Arc<ClusterFile>,
     options: Options,
     shaping: Shaping,
     /// Each user's devices.
@@ -67,6 +70,7 @@ impl LightCrowd {
     /// Takes on the users that `plays` picks. Their traffic gets `shaping` once setup is over.
     pub fn new(
         stage: Arc<Stage>,
+        cluster: Arc<ClusterFile>,
         options: Options,
         shaping: Shaping,
         plays: impl Fn(User) -> bool,
@@ -86,7 +90,7 @@ impl LightCrowd {
                 slots.entry(device).or_default();
             }
         }
-        Self { stage, options, shaping, people, slots, commons: OnceLock::new() }
+        Self { stage, cluster, options, shaping, people, slots, commons: OnceLock::new() }
     }
 
     pub fn plays(&self, user: User) -> bool {
@@ -130,6 +134,17 @@ impl LightCrowd {
             in_time(slot.wait(self.commons(), Order::Sync))
         });
         arrivals.await
+    }
+
+    /// Has its devices send their part of `messages`, and waits until those are saved.
+    pub async fn hand_out(&self, messages: impl Iterator<Item = MessageNo>) -> Result<()> {
+        let sender = |it: MessageNo| self.stage.schedule.messages[it as usize].device;
+        let own = messages.filter_map(|it| Some(Ok((it, self.slots.get(&sender(it))?))));
+        let sends = stream::iter(own).try_for_each_concurrent(AT_ONCE, |(message, slot)| {
+            slot.order(self.commons(), Order::Send(message, self.stage.clock.now_us()));
+            in_time(slot.wait(self.commons(), Order::Flush))
+        });
+        sends.await
     }
 
     /// Waits until every send is saved.

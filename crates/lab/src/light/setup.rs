@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ChatId, ClusterFile, Request};
+use lanternpost_wire::{Answer, ChatId, Request};
 use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
@@ -22,10 +22,6 @@ use crate::wakeups::subscriptions;
 use crate::{ChatNo, DeviceNo, User};
 
 impl LightCrowd {
-    fn cluster(&self) -> Result<Arc<ClusterFile>> {
-        self.options.cluster.clone().map(Arc::new).context("a device needs a cluster")
-    }
-
     /// Signs every user up, with all its devices. A circle's users exist, so their keys are only worked out.
     pub async fn enrol(&self) -> Result<(Vec<(User, AccountId)>, Arc<Accounts>)> {
         let schedule = &self.stage.schedule;
@@ -36,8 +32,7 @@ impl LightCrowd {
         let plans = self.people.iter().map(|(&user, devices)| (name(user), devices.len()));
         let plans = Arc::new(Vec::from_iter(plans));
         let founders: Vec<_> = if schedule.circles.is_empty() {
-            let cluster = self.cluster()?;
-            let enrolled = on_lines(&cluster, LINES, plans.len(), move |line, nth| {
+            let enrolled = on_lines(&self.cluster, LINES, plans.len(), move |line, nth| {
                 let (name, devices) = plans[nth].clone();
                 Box::pin(async move { Founder::enrol(line, &name, devices).await })
             });
@@ -80,7 +75,7 @@ impl LightCrowd {
         }
         let lists = Arc::new(Vec::from_iter(by_opener.into_values()));
         let (stage, accounts) = (self.stage.clone(), accounts.clone());
-        let opened = on_lines(&self.cluster()?, LINES, lists.len(), move |line, nth| {
+        let opened = on_lines(&self.cluster, LINES, lists.len(), move |line, nth| {
             let (stage, accounts, lists) = (stage.clone(), accounts.clone(), lists.clone());
             Box::pin(async move {
                 let mut ids = Vec::new();
@@ -109,7 +104,7 @@ impl LightCrowd {
             calls.entry(user).or_default().push(Request::Subscribe(Some(subscription(devices[0]))));
         }
         let (calls, commons) = (Arc::new(Vec::from_iter(calls)), self.commons().clone());
-        on_lines(&self.cluster()?, LINES, calls.len(), move |line, nth| {
+        on_lines(&self.cluster, LINES, calls.len(), move |line, nth| {
             let ((user, calls), commons) = (calls[nth].clone(), commons.clone());
             Box::pin(async move {
                 let me = &commons.ledger.accounts.light[&commons.ledger.stage.account(user)];

@@ -6,6 +6,7 @@ pub mod slow;
 #[cfg(test)]
 mod tests;
 pub mod timing;
+pub mod usage;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,6 +19,7 @@ use self::faults::Cost;
 use self::slow::Slow;
 pub(crate) use self::timing::Spread;
 use self::timing::{Delivery, Timings, between, worst_window};
+use self::usage::Used;
 use crate::check::index::Index;
 use crate::check::{Verdict, check};
 use crate::record::{Arrival, Census, Device, Record, Send, Show};
@@ -46,16 +48,20 @@ pub struct Report {
     pub generator_lag: Spread,
     /// The p99 delivery time in the worst 10 s.
     pub worst_window_p99_ms: f64,
-    /// When that window began.
+    /// The same at p99.9.
+    pub worst_window_p999_ms: f64,
+    /// When the window with the worst p99 began.
     pub worst_window_at_s: f64,
     /// The same p99 for sends that went neither to the hot group nor to user 0.
     pub ordinary_worst_window_p99_ms: f64,
-    /// All nodes' CPU time for each message saved.
+    /// All nodes' and fronts' CPU time for each message saved.
     pub server_cpu_us_per_message: Option<f64>,
-    /// All nodes' CPU time.
+    /// All nodes' and fronts' CPU time.
     pub server_cpu_s: Option<f64>,
     /// The most memory that one node held.
     pub server_peak_memory_bytes: Option<u64>,
+    /// The most memory that one front held.
+    pub front_peak_memory_bytes: Option<u64>,
     /// Bytes on all nodes' disks.
     pub stored_bytes: Option<u64>,
     /// Bytes on the emptiest node's disk.
@@ -131,11 +137,17 @@ pub struct Phase {
     pub bystanders: Spread,
     /// The p99 delivery time in its worst 10 s.
     pub worst_window_p99_ms: f64,
+    /// The same at p99.9.
+    pub worst_window_p999_ms: f64,
+    /// How long the light devices that came online in it took to know that they were current.
+    pub until_current: Spread,
     /// Catch-up times of the devices that came online in it.
     pub catch_up: Spread,
     /// How long after its end the last of those was current, or had left.
     pub catching_up_for_s: f64,
-    /// All nodes' CPU time during it, for each message saved.
+    /// What the processes of each kind used.
+    pub used: Vec<Used>,
+    /// All nodes' and fronts' CPU time during it, for each message saved.
     pub server_cpu_us_per_message: Option<f64>,
     /// The generator's lag over the sends that fell due in it.
     pub generator_lag: Spread,
@@ -213,10 +225,13 @@ fn phases(
             .count();
         let (shows, live) = count_shows(record, index, &during);
         let stays = record.devices.iter().flat_map(|device| &device.stays);
+        let stays = stays.filter(|stay| during.contains(&stay.from_us));
         let spread = |deliveries| Spread::between(deliveries, from_us, until_us);
         let arrivals = || catch_ups.iter().filter(|(_, from_us, _)| during.contains(from_us));
         let current_us = arrivals().map(|(_, from_us, took)| from_us.saturating_add(*took));
-        let cpu_s = record.run.usage.as_ref().and_then(|usage| usage.phase_cpu_s.get(nth));
+        let usage = record.run.usage.as_ref();
+        let cpu_s = usage.map(|usage| usage::servers_cpu_s(usage, nth..nth + 1));
+        let worst = worst_window(between(all, from_us, until_us), from_us, until_us);
         Phase {
             warm_up: nth == 0 && ends.len() > 1,
             secs,
@@ -227,11 +242,14 @@ fn phases(
             shows_per_s: shows as f64 / secs,
             deliveries_per_send: shows as f64 / saved as f64,
             live_deliveries_per_send: live as f64 / saved as f64,
-            connects_per_s: stays.filter(|it| during.contains(&it.from_us)).count() as f64 / secs,
+            connects_per_s: stays.clone().count() as f64 / secs,
             delivery: spread(all),
             ordinary: spread(ordinary),
             bystanders: spread(bystanders),
-            worst_window_p99_ms: worst_window(between(all, from_us, until_us), from_us, until_us).1,
+            worst_window_p99_ms: worst.p99_ms,
+            worst_window_p999_ms: worst.p999_ms,
+            until_current: Spread::of(stays.filter_map(|it| Some(it.current_us? - it.from_us))),
+            used: usage.map(|usage| Used::in_phase(usage, nth, secs)).unwrap_or_default(),
             catch_up: Spread::of(arrivals().map(|&(_, _, took)| took)),
             catching_up_for_s: seconds(current_us.fold(until_us, Ord::max) - until_us),
             server_cpu_us_per_message: cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
@@ -259,9 +277,9 @@ impl Report {
             .filter(|send| send.due_us >= from_us)
             .map(|send| send.handed_us - send.due_us);
         let generator_lag = Spread::of(lags);
-        let (worst_us, worst_window_p99_ms) = worst_window(&deliveries, from_us, until_us);
+        let worst = worst_window(&deliveries, from_us, until_us);
         let server_cpu_s =
-            run.usage.as_ref().map(|usage| usage.phase_cpu_s.iter().skip(warm_ups).sum::<f64>());
+            run.usage.as_ref().map(|usage| usage::servers_cpu_s(usage, warm_ups..phases.len()));
         let saved: usize = phases[warm_ups..].iter().map(|phase| phase.saved).sum();
         let operations = record.operations.iter().filter(|operation| operation.due_us >= from_us);
         let first_stays = record.devices.iter().filter_map(|device| device.stays.first());
@@ -281,12 +299,17 @@ impl Report {
             refusals,
             void: generator_lag.p99_ms > MAX_LAG_MS,
             generator_lag,
-            worst_window_p99_ms,
-            worst_window_at_s: seconds(worst_us),
-            ordinary_worst_window_p99_ms: worst_window(&ordinary, from_us, until_us).1,
+            worst_window_p99_ms: worst.p99_ms,
+            worst_window_p999_ms: worst.p999_ms,
+            worst_window_at_s: seconds(worst.from_us),
+            ordinary_worst_window_p99_ms: worst_window(&ordinary, from_us, until_us).p99_ms,
             server_cpu_us_per_message: server_cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
             server_cpu_s,
-            server_peak_memory_bytes: run.usage.as_ref().map(|usage| usage.peak_memory_bytes),
+            server_peak_memory_bytes: run.usage.as_ref().map(|usage| usage.nodes.peak_memory_bytes),
+            front_peak_memory_bytes: run
+                .usage
+                .as_ref()
+                .and_then(|usage| Some(usage.fronts.as_ref()?.peak_memory_bytes)),
             stored_bytes: run.usage.as_ref().map(|usage| usage.stored_bytes),
             least_stored_bytes: run.usage.as_ref().map(|usage| usage.least_stored_bytes),
             phases,
@@ -352,14 +375,18 @@ impl fmt::Display for Report {
             writeln!(f, "  delivery  {}", phase.delivery)?;
             writeln!(f, "  bystanders  {}", phase.bystanders)?;
             writeln!(f, "  generator lag  {}", phase.generator_lag)?;
+            if phase.until_current.count > 0 {
+                writeln!(f, "  until current  {}", phase.until_current)?;
+            }
+            phase.used.iter().try_for_each(|used| writeln!(f, "  {used}"))?;
         }
         self.faults.iter().try_for_each(|cost| writeln!(f, "{cost}"))?;
         write!(
             f,
-            "worst 10 s: p99 {:.1} ms, from {:.0} s",
-            self.worst_window_p99_ms, self.worst_window_at_s
+            "worst 10 s: p99 {:.1} ms, from {:.0} s; p99.9 {:.1} ms",
+            self.worst_window_p99_ms, self.worst_window_at_s, self.worst_window_p999_ms
         )?;
-        writeln!(f, "; ordinary sends {:.1} ms", self.ordinary_worst_window_p99_ms)?;
+        writeln!(f, "; ordinary sends' p99 {:.1} ms", self.ordinary_worst_window_p99_ms)?;
         for (reason, count) in self.refusals.iter().take(MAX_REASONS) {
             writeln!(f, "refused {count} times: {reason}")?;
         }
@@ -380,7 +407,7 @@ impl fmt::Display for Report {
             let least = self.least_stored_bytes.unwrap_or(0) >> 20;
             writeln!(
                 f,
-                "servers: {cpu_us:.0} µs of CPU a message, {memory} MiB at most in one, \
+                "servers: {cpu_us:.0} µs of CPU a message, {memory} MiB at most in one node, \
                  {stored} MiB stored, at least {least} in each"
             )?;
         }

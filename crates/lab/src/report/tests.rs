@@ -84,6 +84,7 @@ fn a_sender_just_arrived_is_no_bystander() {
 fn a_fault_answers_for_its_own_span_and_its_aftermath() {
     let pause = |from_s, until_s| Fault {
         kind: EventKind::Pause,
+        on: Default::default(),
         nodes: vec![0],
         from_us: from_s * SECOND_US,
         until_us: until_s * SECOND_US,

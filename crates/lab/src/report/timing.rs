@@ -86,15 +86,32 @@ pub fn between(deliveries: &[Delivery], from_us: Micros, until_us: Micros) -> &[
     &deliveries[edge(from_us)..edge(until_us.max(from_us))]
 }
 
-/// The start and the p99 of the worst 10 s window, sliding by 1 s. A shorter run is one window.
-pub fn worst_window(deliveries: &[Delivery], from_us: Micros, until_us: Micros) -> (Micros, f64) {
+/// The worst of the 10 s windows, by each of two percentiles.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Worst {
+    /// When the window with the highest p99 began.
+    pub from_us: Micros,
+    /// That p99.
+    pub p99_ms: f64,
+    /// The highest p99.9, which may be another window's.
+    pub p999_ms: f64,
+}
+
+/// The worst of the 10 s windows, which slide by 1 s. A shorter run is one window.
+pub fn worst_window(deliveries: &[Delivery], from_us: Micros, until_us: Micros) -> Worst {
     let last =
         ((until_us - from_us - WINDOW_US).max(0) as u64).div_ceil(SECOND_US as u64) as Micros;
     let windows = (0..=last).into_par_iter().map(|nth| {
         let start_us = from_us + nth * SECOND_US;
-        (start_us, Spread::between(deliveries, start_us, start_us + WINDOW_US).p99_ms)
+        let Spread { p99_ms, p999_ms, .. } =
+            Spread::between(deliveries, start_us, start_us + WINDOW_US);
+        Worst { from_us: start_us, p99_ms, p999_ms }
     });
-    windows.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or((from_us, 0.0))
+    let worse = |a: Worst, b: Worst| Worst {
+        p999_ms: a.p999_ms.max(b.p999_ms),
+        ..if a.p99_ms > b.p99_ms { a } else { b }
+    };
+    windows.reduce_with(worse).unwrap_or_default()
 }
 
 fn elapsed(from_us: Micros, until_us: Micros) -> Micros {

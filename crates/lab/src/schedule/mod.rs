@@ -12,7 +12,7 @@ mod turns;
 use rand::SeedableRng;
 
 use crate::record::{Arrival, Membership, Send, Span};
-use crate::workload::{Churn, EventKind, Target, Workload};
+use crate::workload::{Churn, EventKind, Target, Tier, Workload};
 use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, User};
 
 /// Everything that a run will do.
@@ -30,6 +30,8 @@ pub struct Schedule {
     pub messages: Vec<Message>,
     /// What each sleeper misses during setup.
     pub backlogs: Vec<Backlog>,
+    /// What is sent at the end of setup, which the devices that start offline miss.
+    pub missed: std::ops::Range<MessageNo>,
     /// The phases' actions, in time order.
     pub steps: Vec<Step>,
     /// The faults to inject, in time order.
@@ -58,7 +60,7 @@ pub struct Device {
 pub enum Start {
     /// Connected and current.
     Online,
-    /// Current, but not connected.
+    /// Not connected, and current but for the missed messages.
     Offline,
     /// Offline since before its backlog.
     Asleep,
@@ -230,6 +232,8 @@ pub struct Fault {
     pub from_us: Micros,
     /// When it ends.
     pub until_us: Micros,
+    /// Whether it hits nodes or fronts.
+    pub on: Tier,
     /// How its nodes are picked.
     pub target: Target,
     /// How many nodes it hits.
@@ -251,7 +255,8 @@ pub struct FaultSize {
 impl Fault {
     /// A fault of one random node, with no size.
     pub fn new(kind: EventKind, from_us: Micros, until_us: Micros) -> Self {
-        Self { kind, from_us, until_us, target: Target::Random, count: 1, size: Default::default() }
+        let (on, target, size) = Default::default();
+        Self { kind, from_us, until_us, on, target, count: 1, size }
     }
 }
 

@@ -88,13 +88,17 @@ impl<'a> World<'a> {
             churn_zipf: Zipf::new(workload.churn_zipf),
             turns: Turns::default(),
         };
-        if let Some(circles) = workload.circles {
+        if let Some(circles) = workload.turns() {
             world.begin_turns(circles);
             return world;
         }
-        world.draw_devices();
-        world.draw_chats();
-        world.draw_sleepers();
+        if workload.circles.is_some() {
+            (0..workload.circle_count()).for_each(|circle| _ = world.add_circle(circle as usize));
+        } else {
+            world.draw_devices();
+            world.draw_chats();
+            world.draw_sleepers();
+        }
         world.draw_online();
         world
     }

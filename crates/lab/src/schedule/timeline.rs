@@ -9,7 +9,7 @@ use super::population::{Person, State, World};
 use super::{Action, ChatKind, Fault, FaultSize, draw};
 use crate::record::Arrival;
 use crate::workload::{Event, EventKind, Phase};
-use crate::{ChatNo, DeviceNo, Micros, micros};
+use crate::{ChatNo, DeviceNo, MessageNo, Micros, micros};
 
 /// Things fixed for a later time, by (time, order of fixing).
 #[derive(Default)]
@@ -33,6 +33,7 @@ impl<'a> Agenda<'a> {
 impl<'a> World<'a> {
     pub fn play(&mut self) {
         let workload = self.workload;
+        self.draw_missed();
         let mut agenda = Agenda::default();
         workload.events.iter().for_each(|event| agenda.add(micros(event.at_s), Item::Event(event)));
         let mut now_s = 0.0;
@@ -60,6 +61,17 @@ impl<'a> World<'a> {
             self.schedule.phase_ends_us.push(micros(end_s));
         }
         self.schedule.steps.sort_by_key(|step| step.at_us);
+    }
+
+    fn draw_missed(&mut self) {
+        let first = self.schedule.messages.len() as MessageNo;
+        for _ in 0..self.workload.missed_messages {
+            match self.ordinary_send() {
+                Some((device, chat)) => _ = self.add_message(device, chat),
+                None => self.schedule.skipped += 1,
+            }
+        }
+        self.schedule.missed = first..self.schedule.messages.len() as MessageNo;
     }
 
     fn work_off(&mut self, agenda: &mut Agenda<'a>, until_us: Micros) {
@@ -93,6 +105,7 @@ impl<'a> World<'a> {
                 kind: event.kind,
                 from_us: self.now_us,
                 until_us,
+                on: event.on.unwrap_or_default(),
                 target,
                 count,
                 size: FaultSize {
@@ -188,7 +201,7 @@ impl<'a> World<'a> {
     }
 
     fn swap(&mut self) -> Option<()> {
-        if let Some(circles) = self.workload.circles {
+        if let Some(circles) = self.workload.turns() {
             return self.swap_in_turn(circles);
         }
         let leaver = draw::one(&mut self.rng, self.online.items())?;

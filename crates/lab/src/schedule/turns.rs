@@ -123,7 +123,7 @@ impl World<'_> {
     }
 
     /// Adds a circle's users, devices and conversations, and returns its first user.
-    fn add_circle(&mut self, circle: usize) -> User {
+    pub fn add_circle(&mut self, circle: usize) -> User {
         let circle = self.workload.circle(circle as u32);
         let Schedule { users, devices, chats, .. } = Schedule::of(&circle);
         let first = self.schedule.users;

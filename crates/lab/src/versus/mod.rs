@@ -16,12 +16,13 @@ use crate::check::Verdict;
 use crate::clock::Clock;
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
-use crate::nodes::{Local, watch};
+use crate::nodes::Local;
 use crate::record::Record;
 use crate::report::Report;
 use crate::report::timing::{Delivery, Spread};
 use crate::schedule::draw::{self, Zipf};
 use crate::schedule::{ChatKind, Fault, Schedule, Start};
+use crate::watch::watch;
 use crate::workload::{EventKind, Target};
 use crate::{DeviceNo, MessageNo, NEVER, SECOND_US, micros};
 

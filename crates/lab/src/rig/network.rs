@@ -1,0 +1,125 @@
+//! What lies between devices and a cluster on this machine: their addresses, and the fronts' one name.
+//!
+//! Nodes and fronts give each address only a share of their room, so a crowd from 127.0.0.1 would
+//! measure that share.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use lanternpost_client::{ByteStream, Opening, Options, Transport};
+use lanternpost_dial::tunnel;
+use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, TUNNEL_PATH, WebAddress};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, client::Resumption};
+
+/// The fronts' public name. It is never looked up.
+pub(super) const FRONT_NAME: &str = "front.lanternpost.invalid";
+
+/// The way to a cluster on this machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Network {
+    /// Where the fronts listen. With none, devices dial the nodes.
+    pub(super) fronts: Vec<SocketAddr>,
+    /// The fronts' certificate, in DER.
+    pub(super) certificate: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+struct Loopback {
+    fronts: Arc<[SocketAddr]>,
+    tls: Arc<ClientConfig>,
+}
+
+pub(super) fn front_address() -> Result<WebAddress> {
+    Ok(format!("https://{FRONT_NAME}").parse()?)
+}
+
+impl Network {
+    /// Reads what a [`Rig`](super::Rig) has written.
+    pub fn read(path: &Path) -> Result<Self> {
+        lanternpost_server::files::read_json(path)
+    }
+
+    /// A function that puts a device on this network. One that joins through a front knows only tunnels.
+    pub fn way(&self) -> Result<impl Fn(Options) -> Options + use<>> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates([CertificateDer::from(&self.certificate[..])]);
+        let mut tls = ClientConfig::builder_with_provider(tunnel::provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // Devices would share their tickets.
+        tls.resumption = Resumption::disabled();
+        let front = (!self.fronts.is_empty()).then(front_address).transpose()?;
+        let transport = Arc::new(Loopback { fronts: self.fronts[..].into(), tls: tls.into() });
+        Ok(move |mut options: Options| {
+            if let Some((cluster, front)) = options.cluster.as_mut().zip(front.as_ref()) {
+                cluster.nodes.iter_mut().for_each(|node| *node = front.tunnel_to(node.id));
+            }
+            Options { transport: Some(transport.clone()), ..options }
+        })
+    }
+}
+
+impl Transport for Loopback {
+    fn open(&self, addr: &str) -> Opening {
+        if addr.contains(TUNNEL_PATH) {
+            return Box::pin(self.clone().tunnel(addr.to_owned()));
+        }
+        let addr = addr.parse().map_err(io::Error::other);
+        Box::pin(async move { Ok(Box::new(connect(addr?).await?) as _) })
+    }
+}
+
+impl Loopback {
+    async fn tunnel(self, url: String) -> io::Result<Box<dyn ByteStream>> {
+        let name = ServerName::try_from(FRONT_NAME).map_err(io::Error::other)?;
+        let socket = self.any_front().await?;
+        let secured = TlsConnector::from(self.tls).connect(name, socket).await?;
+        let upgrade =
+            tokio_tungstenite::client_async_with_config(url, secured, Some(tunnel::config()));
+        let (socket, _) = upgrade.await.map_err(io::Error::other)?;
+        let (near, far) = tokio::io::duplex(MAX_TUNNEL_MESSAGE_BYTES);
+        tokio::spawn(tunnel::carry(socket, far));
+        Ok(Box::new(near))
+    }
+
+    /// As a balancer with no health check does, it passes over a dead front but not over a frozen one.
+    async fn any_front(&self) -> io::Result<TcpStream> {
+        let mut fronts = self.fronts.to_vec();
+        fronts.shuffle(&mut rand::rng());
+        let mut outcome = Err(io::Error::other("there is no front"));
+        while let Some(front) = fronts.pop().filter(|_| outcome.is_err()) {
+            outcome = connect(front).await;
+        }
+        outcome
+    }
+}
+
+/// A loopback address that no one else is likely to use. Only Linux has more than one.
+pub(super) fn any_loopback() -> Ipv4Addr {
+    match cfg!(target_os = "linux") {
+        true => Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_0000)),
+        false => Ipv4Addr::LOCALHOST,
+    }
+}
+
+async fn connect(to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
+        // A port that `bind` picks would be lost to every `connect` on the machine.
+        setsockopt(&socket, IpBindAddressNoPort, &true)?;
+        socket.bind((any_loopback(), 0).into())?;
+    }
+    socket.connect(to).await
+}
