@@ -63,11 +63,17 @@ fn clusters_of_any_size_load_the_population_that_the_first_run_has_kept() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("crowd.toml"), CROWD).unwrap();
     for (nodes, is_first) in [(3, true), (4, false)] {
-        let args =
-            format!("run crowd.toml --shards 6 --real-share 0 --population p --nodes {nodes}");
+        let args = format!(
+            "run crowd.toml --shards 6 --real-share 0 --population p --nodes {nodes} --record r"
+        );
         let (clean, report, log) = lab(dir.path(), &args);
         assert!(clean && log.contains("0 circles made and 8 found"), "{log}{report:#}");
         assert_eq!(log.contains("8 circles made"), is_first, "{log}");
+        // Each conversation had its first entry of the new era in setup.
+        let record = std::fs::read_to_string(dir.path().join("r")).unwrap();
+        let lines = record.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let first = lines.filter_map(|line| line["seq"].as_u64()).min();
+        assert_eq!(first, Some((1 << 32) + 2));
         assert!(report["catch_up"]["swap"]["count"].as_u64() > Some(20), "{report:#}");
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_client::cipher::{self, Channel};
+use lanternpost_client::cipher::{self, Channel, Ratchet};
+use lanternpost_client::{Content, bare};
 use lanternpost_crypto::{Hash, KemPublic, RecoverySecret, Seal, Secret, Signature, SigningKey};
 use lanternpost_group::{self as group, Draft, Fact, Signer, Title};
 use lanternpost_identity::{
@@ -238,6 +239,22 @@ impl Founder {
         let (id, body) = (MessageId(rand::random()), Body::Key(Box::new(record)));
         let (append, tip) = self.sign(nth, after, channel.chat, id, body);
         (Append { seals, ..append }, tip)
+    }
+
+    /// A message by its `nth` device under a channel's key, as for [`Self::sign`]. `None` if it is too long.
+    pub fn message(
+        &self,
+        nth: usize,
+        after: Tip,
+        (channel, key): (Channel, &Secret),
+        id: MessageId,
+        plaintext: Vec<u8>,
+    ) -> Option<(Append, Tip)> {
+        let envelope = bare::envelope(&Content::Bytes(plaintext))?;
+        let at = Ratchet { root: self.root, device: self.device(nth), n: after.n + 1, id };
+        let ciphertext = channel.encrypt(key, &at, &envelope, &mut rand::rng());
+        let body = Body::Message { generation: channel.generation, ciphertext };
+        Some(self.sign(nth, after, channel.chat, id, body))
     }
 
     /// The entry of its `nth` device that follows `after` in that device's chain, and the chain's new end.

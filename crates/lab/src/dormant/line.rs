@@ -7,9 +7,11 @@ use anyhow::{Context, Result, bail};
 use lanternpost_client::Probe;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ClusterFile, Failure, Request};
+use lanternpost_wire::{Answer, ClusterFile, ERA_SHIFT, Failure, Request};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
+
+use super::Founder;
 
 /// How long one node may take over a call before another is asked.
 const TRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,6 +23,8 @@ pub(crate) struct Line {
     cluster: Arc<ClusterFile>,
     /// The connection, and the account that it is signed in to.
     open: Option<(Probe, Option<AccountId>)>,
+    /// The cluster's era, as of the last sign-in.
+    era: u64,
 }
 
 /// An account, and the key of one of its devices.
@@ -28,7 +32,13 @@ pub(crate) type Caller<'a> = Option<(AccountId, &'a SigningKey)>;
 
 impl Line {
     pub fn new(cluster: Arc<ClusterFile>) -> Self {
-        Self { cluster, open: None }
+        Self { cluster, open: None, era: 0 }
+    }
+
+    /// How often the cluster has been restored, as it tells one of its accounts.
+    pub async fn restores(&mut self, founder: &Founder) -> Result<u64> {
+        self.call(founder.caller(), Request::Facts { account: founder.account, after: 0 }).await?;
+        Ok(self.era >> ERA_SHIFT)
     }
 
     /// Makes a call that is safe to repeat: as `caller`, or with `None` as anyone. A denial is an error.
@@ -65,7 +75,9 @@ impl Line {
         };
         if let Some((account, key)) = caller.filter(|(account, _)| *signed_in != Some(*account)) {
             *signed_in = None;
-            probe.sign_in(account, key).await?;
+            if let Answer::Welcome(welcome) = probe.sign_in(account, key).await? {
+                self.era = welcome.era;
+            }
             *signed_in = Some(account);
         }
         probe.call(request).await

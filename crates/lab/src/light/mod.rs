@@ -3,6 +3,7 @@
 //! They do the costly work once for the whole process, and have no task while they are offline. An account
 //! is light or real as a whole, and a light one never changes. See `journal/light-devices.md`.
 
+mod bridging;
 mod commons;
 mod device;
 mod inbox;

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternpost_client::cipher::{Channel, Ratchet};
-use lanternpost_client::{Content, bare};
+use lanternpost_client::cipher::Channel;
 use lanternpost_wire::{
     Answer, Append, Audience, Body, Denial, Entry, Hint, Request, RosterEntry, Saved, Stale,
     StaleReason, Stored, Target, Tip, account_prefix,
@@ -151,17 +150,8 @@ impl Visit<'_> {
             let Send { message, refusals, .. } = self.device.outbox.sends[offer.place];
             let (id, generation) = (self.stage.message_id(message, refusals), current.number);
             let bytes = plaintext(message, self.stage.schedule.messages[message as usize].bytes);
-            let envelope = bare::envelope(&Content::Bytes(bytes))?;
-            let at =
-                Ratchet { root: self.me.root, device: self.me.device(nth), n: after.n + 1, id };
-            let ciphertext = Channel { chat, generation }.encrypt(
-                &current.key,
-                &at,
-                &envelope,
-                &mut rand::rng(),
-            );
-            let (append, tip) =
-                self.me.sign(nth, after, chat, id, Body::Message { generation, ciphertext });
+            let channel = (Channel { chat, generation }, &current.key);
+            let (append, tip) = self.me.message(nth, after, channel, id, bytes)?;
             ledger.vouch(message, &append.entry, &tip.hash);
             let hints = self.device.outbox.hints(&append.entry, &current.readers);
             (Append { hints, run: Some(RUN.number), is_quiet: None, read_to: None, ..append }, tip)

@@ -73,6 +73,7 @@ impl LightCrowd {
                 None => {}
             }
         }
+        self.bridge(accounts, &ids).await?;
         let lists = Arc::new(Vec::from_iter(by_opener.into_values()));
         let (stage, accounts) = (self.stage.clone(), accounts.clone());
         let opened = on_lines(&self.cluster, LINES, lists.len(), move |line, nth| {

@@ -26,6 +26,20 @@ fn a_circle_is_the_same_with_other_traffic_and_in_a_larger_population() {
 }
 
 #[test]
+fn without_turns_all_circles_take_part_and_only_online_devices_send_what_is_missed() {
+    let text = include_str!("../../../../workloads/old-cursors.toml");
+    let schedule = Schedule::of(&Workload::parse(text, Some(0.025)).unwrap());
+    let missed = schedule.missed.clone().map(|it| schedule.messages[it as usize].device);
+    let senders = Vec::from_iter(missed.map(|it| schedule.devices[it as usize]));
+    assert_eq!(senders.len(), 10_000);
+    assert!(senders.iter().all(|device| device.start == Start::Online));
+    assert_eq!(BTreeSet::from_iter(senders.iter().map(|it| schedule.lot(it.user))).len(), 4);
+    let is_missed =
+        |it: &Step| matches!(it.action, Action::Send(it) if schedule.missed.contains(&it));
+    assert!(!schedule.steps.iter().any(is_missed));
+}
+
+#[test]
 fn circles_keep_the_rate_of_connects_and_the_number_online() {
     let workload = in_circles(1, 0.1);
     let schedule = Schedule::of(&workload);
