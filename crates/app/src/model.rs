@@ -96,6 +96,7 @@ pub(crate) fn status(account_current: bool) -> lanternpost_client::Status {
         removed_by: Vec::new(),
         barred_by: None,
         removing: false,
+        unwritten: Vec::new(),
         closed: false,
         suspended: false,
     }

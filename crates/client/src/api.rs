@@ -524,6 +524,8 @@ pub struct Status {
     pub barred_by: Option<DeviceId>,
     /// Whether a removal has yet to reach every conversation.
     pub removing: bool,
+    /// The devices whose removal it has asked for, while that waits for the cluster's ledger.
+    pub unwritten: Vec<DeviceId>,
     /// Whether the operator has closed the account.
     pub closed: bool,
     /// Whether the operator has suspended it.

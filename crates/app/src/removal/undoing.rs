@@ -167,7 +167,8 @@ impl Undoings<'_> {
     /// Those of the members. `None` unless the cluster has just vouched for them.
     async fn fates(self) -> Result<Option<BTreeMap<DeviceId, Fate>>, Error> {
         let device = &self.app.device;
-        // In this order, a removal that is made meanwhile shows in one of the two.
+        // In this order, a removal that moves on meanwhile shows in one of the three.
+        let unwritten = ask!(device, Ask::LocalStatus, Reply::Status(it) => it.unwritten).await?;
         let waiting = ask!(device, Ask::Proposals, Reply::Proposals(all) => all).await?;
         self.app.devices().await?;
         let status = ask!(device, Ask::LocalStatus, Reply::Status(it) => it).await?;
@@ -175,7 +176,7 @@ impl Undoings<'_> {
             let mut changes = waiting.iter().map(|it| &it.change);
             let waits =
                 changes.any(|it| matches!(it, ChangeInfo::Remove(all) if all.contains(&id)));
-            (id, if waits { Fate::Pending } else { Fate::Spared })
+            (id, if waits || unwritten.contains(&id) { Fate::Pending } else { Fate::Spared })
         };
         let is_sure = !status.removed && status.account_current;
         Ok(is_sure.then(|| status.members.into_iter().map(fate).collect()))

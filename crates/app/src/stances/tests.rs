@@ -196,6 +196,7 @@ fn status_when_removed() -> lanternpost_client::Status {
         removed_by: Vec::new(),
         barred_by: None,
         removing: false,
+        unwritten: Vec::new(),
         closed: false,
         suspended: false,
     }

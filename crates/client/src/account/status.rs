@@ -30,6 +30,7 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         removing: (env.own.removals == Removals::Unconfirmed
             || !super::unwritten::load(cx).is_empty())
             && !cx.session_state.out,
+        unwritten: Vec::from_iter(super::unwritten::load(cx)),
         closed: cx
             .session_state
             .lost

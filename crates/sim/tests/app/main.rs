@@ -4,3 +4,4 @@
 
 mod blocks;
 mod stage;
+mod undoing;
