@@ -239,11 +239,11 @@ fn a_videos_title_and_a_voice_memos_position_are_cleaned() {
 }
 
 #[test]
-fn a_photo_that_loses_its_place_keeps_its_gain_map_and_its_caption() {
+fn a_photo_that_loses_its_place_keeps_its_gain_map() {
     let record = |attributes: &str, elements: &str| {
         format!(
             "<?xpacket begin='\u{feff}'?><x:xmpmeta><rdf:RDF><rdf:Description hdrgm:Version='1.0' \
-             photoshop:Headline='Relocation party' {attributes}>{elements}<Container:Directory>\
+             tiff:Orientation='6' {attributes}>{elements}<Container:Directory>\
              <Container:Item Item:Semantic='GainMap'/></Container:Directory></rdf:Description>\
              </rdf:RDF></x:xmpmeta><?xpacket end='w'?>"
         )
@@ -263,7 +263,8 @@ fn a_photo_that_loses_its_place_keeps_its_gain_map_and_its_caption() {
     ];
     let blank = |text: &str| " ".repeat(text.len());
     for contain in containers {
-        let harmless = contain(&record("maker:Mode='night'", ""));
+        let harmless =
+            contain(&record("maker:Mode='night' photoshop:Headline='Relocation party'", ""));
         assert!(cleaned(harmless.clone()) == harmless);
         for (attributes, elements) in [
             ("photoshop:City='Hiddenville'", ""),
@@ -273,6 +274,9 @@ fn a_photo_that_loses_its_place_keeps_its_gain_map_and_its_caption() {
                 "<Iptc4xmpExt:LocationShown><rdf:li>Hiddenville</rdf:li></Iptc4xmpExt:LocationShown>",
             ),
             ("", "<dc:source>GPS 48,51</dc:source>"),
+            ("", "<dc:subject><rdf:li>geo:lat=48.8584</rdf:li></dc:subject>"),
+            ("lr:hierarchicalSubject='Location|Hiddenville'", ""),
+            ("photoshop:City='Hiddenville'", "<dc:title>Hiddenville, 48.8584</dc:title>"),
         ] {
             let expected = contain(&record(&blank(attributes), &blank(elements)));
             assert!(

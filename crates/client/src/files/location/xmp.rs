@@ -1,4 +1,4 @@
-//! XMP: fields in XML. Those about a place are blanked where they stand, so that no offset moves.
+//! XMP: fields in XML. They are blanked where they stand, so that no offset moves.
 
 use std::ops::Range;
 
@@ -11,21 +11,13 @@ const PLACE_NAMES: [&str; 7] =
     ["gps", "latitude", "longitude", "location", "coverage", "ciadr", "iso6709"];
 /// These also end harmless names, such as `Opacity`.
 const PLACE_NAME_STARTS: [&str; 4] = ["city", "state", "province", "country"];
-/// The prefixes whose fields are known: XMP's own frame, descriptions, and how to show the image.
-/// Makers name a position in ways of their own, so beside a place their fields go too.
-const KNOWN_PREFIXES: [&str; 19] = [
+/// The prefixes of XMP's own frame, and of the fields that say how to show the image. Beside a place only
+/// those stay, since programs repeat it in keywords, in captions and in fields of their own.
+const KEPT_PREFIXES: [&str; 11] = [
     "x",
     "xml",
     "xmlns",
     "rdf",
-    "dc",
-    "xmp",
-    "xmpRights",
-    "photoshop",
-    "tiff",
-    "exif",
-    "exifEX",
-    "aux",
     "hdrgm",
     "HDRGainMap",
     "apdi",
@@ -56,9 +48,9 @@ fn doomed_fields(record: &[u8]) -> Option<Vec<Range<usize>>> {
     // Where each open element begins, and whether it goes.
     let mut open: Vec<(usize, bool)> = Vec::new();
     let mut judge = |prefix: &str, name: &str, value: &str| {
-        let is_place = prefix != "xmlns" && is_place_name(name) || is_place_value(value);
+        let is_place = prefix != "xmlns" && (is_place_name(name) || is_place_value(value));
         has_place |= is_place;
-        is_place || !KNOWN_PREFIXES.contains(&prefix)
+        is_place || !KEPT_PREFIXES.contains(&prefix) && (prefix, name) != ("tiff", "Orientation")
     };
     for token in Tokenizer::from(text) {
         match token.ok()? {
@@ -97,7 +89,10 @@ fn is_place_name(name: &str) -> bool {
         || PLACE_NAME_STARTS.iter().any(|it| name.starts_with(it))
 }
 
-/// Some programs write a position into a caption, or a whole record into a field.
+/// Some programs write a place into keywords or a caption, or a whole record into a field.
 fn is_place_value(value: &str) -> bool {
-    value.contains("GPS") || signs::has_place(value.as_bytes())
+    let lower = value.to_ascii_lowercase();
+    let begins_word = |(at, _): (usize, _)| !lower[..at].ends_with(char::is_alphabetic);
+    ["gps", "geo:", "location"].iter().any(|it| lower.match_indices(it).any(begins_word))
+        || signs::has_place(value.as_bytes())
 }
