@@ -388,3 +388,25 @@ fn a_members_removal_of_a_device_replaces_the_key_although_a_dropped_expulsion_b
     };
     assert!(state.reseat.is_some(), "the removed laptop has the group's key");
 }
+
+#[test]
+fn disks_whose_unwritten_record_is_not_the_ledgers_do_not_pass_for_a_power_cut() {
+    let mut world = World::with(18, Setup { shards: 1, ..Setup::default() });
+    world.use_bucket_ledger();
+    let it = cast(&mut world);
+    let earlier = world.copy_disks();
+    world.hold_ledger_puts();
+    world.start(it.phone, Command::Rotate);
+    let disks = world.copy_disks();
+    let _ = it.switch_off(&mut world);
+    let _never = world.take_held_puts();
+
+    // In the history that went on, another change took that record's place.
+    world.resume_on(earlier);
+    reaches(&mut world, LedgerStage::Whole);
+    world.restart(it.bob);
+    world.call(it.bob, Command::Rotate).unwrap();
+    world.crash(it.bob);
+    world.boot_on(disks);
+    reaches(&mut world, LedgerStage::Halted(Halt::Forked));
+}

@@ -267,7 +267,13 @@ impl Keeper {
                 let Some(reply) = self.line.ask(cx, to, || place.get(chain)) else {
                     return Ok(Next::Wait);
                 };
-                let steps = replay_steps(opened.claim, it.date, &place.content(chain, reply)?);
+                let record = place.content(chain, reply)?;
+                // What is prepared outlasts a power cut, so it must follow from this very record.
+                let is_own = !it.is_recovery() && it.state.claim == Some(place.claim);
+                if is_own && unwritten(cx, it.shard).is_some_and(|own| own != record) {
+                    return Err(Halt::Forked);
+                }
+                let steps = replay_steps(opened.claim, it.date, &record);
                 let steps = steps.map_err(|_| Halt::Damaged)?;
                 (*next, self.trouble) = (opened.history.places(Some(place)).nth(1), None);
                 if !steps.is_empty() {
