@@ -59,6 +59,11 @@ The price is that a lying store can hide, unnoticed, a sender's last messages be
 
 **A device could spin for ever.** A sync that waited for the turn to repeat a removal began to wait again at its deadline, which ended that wait at once.
 
+A tester on real processes found two more. A recovery lifted a member's bar before it replayed the expulsion, which then let that member read what was sent in between. Those bars now end only with the replay.
+
+The other is left. If an account's policy asks for two signatures to remove, the first is a proposal that bars no one, so it is refused while the ledger is down. We tried letting new votes pass like bars, but these are not votes.
+The store would have to take such signatures, and bar once a prepared proposal has enough, although no device can see it or make its fact.
+
 ## Copying
 
 A shard copies its earlier rows by adding a page to each record as that is fixed. All earlier records are applied then, so no snapshot is needed: of a row's change and its copy, the later has the later value. An

@@ -143,6 +143,21 @@ fn a_sync_ends_at_its_deadline_while_a_removal_is_being_repeated() {
 }
 
 #[test]
+fn limit_a_removal_that_needs_two_signatures_bars_no_one_without_the_ledger() {
+    let (mut world, [phone, laptop, stolen], [bob, _], _) = club(12);
+    let policy = Command::SetPolicy { grant: None, revoke: Some(2) };
+    assert_eq!(world.change(&[phone, laptop], policy), ChangeStatus::Done);
+    let remove = removal(&mut world, stolen);
+    cut_ledger(&mut world);
+    for who in [phone, laptop] {
+        let refusal = Error::Unavailable(Outage::LedgerDown.to_string());
+        assert_eq!(world.call(who, remove.clone()).err(), Some(refusal));
+    }
+    world.say(bob, "club", "secret");
+    assert!(has_read(&mut world, stolen, "secret"));
+}
+
+#[test]
 fn a_removal_bars_an_accomplice_whose_link_no_one_has_seen() {
     let (mut world, [ada, stolen], [bob, _], _) = club(3);
     let (accomplice, code) = world.offer("ada");

@@ -51,6 +51,7 @@ impl Shard {
                 self.queue.phase = Phase::Settling;
                 if self.settle_replay(date, &mut changes, kv).is_break() {
                     self.queue.phase = Phase::Recording;
+                    changes.extend(self.lift_all_bars(kv));
                     if copies {
                         self.queue.begin_copy(kv);
                     }
@@ -71,6 +72,7 @@ impl Shard {
             }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
                 changes = self.take_up(claim, kv);
+                changes.extend(self.lift_all_bars(kv));
                 self.queue.phase = Phase::Off;
             }
             (LedgerStep::End { .. }, Phase::Recording | Phase::Ending) => {
@@ -95,18 +97,16 @@ impl Shard {
             && self.gate.closed.is_some_and(|it| !it.is_recovery && it.holding.is_some())
     }
 
-    /// Drops what is prepared, since the base of `claim` says whether the ledger has it.
+    /// Drops what is prepared, since the base of `claim` says whether the ledger has it. Members stay
+    /// barred until the replay has shown whether they are out.
     fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) -> Vec<Change> {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);
-        let mut changes = Vec::new();
-        for (chat, sequel) in dropped.iter().filter_map(Prepared::group) {
-            changes.extend(self.lift_bars(chat, kv));
+        for (_, sequel) in dropped.iter().filter_map(Prepared::group) {
             sequel.going.iter().for_each(|it| self.unseat_later(*it, sequel.date.era, kv));
         }
         let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
-        changes.extend(barring.filter_map(|account| self.renew_early_bars(&account, kv)));
-        changes
+        barring.filter_map(|account| self.renew_early_bars(&account, kv)).collect()
     }
 
     fn apply_record(

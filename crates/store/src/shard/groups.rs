@@ -285,14 +285,33 @@ impl Shard {
     }
 
     /// Ends the bars that no prepared change stands behind any more, and has their devices look again.
-    pub(super) fn lift_bars(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
+    fn lift_bars(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
+        self.lift_bars_but(chat, Self::going, kv)
+    }
+
+    pub(super) fn lift_all_bars(&mut self, kv: &mut Kv) -> Vec<Change> {
+        let rows = Vec::from_iter(Space::Expelled.key().all(kv));
+        rows.into_iter().flat_map(|(mut rest, _)| self.lift_bars(ChatId(rest.take()), kv)).collect()
+    }
+
+    /// Ends only the bars of those who are out.
+    pub(super) fn lift_bars_of_gone(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
+        self.lift_bars_but(chat, |shard, chat, kv| shard.chats.member_accounts(&chat, kv), kv)
+    }
+
+    fn lift_bars_but(
+        &mut self,
+        chat: ChatId,
+        kept: fn(&Self, ChatId, &Kv) -> Vec<AccountId>,
+        kv: &mut Kv,
+    ) -> Vec<Change> {
         let barred = self.queue.expelled(&chat, kv);
         if barred.is_empty() {
             return Vec::new();
         }
-        let going = self.going(chat, kv);
+        let kept = kept(self, chat, kv);
         let (still, lifted): (Vec<_>, Vec<_>) =
-            barred.into_iter().partition(|it| going.contains(it));
+            barred.into_iter().partition(|it| kept.contains(it));
         self.set_expelled(chat, &still, kv);
         lifted.into_iter().map(Change::Registered).collect()
     }

@@ -49,7 +49,7 @@ impl Shard {
                 Part::Group(part) => {
                     let chat = part.chat;
                     changes.extend(self.replay_group(part, date, version, kv));
-                    changes.extend(self.lift_bars(chat, kv));
+                    changes.extend(self.lift_bars_of_gone(chat, kv));
                 }
             }
         }

@@ -151,6 +151,27 @@ fn a_replayed_member_whose_device_set_was_lost_is_listed_for_the_renewal() {
 }
 
 #[test]
+fn a_replayed_expulsion_keeps_hidden_what_its_bar_had_hidden() {
+    let [((later, _), _), ((w, [a, b, c, _]), secret)] = &mut [(); 2].map(|()| {
+        let (mut w, mut pens) = club(9);
+        let [a, b, c, _] = &mut pens;
+        w.ledger.is_paused = true;
+        let appointment = w.group_change(a, lanternpost_group::Change::Appoint(id(c)));
+        w.apply(appointment).unwrap();
+        w.cut_ledger();
+        let expulsion = w.group_change(a, Remove(vec![id(b)]));
+        w.apply(expulsion).unwrap();
+        let secret = saved(c.say(&mut w)).seq;
+        ((w, pens), secret)
+    });
+    later.mend_ledger();
+    w.recover(&later.ledger);
+    assert_eq!(members(w, a), [id(a), id(c)]);
+    assert!(!w.readable(id(b), b.chat).contains(secret));
+    assert!(!members(w, b).contains(&id(b)), "it can't see why it is out");
+}
+
+#[test]
 fn a_new_claim_drops_what_was_prepared_and_lifts_its_bars() {
     let (w, [a, b, c, _]) = &mut club(5);
     let ann = Person::new(w, 2);
