@@ -79,7 +79,7 @@ impl<M: Machine> Group<M> {
     /// Raft hands committed entries over a few at a time, and the rest wait in the log's cache.
     pub(super) fn has_full_backlog(&self) -> bool {
         self.backlog.bytes > BACKLOG_BYTES
-            || self.is_behind() && self.raft.store().cache_bytes > BACKLOG_BYTES
+            || self.replica.is_behind() && self.replica.raft.store().cache_bytes > BACKLOG_BYTES
     }
 
     pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {
@@ -88,7 +88,7 @@ impl<M: Machine> Group<M> {
         }
         let mut bytes = 0;
         while bytes < ROUND_BYTES
-            && (cx.apply_bytes > 0 || self.shard() == MAP_GROUP)
+            && (cx.apply_bytes > 0 || self.replica.shard() == MAP_GROUP)
             && self.backlog.is_ready()
             && !self.kv.is_lost()
             && let Some(entry) = self.backlog.entries.pop_front()
@@ -102,15 +102,18 @@ impl<M: Machine> Group<M> {
             self.backlog.failing_since_ms = None;
             self.backlog.loans.note_applied();
             let is_used = entry.index >= self.backlog.dry_run_index;
-            if is_used || entry.index == self.last().index {
+            if is_used || entry.index == self.replica.last().index {
                 self.backlog.loaded.clear();
             }
         }
         self.backlog.bytes -= bytes;
         // Dry runs spend the core's time to save waiting, so a saturated node makes none. But
         // without them a replica gets one read a round, and one that is behind would stay so.
-        let is_cold = self.applied.commands < self.backlog.cold_until;
-        if is_cold && (!cx.control.speeds.is_busy() || self.is_behind()) && !self.kv.is_lost() {
+        let is_cold = self.replica.applied.commands < self.backlog.cold_until;
+        if is_cold
+            && (!cx.control.speeds.is_busy() || self.replica.is_behind())
+            && !self.kv.is_lost()
+        {
             self.look_ahead(cx);
         }
     }
@@ -129,7 +132,7 @@ impl<M: Machine> Group<M> {
             if backlog.awaited.contains(&read) {
                 backlog.is_paused = true;
                 backlog.failing_since_ms.get_or_insert_with(|| {
-                    tracing::warn!(shard = self.record.shard, %error, "a command waits for a read");
+                    tracing::warn!(shard = self.replica.record.shard, %error, "a command waits for a read");
                     cx.now_ms
                 });
             }
@@ -147,7 +150,8 @@ impl<M: Machine> Group<M> {
 
     /// Opens the machine as a command is applied, so that what it reads can be borrowed.
     fn reopen(&mut self, cx: &mut Context<M>) -> bool {
-        let (shard, count, mut opened) = (self.shard(), self.applied.commands, None);
+        let (shard, count, mut opened) =
+            (self.replica.shard(), self.replica.applied.commands, None);
         let missed = self.kv.try_change(&mut self.backlog.loaded, |kv| {
             opened = Some(M::open(&cx.shared.machines, shard, count, kv));
         });
@@ -166,26 +170,26 @@ impl<M: Machine> Group<M> {
         let outputs = if is_normal { self.execute(cx, &entry.data) } else { Some(Vec::new()) };
         let Some(outputs) = outputs else { return false };
         let at = Position { term: entry.term, index: entry.index };
-        let mut tokens = self.take_proposers(cx, at).into_iter();
+        let mut tokens = self.requests.take_proposers(cx, &self.replica, at).into_iter();
         cx.shared.unflushed_bytes += entry.data.len() as u64;
         if self.kv.is_lost() {
-            self.fail(cx, tokens, Fate::Unknown);
+            self.replica.fail(cx, tokens, Fate::Unknown);
             return true;
         }
-        if !is_normal {
-            self.change_members(entry);
+        if !is_normal && !self.membership.change_members(&mut self.replica, entry) {
+            self.kv.mark_lost();
         }
-        let has_jumped = self.applied.members.date < term_bump_of(entry.term);
+        let has_jumped = self.replica.applied.members.date < term_bump_of(entry.term);
         if has_jumped {
-            self.applied.members.date = term_bump_of(entry.term);
+            self.replica.applied.members.date = term_bump_of(entry.term);
         }
         if !is_normal || has_jumped {
-            self.record.commit = self.record.commit.max(entry.index);
+            self.replica.record.commit = self.replica.record.commit.max(entry.index);
             self.save_without_promises(cx);
         }
         for output in outputs {
-            self.applied.commands += 1;
-            let (shard, index) = (self.shard(), self.applied.commands);
+            self.replica.applied.commands += 1;
+            let (shard, index) = (self.replica.shard(), self.replica.applied.commands);
             cx.shared.events.push_back(Event::Applied {
                 shard,
                 index,
@@ -193,7 +197,7 @@ impl<M: Machine> Group<M> {
                 token: tokens.next(),
             });
         }
-        self.applied.at = at;
+        self.replica.applied.at = at;
         true
     }
 
@@ -201,7 +205,7 @@ impl<M: Machine> Group<M> {
     fn execute(&mut self, cx: &mut Context<M>, batch: &Bytes) -> Option<Vec<M::Output>> {
         let Some(machine) = &mut self.machine else {
             for command in commands(batch) {
-                self.applied.commands += 1;
+                self.replica.applied.commands += 1;
                 cx.shared.applied_map = stored::decode_tagged(&command).ok();
                 self.kv.put(MAP_KEY, command);
             }
@@ -221,7 +225,7 @@ impl<M: Machine> Group<M> {
                 && !kv.is_lost()
                 && let Some(command) = rest.next()
             {
-                let index = self.applied.commands + outputs.len() as u64 + 1;
+                let index = self.replica.applied.commands + outputs.len() as u64 + 1;
                 outputs.push(machine.apply(index, &command, kv));
             }
         });
@@ -238,10 +242,10 @@ impl<M: Machine> Group<M> {
     }
 
     fn look_ahead(&mut self, cx: &mut Context<M>) {
-        let applied = self.applied.at.index;
+        let applied = self.replica.applied.at.index;
         let done = self.backlog.dry_run_index.max(applied);
         for index in done + 1..=applied + AHEAD_ENTRIES {
-            let entry = self.raft.store().cached(index);
+            let entry = self.replica.raft.store().cached(index);
             let Backlog { loading, loaded, .. } = &self.backlog;
             let has_room =
                 cx.apply_bytes > 0 && loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
@@ -258,7 +262,7 @@ impl<M: Machine> Group<M> {
     /// The reads that each of `commands` would miss if it came next.
     fn dry_run(&mut self, commands: impl Iterator<Item = Bytes>) -> Vec<Read> {
         let Some(machine) = &mut self.machine else { return Vec::new() };
-        let (index, loaded) = (self.applied.commands + 1, &mut self.backlog.loaded);
+        let (index, loaded) = (self.replica.applied.commands + 1, &mut self.backlog.loaded);
         let run = |command| {
             let missed = self.kv.dry_run(loaded, |kv| drop(machine.apply(index, &command, kv)));
             machine.undo();
@@ -269,13 +273,13 @@ impl<M: Machine> Group<M> {
 
     fn load(&mut self, cx: &mut Context<M>, mut reads: Vec<Read>) {
         if reads.iter().any(Read::is_of_keys) {
-            self.backlog.cold_until = self.applied.commands + COLD_COMMANDS;
+            self.backlog.cold_until = self.replica.applied.commands + COLD_COMMANDS;
         }
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
         cx.shared.reads.misses += reads.len() as u64;
         for reads in reads.chunks(JOB_READS) {
             let load = self.kv.load(reads.into(), Loaded::default());
-            let work = Work::Load(self.shard(), load);
+            let work = Work::Load(self.replica.shard(), load);
             cx.shared.events.push_back(Event::Job(Job { disk: cx.shared.disk.clone(), work }));
         }
     }

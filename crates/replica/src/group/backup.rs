@@ -4,27 +4,30 @@ use bytes::Bytes;
 use raft::GetEntriesContext;
 
 use super::Group;
+use super::replica::Replica;
 use crate::backup::commands_of;
 use crate::stored::node_of;
 use crate::{Commit, LogRead, Machine, Position};
 
 impl<M: Machine> Group<M> {
     pub(crate) fn commit<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Commit<H> {
-        let voters = &self.applied.members.voters;
-        let leads = self.is_leader() && self.applied.at.term == self.term();
-        let machine = self.machine.as_ref().filter(|_| leads || !self.is_behind());
+        let voters = &self.replica.applied.members.voters;
+        let leads = self.replica.is_leader() && self.replica.applied.at.term == self.replica.term();
+        let machine = self.machine.as_ref().filter(|_| leads || !self.replica.is_behind());
         Commit {
-            shard: self.shard(),
-            term: self.term(),
-            index: self.raft.raft.raft_log.committed,
-            votes: self.recovery.is_cleared() && voters.contains(&self.record.id),
+            shard: self.replica.shard(),
+            term: self.replica.term(),
+            index: self.replica.raft.raft.raft_log.committed,
+            votes: self.recovery.is_cleared() && voters.contains(&self.replica.record.id),
             leads: leads.then(|| voters.iter().map(|id| node_of(*id)).collect()),
-            hash: machine.and_then(|machine| Some(hash(machine, &self.unapplied()?))),
+            hash: machine.and_then(|machine| Some(hash(machine, &self.replica.unapplied()?))),
         }
     }
+}
 
+impl Replica {
     /// The commands that are committed and yet to be applied. All of them are in memory.
-    fn unapplied(&self) -> Option<Vec<Bytes>> {
+    pub(super) fn unapplied(&self) -> Option<Vec<Bytes>> {
         let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
         let entries = log.slice(self.applied.at.index + 1, log.committed + 1, None, context);
         Some(commands_of(&entries.ok()?))

@@ -93,12 +93,12 @@ impl<M: Machine> Group<M> {
         if cx.now_ms >= self.backlog.loans.lends_until_ms {
             self.replay = None;
         }
-        if self.missing.is_empty() && !self.backlog.loans.is_borrowing() {
+        if !self.membership.has_missing() && !self.backlog.loans.is_borrowing() {
             return;
         }
-        let (shard, is_leader) = (self.shard(), self.is_leader());
-        let serves =
-            self.is_serving() || cx.control.directory.get(&shard).is_some_and(|it| it.1.serving);
+        let (shard, is_leader) = (self.replica.shard(), self.replica.is_leader());
+        let serves = self.election.is_serving(&self.replica)
+            || cx.control.directory.get(&shard).is_some_and(|it| it.1.serving);
         if !serves {
             self.backlog.loans.awaits_until_ms = cx.now_ms + HOLD_MS;
         }
@@ -115,14 +115,16 @@ impl<M: Machine> Group<M> {
     }
 
     pub(super) fn ask_for_loan(&mut self, cx: &mut Context<M>) {
-        let shard = self.shard();
+        let shard = self.replica.shard();
         if let Some(borrowing) = &mut self.backlog.loans.borrowing
             && cx.now_ms >= borrowing.ask_at_ms
             && !self.kv.is_lost()
         {
             borrowing.ask_at_ms = cx.now_ms + ASK_EVERY_MS;
-            let question = Item::AskKeys(shard, self.applied.at, KeyRead::of(&borrowing.read));
-            for id in self.applied.members.all().filter(|id| *id != self.record.id) {
+            let question =
+                Item::AskKeys(shard, self.replica.applied.at, KeyRead::of(&borrowing.read));
+            for id in self.replica.applied.members.all().filter(|id| *id != self.replica.record.id)
+            {
                 cx.send(node_of(id), &question);
             }
         }
@@ -131,7 +133,7 @@ impl<M: Machine> Group<M> {
     /// Takes the answer to an [`Item::AskKeys`].
     pub(crate) fn take_lent(&mut self, at: Position, lent: Lent) {
         let backlog = &mut self.backlog;
-        if at == self.applied.at && backlog.loans.is_borrowing() {
+        if at == self.replica.applied.at && backlog.loans.is_borrowing() {
             let read = self.kv.borrow(lent, &mut backlog.loaded);
             backlog.loans.borrowing.take_if(|it| it.read == read);
             backlog.loans.has_borrowed = true;
@@ -140,7 +142,7 @@ impl<M: Machine> Group<M> {
 
     /// Notes the `keys` of a flush that begins.
     pub(super) fn note_flush(&mut self, cx: &Context<M>, keys: &Keys) {
-        let (log, span) = (&*cx.shared.disk.log, self.flushed..self.applied.at);
+        let (log, span) = (&*cx.shared.disk.log, self.replica.flushed..self.replica.applied.at);
         let note = self.backlog.loans.rewrites.note(log, self.kv.slot(), span, keys);
         (self.backlog.loans.note, self.replay) = (Some(note), None);
     }
@@ -151,17 +153,17 @@ impl<M: Machine> Group<M> {
     /// between them. Only a replica that its shard can't do without ever asks.
     pub(crate) fn lend(&mut self, cx: &Context<M>, at: Position, read: &KeyRead) -> Option<Lent> {
         if !self.recovery.is_cleared()
-            || self.shard() == MAP_GROUP
-            || self.sealed.is_some()
-            || at.index > self.durable.min(self.applied.at.index)
-            || self.raft.store().term(at.index).is_ok_and(|term| term != at.term)
+            || self.replica.shard() == MAP_GROUP
+            || self.replica.sealed.is_some()
+            || at.index > self.replica.durable.min(self.replica.applied.at.index)
+            || self.replica.raft.store().term(at.index).is_ok_and(|term| term != at.term)
         {
             return None;
         }
         let (disk, slot) = (&cx.shared.disk, self.kv.slot());
-        let lent = match at.index < self.flushed.index {
+        let lent = match at.index < self.replica.flushed.index {
             true => Kv::new(disk, slot).lend(read).filter(|lent| {
-                rewrites::is_unchanged(&*disk.log, slot, at..self.flushed, read, lent)
+                rewrites::is_unchanged(&*disk.log, slot, at..self.replica.flushed, read, lent)
             })?,
             false => {
                 let replay = self.replay_to(cx, at)?;
@@ -175,15 +177,15 @@ impl<M: Machine> Group<M> {
     }
 
     fn replay_to(&mut self, cx: &Context<M>, at: Position) -> Option<Box<Replay<M>>> {
-        if self.raft.store().term(at.index) != Ok(at.term) {
+        if self.replica.raft.store().term(at.index) != Ok(at.term) {
             return None;
         }
         let (disk, slot) = (&cx.shared.disk, self.kv.slot());
         let mut replay =
             self.replay.take().filter(|it| it.index <= at.index).unwrap_or_else(|| {
-                let (kv, commands) = (Kv::new(disk, slot), self.flushed_commands);
-                let machine = M::open(&cx.shared.machines, self.shard(), commands, &kv);
-                Box::new(Replay { kv, machine, index: self.flushed.index, commands })
+                let (kv, commands) = (Kv::new(disk, slot), self.replica.flushed_commands);
+                let machine = M::open(&cx.shared.machines, self.replica.shard(), commands, &kv);
+                Box::new(Replay { kv, machine, index: self.replica.flushed.index, commands })
             });
         let Replay { kv, machine, index, commands: count } = &mut *replay;
         let indexes = std::mem::replace(index, at.index) + 1..at.index + 1;

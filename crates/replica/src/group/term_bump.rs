@@ -7,15 +7,14 @@
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::Group;
+use super::replica::Replica;
 use crate::Machine;
 use crate::context::Context;
 use crate::era::CHANGE_BITS;
-use crate::era::date_of_recovery;
 use crate::stored::{Members, Position};
 
 /// The low bits of a term count elections, and the others are the date of the last term bump.
-const ELECTION_BITS: u32 = 16;
+pub(super) const ELECTION_BITS: u32 = 16;
 /// The dates of jumps are past every index. Version 0.3.0 took them from a clock, from here on.
 pub(super) const EARLIEST: u64 = 1 << 40;
 
@@ -43,7 +42,7 @@ impl Members {
     }
 }
 
-impl<M: Machine> Group<M> {
+impl Replica {
     /// The least version that the map can have in this term of its group. A double holds it exactly.
     pub(crate) fn least_map_version(&self) -> u64 {
         term_bump_of(self.term()) << 5
@@ -55,31 +54,13 @@ impl<M: Machine> Group<M> {
         if date < EARLIEST { self.term() } else { date >> CHANGE_BITS << ELECTION_BITS | elections }
     }
 
-    /// Moves on to the era's first term, if an operator has just given the word. Raft allows any later term.
-    pub(super) fn term_bump(&mut self, cx: &mut Context<M>) {
-        let term = date_of_recovery(cx.control.era) << ELECTION_BITS;
-        if cx.control.trust.is_some() && term > self.term() {
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
-            self.election.note_term(term);
-            self.abandon(cx);
-            cx.shared.news = true;
-        }
-    }
-
     /// Its members, if the group has jumped. They tell the replicas of a lost history that they are out.
     pub(crate) fn members_since_term_bump(&self) -> Option<&Members> {
         (term_bump_of(self.applied.at.term) >= EARLIEST).then_some(&self.applied.members)
     }
 
-    /// Takes in another replica's list. One from before a term bump that this replica's log has made says
-    /// nothing, since it may be of a history that was given up.
-    pub(crate) fn hear_members(&mut self, members: &Members) {
-        self.removed |=
-            members.have_removed(self.record.id) && members.date >= term_bump_of(self.last().term);
-    }
-
     /// Whether it has heard of a term bump that its log lacks, so that its own history may be given up.
-    pub(super) fn has_missed_term_bump(&self, cx: &Context<M>) -> bool {
+    pub(super) fn has_missed_term_bump<M: Machine>(&self, cx: &Context<M>) -> bool {
         let claimed = cx.control.directory.get(&self.shard()).map_or(0, |(_, claim)| claim.term);
         term_bump_of(claimed.max(self.term())) > term_bump_of(self.last().term)
     }

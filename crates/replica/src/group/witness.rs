@@ -18,9 +18,9 @@ impl<M: Machine> Group<M> {
         let since_ms = *witness.needed_since_ms.get_or_insert(cx.now_ms);
         let has_heard_all =
             cx.now_ms >= since_ms + witness.patience_ms && witness.awaited().next().is_none();
-        let saved = witness.saved.get(&self.shard()).copied().unwrap_or_default();
+        let saved = witness.saved.get(&self.replica.shard()).copied().unwrap_or_default();
         let is_whole = best.term >= saved.term && best.index >= saved.index
-            || saved.may_be_given_up_by(self.latest_term());
+            || saved.may_be_given_up_by(self.recovery.latest_term(&self.replica));
         if !is_whole {
             self.stop_as_forked(cx);
         }
@@ -29,13 +29,16 @@ impl<M: Machine> Group<M> {
 
     /// Takes a backup's word that `leader` lacks saved entries in `term`.
     pub(crate) fn hear_of_fork(&mut self, cx: &mut Context<M>, leader: NodeId, term: u64) {
-        if (node_of(self.raft.raft.leader_id), self.term()) == (leader, term) {
+        if (node_of(self.replica.raft.raft.leader_id), self.replica.term()) == (leader, term) {
             self.stop_as_forked(cx);
         }
     }
 
     fn stop_as_forked(&mut self, cx: &mut Context<M>) {
-        tracing::error!(shard = self.shard(), "this shard lacks entries that the backup has");
+        tracing::error!(
+            shard = self.replica.shard(),
+            "this shard lacks entries that the backup has"
+        );
         self.distrust(cx);
         self.recovery.forget_answers();
         self.recovery.is_forked = true;

@@ -122,7 +122,7 @@ fn a_new_incarnation_gives_no_vote_again_and_sends_nothing_that_the_last_one_owe
     let group = host.rafts.get_mut().group(0);
     assert!(!group.owes_messages());
     group.weigh_recovery(&mut Context::new(&host.control, &mut host.shared));
-    assert_eq!(group.promises().1, group.record.id);
+    assert_eq!(group.replica.promises().1, group.replica.record.id);
 }
 
 #[test]

@@ -20,12 +20,12 @@ impl<M: Machine> RaftHost<M> {
     }
 
     pub fn read_log(&self, shard: ShardId, after: Position, until: u64) -> Option<LogRead> {
-        self.groups.get(&shard).filter(|group| group.may_answer())?.read_log(after, until)
+        self.groups.get(&shard).filter(|group| group.may_answer())?.replica.read_log(after, until)
     }
 
     pub fn keep_logs(&mut self, after: impl Fn(ShardId) -> Option<u64>) {
         for (shard, group) in self.groups.range_mut(..MAP_GROUP) {
-            group.keep_after = after(*shard).unwrap_or(u64::MAX);
+            group.replica.keep_after = after(*shard).unwrap_or(u64::MAX);
         }
     }
 

@@ -75,8 +75,8 @@ struct Sending {
 impl Sending {
     /// What a replica has applied stays true under later leaders, unless an operator gives it up.
     fn is_valid(&self, group: &Group<impl Machine>) -> bool {
-        let stays = |(it, _): &(Checkpoint, _)| !it.at.may_be_given_up_by(group.term());
-        group.applied.members.all().any(|id| id == self.to)
+        let stays = |(it, _): &(Checkpoint, _)| !it.at.may_be_given_up_by(group.replica.term());
+        group.replica.applied.members.all().any(|id| id == self.to)
             && (self.is_leaders(group)
                 || self.state.as_ref().is_some_and(stays)
                     && !group.voting_damaged
@@ -84,7 +84,7 @@ impl Sending {
     }
 
     fn is_leaders(&self, group: &Group<impl Machine>) -> bool {
-        group.is_leader() && group.term() == self.term
+        group.replica.is_leader() && group.replica.term() == self.term
     }
 }
 
@@ -132,8 +132,8 @@ impl<M: Machine> RaftHost<M> {
         copies.sending = sending;
         cx.shared.news |= copies.under_way().ne(cx.control.heartbeat.copying.iter().copied());
         copies.resumable.retain(|shard, it| {
-            let leader = self.groups.get(shard).filter(|group| group.is_leader());
-            cx.now_ms < it.until_ms && leader.is_some_and(|group| group.term() == it.term)
+            let leader = self.groups.get(shard).filter(|group| group.replica.is_leader());
+            cx.now_ms < it.until_ms && leader.is_some_and(|group| group.replica.term() == it.term)
         });
         let refill_bytes =
             cx.control.config.tuning.copy_bytes_per_s.saturating_mul(cx.control.tick_ms()) / 1_000;
@@ -150,17 +150,18 @@ impl<M: Machine> RaftHost<M> {
                 && group.kv.damage().is_none()
             {
                 let will_do = |it: &Copying| {
-                    (it.shard, it.to) == (shard, to) && group.can_feed_after(it.index)
+                    (it.shard, it.to) == (shard, to) && group.replica.can_feed_after(it.index)
                 };
                 if let Some(begun) = others_copies(cx.control).find(will_do) {
                     copies.awaited.insert(shard, begun);
                     continue;
                 }
-                let (copy, term, active_ms) = (cx.shared.rng.random(), group.term(), cx.now_ms);
+                let (copy, term, active_ms) =
+                    (cx.shared.rng.random(), group.replica.term(), cx.now_ms);
                 let earlier =
                     copies.resumable.get(&shard).filter(|it| it.to == to && !group.voting_damaged);
                 let (state, asked, unsent) = (earlier.map(|it| it.state.clone()), None, None);
-                let still = group.holds_still(cx).then_some(group.applied.commands);
+                let still = group.holds_still(cx).then_some(group.replica.applied.commands);
                 let offered = earlier.map(|it| it.state.0.commands).or(still);
                 let sending = Sending { shard, to, term, offered, state, asked, unsent, active_ms };
                 copies.sending.insert(copy, sending);
@@ -176,7 +177,7 @@ impl<M: Machine> RaftHost<M> {
         let has_ended = |_: &_, it: &mut _| others_copies(cx.control).all(|other| other != *it);
         for (shard, copy) in Vec::from_iter(self.copies.awaited.extract_if(.., has_ended)) {
             self.with_group(cx, shard, |group, _| {
-                if group.is_leader() && group.can_feed_after(copy.index) {
+                if group.replica.is_leader() && group.replica.can_feed_after(copy.index) {
                     group.copied(copy.to, copy.index);
                 }
             });
@@ -263,7 +264,8 @@ impl<M: Machine> RaftHost<M> {
         let Some(group) = group.filter(|group| sending.is_valid(group)) else { return };
         match (answer, &sending.state) {
             // The receiver may have left out what it has of the state that was offered.
-            (_, None) if sending.offered.is_some_and(|it| it != group.applied.commands) => {}
+            (_, None) if sending.offered.is_some_and(|it| it != group.replica.applied.commands) => {
+            }
             (ChunkAnswer::Refused, _) => {
                 _ = self.copies.refused_ms.insert(sending.shard, cx.now_ms)
             }

@@ -92,7 +92,7 @@ impl<M: Machine> RaftHost<M> {
             return Err(self.why_not(cx.control, shard));
         };
         group.write_refusal(cx).map_or(Ok(()), Err)?;
-        if !group.has_batch() {
+        if !group.requests.has_batch() {
             self.batching.push(shard);
         }
         group.propose(cx, &command, token);
@@ -102,7 +102,7 @@ impl<M: Machine> RaftHost<M> {
     pub fn read_barrier(&mut self, cx: &mut Context<M>, shard: ShardId) -> Result<Token, Refusal> {
         let token = cx.shared.token();
         match self.groups.get_mut(&shard).filter(|group| group.is_serving()) {
-            Some(group) => group.read_barrier(token),
+            Some(group) => group.requests.read_barrier(token),
             None => return Err(self.why_not(cx.control, shard)),
         }
         self.enqueue(cx, shard);
@@ -144,7 +144,7 @@ impl<M: Machine> RaftHost<M> {
         self.groups
             .get(&shard)
             .filter(|group| group.may_answer())
-            .map(|group| group.applied.commands)
+            .map(|group| group.replica.applied.commands)
     }
 
     pub fn unvouched_term(&self, shard: ShardId) -> u64 {
@@ -157,9 +157,9 @@ impl<M: Machine> RaftHost<M> {
         self.groups
             .values()
             .filter(|group| {
-                group.is_leader()
+                group.replica.is_leader()
                     || group.election.is_handing_over(control.now_ms)
-                        && !is_led_elsewhere(group.shard())
+                        && !is_led_elsewhere(group.replica.shard())
             })
             .count()
     }
@@ -179,7 +179,7 @@ impl<M: Machine> RaftHost<M> {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.groups.values().any(|group| group.is_behind())
+        self.groups.values().any(|group| group.replica.is_behind())
     }
 
     /// Whether some read or flush is overdue at `now_ms`.
@@ -204,7 +204,7 @@ impl<M: Machine> RaftHost<M> {
                 self.storage.flush_at_ms = 0;
             }
             if hand_overs > 0
-                && (must_leave || !self.copies.is_sending(group.shard()))
+                && (must_leave || !self.copies.is_sending(group.replica.shard()))
                 && group.hand_over(cx)
             {
                 hand_overs -= 1;
@@ -245,13 +245,13 @@ impl<M: Machine> RaftHost<M> {
         group.advance(cx);
         cx.shared.reads.blocking += group.kv.take_blocking_reads();
         group.weigh_recovery(cx);
-        if group.is_starved() && !self.starved.contains(&shard) {
+        if group.replica.is_starved() && !self.starved.contains(&shard) {
             self.starved.push_back(shard);
         }
-        if !group.is_synced() {
+        if !group.replica.is_synced() {
             self.unsynced.insert(shard);
         }
-        if group.kv.is_lost() || group.removed {
+        if group.kv.is_lost() || group.membership.removed {
             self.close_group(cx, shard);
         } else if group.has_work() {
             self.enqueue(cx, shard);
@@ -283,7 +283,7 @@ impl<M: Machine> RaftHost<M> {
         let is_alone = self
             .groups
             .get(&shard)
-            .is_some_and(|group| group.is_leader() && group.election.claim.is_none());
+            .is_some_and(|group| group.replica.is_leader() && group.election.claim.is_none());
         match control.leader(shard).filter(|node| *node != control.me()) {
             None if shard != MAP_GROUP && (is_alone || reachable <= homes.len() / 2) => {
                 Refusal::NoMajority
@@ -307,9 +307,12 @@ impl<M: Machine> RaftHost<M> {
     pub fn is_acting_on_trust(&self, control: &NodeControl) -> bool {
         // A map that has no voter left never changes.
         let keeper = self.groups.get(&MAP_GROUP);
-        let keeper = keeper.filter(|it| it.applied.members.voters.contains(&it.record.id));
-        keeper.zip(control.map()).is_some_and(|(it, map)| map.version < it.least_map_version())
-            || self.groups.values().any(|group| group.has_struck_out())
+        let keeper =
+            keeper.filter(|it| it.replica.applied.members.voters.contains(&it.replica.record.id));
+        keeper
+            .zip(control.map())
+            .is_some_and(|(it, map)| map.version < it.replica.least_map_version())
+            || self.groups.values().any(|group| group.membership.has_struck_out())
     }
 }
 
@@ -333,8 +336,10 @@ impl<M: Machine> Replicas<M> for RaftHost<M> {
 
     fn map_group(&self) -> MapGroup {
         self.groups.get(&MAP_GROUP).map_or_else(MapGroup::default, |group| MapGroup {
-            is_quiet: group.is_serving() && !group.has_batch() && group.last() == group.applied.at,
-            least_version: group.least_map_version(),
+            is_quiet: group.is_serving()
+                && !group.requests.has_batch()
+                && group.replica.last() == group.replica.applied.at,
+            least_version: group.replica.least_map_version(),
         })
     }
 }

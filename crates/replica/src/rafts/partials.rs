@@ -120,13 +120,15 @@ impl<M: Machine> RaftHost<M> {
     }
 
     fn note_too_large(&mut self, shard: ShardId, bytes: u64) {
-        self.partials.too_large.insert(shard, (bytes, self.groups.get(&shard).map(|it| it.last())));
+        self.partials
+            .too_large
+            .insert(shard, (bytes, self.groups.get(&shard).map(|it| it.replica.last())));
     }
 
     /// The shards whose copies did not fit, and whose replicas have got no further since.
     pub(super) fn cramped(&self) -> impl Iterator<Item = ShardId> {
         let is_stuck =
-            |shard, last| self.groups.get(shard).is_none_or(|it| Some(it.last()) == last);
+            |shard, last| self.groups.get(shard).is_none_or(|it| Some(it.replica.last()) == last);
         let refused = self.partials.too_large.iter();
         refused.filter(move |(shard, (_, last))| is_stuck(shard, *last)).map(|(shard, _)| *shard)
     }
@@ -385,14 +387,14 @@ impl<M: Machine> RaftHost<M> {
         let mut record = ReplicaRecord::new(shard, id, base);
         let mut recovery = None;
         if let Some(old) = self.groups.get(&shard) {
-            if added_at(old.record.id) > added_at(id)
-                || old.record.id == id && old.holds(record.trimmed)
+            if added_at(old.replica.record.id) > added_at(id)
+                || old.replica.record.id == id && old.replica.holds(record.trimmed)
             {
                 return self.discard(cx, slot);
             }
-            if old.record.id == id {
+            if old.replica.record.id == id {
                 // The same replica goes on, with the promises that it has made.
-                (record.term, record.vote) = old.promises();
+                (record.term, record.vote) = old.replica.promises();
                 recovery = Some(old.recovery.clone());
             }
         }

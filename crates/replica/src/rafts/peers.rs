@@ -9,16 +9,18 @@ use crate::{Machine, NodeId, ShardId};
 
 impl<M: Machine> RaftHost<M> {
     pub fn members_since_term_bumps(&self) -> impl Iterator<Item = (ShardId, Members)> {
-        self.groups.iter().filter_map(|(at, it)| Some((*at, it.members_since_term_bump()?.clone())))
+        self.groups
+            .iter()
+            .filter_map(|(at, it)| Some((*at, it.replica.members_since_term_bump()?.clone())))
     }
 
     pub fn hear_members(&mut self, cx: &mut Context<M>, shard: ShardId, members: &Members) {
         self.with_group(cx, shard, |group, cx| {
             // One that a fence has caught waits already, and its status says why.
-            if !group.is_old(cx.control) {
+            if !group.recovery.is_old(cx.control) {
                 group.hear_members(members);
             }
-            if group.removed {
+            if group.membership.removed {
                 group.distrust(cx);
             }
         });
@@ -59,7 +61,11 @@ impl<M: Machine> RaftHost<M> {
         match item {
             Item::Heartbeat(_) | Item::Cluster(_) | Item::Admin(..) | Item::AdminAnswer(..) => {}
             Item::Raft(shard, message) if node_of(message.from) == from => {
-                if self.groups.get(&shard).is_some_and(|group| group.record.id == message.to) {
+                if self
+                    .groups
+                    .get(&shard)
+                    .is_some_and(|group| group.replica.record.id == message.to)
+                {
                     self.with_group(cx, shard, |group, cx| group.receive(cx, message));
                 } else {
                     cx.send(from, &Item::Missing(shard, message.to));
@@ -114,7 +120,7 @@ impl<M: Machine> RaftHost<M> {
                 .groups
                 .values()
                 .filter(|it| it.voting_damaged)
-                .map(|it| it.shard())
+                .map(|it| it.replica.shard())
                 .collect(),
             ..Heartbeat::default()
         }

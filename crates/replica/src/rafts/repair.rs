@@ -65,7 +65,7 @@ impl<M: Machine> RaftHost<M> {
                 is_probing: false,
             });
             if cx.now_ms >= repair.ask_at_ms {
-                let nodes = group.applied.members.all().map(node_of);
+                let nodes = group.replica.applied.members.all().map(node_of);
                 let (up, down): (Vec<_>, Vec<_>) = nodes
                     .filter(|node| *node != cx.control.me())
                     .partition(|node| cx.control.is_up(*node));

@@ -70,14 +70,17 @@ impl<M: Machine> RaftHost<M> {
     fn degraded(&self, control: &NodeControl) -> impl Iterator<Item = ShardId> {
         let replicas = control.map().map_or(0, |map| usize::from(map.replicas));
         let is_short = move |group: &&Group<M>| {
-            let wanted = replicas.max(group.applied.members.voters.len());
-            group.is_leader() && group.healthy_voters(control) < wanted
+            let wanted = replicas.max(group.replica.applied.members.voters.len());
+            group.replica.is_leader() && group.healthy_voters(control) < wanted
         };
-        self.groups.values().map(Box::as_ref).filter(is_short).map(Group::shard)
+        self.groups.values().map(Box::as_ref).filter(is_short).map(|it| it.replica.shard())
     }
 
     fn forked(&self) -> impl Iterator<Item = ShardId> {
-        self.groups.values().filter(|group| group.recovery.is_forked).map(|group| group.shard())
+        self.groups
+            .values()
+            .filter(|group| group.recovery.is_forked)
+            .map(|group| group.replica.shard())
     }
 
     pub fn knows_of_degraded(&self, control: &NodeControl) -> bool {
@@ -86,7 +89,13 @@ impl<M: Machine> RaftHost<M> {
 
     pub fn laggards(&self) -> BTreeSet<NodeId> {
         let voters = self.groups.values().flat_map(|group| {
-            group.applied.members.voters.iter().filter(|id| group.is_far_behind(**id))
+            group
+                .replica
+                .applied
+                .members
+                .voters
+                .iter()
+                .filter(|id| group.replica.is_far_behind(**id))
         });
         voters.map(|id| node_of(*id)).collect()
     }
@@ -94,19 +103,21 @@ impl<M: Machine> RaftHost<M> {
     fn role(&self, group: &Group<M>) -> Role {
         match () {
             () if !group.recovery.is_cleared() => Role::Waiting,
-            () if group.is_leader() => Role::Leader,
-            () if group.applied.members.voters.contains(&group.record.id) => Role::Follower,
+            () if group.replica.is_leader() => Role::Leader,
+            () if group.replica.applied.members.voters.contains(&group.replica.record.id) => {
+                Role::Follower
+            }
             () => Role::Learner,
         }
     }
 
     fn shard_status(&self, control: &NodeControl, group: &Group<M>) -> ShardStatus {
-        let voters = &group.applied.members.voters;
+        let voters = &group.replica.applied.members.voters;
         ShardStatus {
-            shard: group.shard(),
+            shard: group.replica.shard(),
             role: self.role(group),
-            term: group.short_term(),
-            applied: group.applied.commands,
+            term: group.replica.short_term(),
+            applied: group.replica.applied.commands,
             voters: voters.iter().map(|id| node_of(*id)).collect(),
             healthy_voters: group.healthy_voters(control),
             in_place: group.is_in_place(control),
@@ -146,7 +157,7 @@ impl<M: Machine> RaftHost<M> {
         let recovering =
             self.groups.values().filter(|it| !it.recovery.is_cleared()).count() - forked;
         if recovering > 0 {
-            let disk = if self.groups.values().any(|group| group.is_old(control)) {
+            let disk = if self.groups.values().any(|group| group.recovery.is_old(control)) {
                 "is"
             } else {
                 "may be"

@@ -81,7 +81,10 @@ impl<M: Machine> RaftHost<M> {
     /// A share learns which write takes its operations only as it hands them over.
     pub fn number_write(&mut self, write: u64) {
         for shard in &self.unsynced {
-            self.groups.get_mut(shard).into_iter().for_each(|group| group.number_write(write));
+            self.groups
+                .get_mut(shard)
+                .into_iter()
+                .for_each(|group| group.replica.number_write(write));
         }
     }
 }

@@ -231,7 +231,7 @@ impl<M: Machine> RaftHost<M> {
             }
         }
         let gapped = self.groups.values().filter(|it| cx.shared.disk.state.has_gap(it.kv.slot()));
-        for shard in Vec::from_iter(gapped.map(|group| group.shard())) {
+        for shard in Vec::from_iter(gapped.map(|group| group.replica.shard())) {
             self.close_group(cx, shard);
         }
         for &slot in logged.iter().filter(|slot| **slot != NODE_SLOT) {
@@ -260,7 +260,7 @@ impl<M: Machine> RaftHost<M> {
     pub(super) fn open_group(&mut self, cx: &mut Context<M>, slot: Slot, record: ReplicaRecord) {
         let (shard, id) = (record.shard, record.id);
         if let Some(replaced) = self.groups.get_mut(&shard) {
-            replaced.removed = true;
+            replaced.membership.removed = true;
             replaced.kv.mark_lost();
         }
         self.close_group(cx, shard);
@@ -308,23 +308,24 @@ impl<M: Machine> RaftHost<M> {
             return cx.shared.fail(error);
         }
         self.share_memory(cx);
-        let others = group.applied.members.all().filter(|id| *id != group.record.id);
+        let others =
+            group.replica.applied.members.all().filter(|id| *id != group.replica.record.id);
         let retired = Retired {
-            removal: group.removal.map(|at| (at, others.map(stored::node_of).collect())),
-            id: group.record.id,
+            removal: group.membership.removal.map(|at| (at, others.map(stored::node_of).collect())),
+            id: group.replica.record.id,
             slot: group.kv.slot(),
-            is_salvaged: group.removed && !group.voting_damaged && !group.kv.is_lost()
+            is_salvaged: group.membership.removed && !group.voting_damaged && !group.kv.is_lost()
                 || cx.shared.disk.state.has_gap(group.kv.slot()),
-            is_removed: group.removed,
+            is_removed: group.membership.removed,
             led_ms: cx.now_ms,
         };
         self.retired.insert(shard, retired);
-        if group.removed {
+        if group.membership.removed {
             group.shelve(cx);
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
-            for node in group.applied.members.all().map(stored::node_of) {
-                cx.send(node, &Item::Missing(shard, group.record.id));
+            for node in group.replica.applied.members.all().map(stored::node_of) {
+                cx.send(node, &Item::Missing(shard, group.replica.record.id));
             }
         }
         cx.shared.news = true;
@@ -341,7 +342,7 @@ impl<M: Machine> RaftHost<M> {
 
     /// Leaders get more, since they answer the queries.
     fn share_row_cache(&mut self, cx: &Context<M>) {
-        let shares = |group: &Group<M>| if group.is_leader() { 6 } else { 1 };
+        let shares = |group: &Group<M>| if group.replica.is_leader() { 6 } else { 1 };
         let all: usize = self.groups.values().map(|group| shares(group)).sum();
         let room_bytes = cx.control.config.tuning.room_for_rows(&*cx.shared.disk.state);
         for group in self.groups.values_mut() {
@@ -474,7 +475,9 @@ impl<M: Machine> RaftHost<M> {
         while self.storage.reading_old_log.is_empty()
             && let Some(shard) = self.starved.pop_front()
         {
-            if let Some(wanted) = self.groups.get(&shard).and_then(|group| group.take_wanted()) {
+            if let Some(wanted) =
+                self.groups.get(&shard).and_then(|group| group.replica.take_wanted())
+            {
                 self.storage.reading_old_log.push(shard);
                 cx.shared.start(Work::OldLog(shard, wanted));
             }
@@ -627,7 +630,7 @@ impl<M: Machine> RaftHost<M> {
                 Ok(())
             }
             Outcome::OldLog(shard, old) => {
-                self.with_group(cx, shard, |group, _| group.feed_laggards(old));
+                self.with_group(cx, shard, |group, _| group.replica.feed_laggards(old));
                 Ok(())
             }
             Outcome::Load(shard, loaded) => {
@@ -650,9 +653,9 @@ impl<M: Machine> RaftHost<M> {
     pub fn log_written(&mut self, cx: &mut Context<M>, write: u64) {
         self.end_waits_for_log(cx, write);
         for shard in take(&mut self.unsynced) {
-            self.with_group(cx, shard, |group, cx| group.synced(cx, write));
+            self.with_group(cx, shard, |group, cx| group.replica.synced(cx, write));
             // A share may hear of the next write before the group advances.
-            if self.groups.get(&shard).is_some_and(|group| !group.is_synced()) {
+            if self.groups.get(&shard).is_some_and(|group| !group.replica.is_synced()) {
                 self.unsynced.insert(shard);
             }
         }
@@ -682,17 +685,17 @@ impl<M: Machine> RaftHost<M> {
         cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
         self.share_row_cache(cx);
         // Only leaders are asked for backlogs.
-        let led = self.groups.values().filter(|group| group.is_leader()).count().max(1);
+        let led = self.groups.values().filter(|group| group.replica.is_leader()).count().max(1);
         let keep_bytes = cx.control.config.tuning.recent_history_bytes / led;
         let mut dropped = Vec::new();
         for group in self.groups.values_mut() {
-            let keep_bytes = if group.is_leader() { keep_bytes } else { 0 };
+            let keep_bytes = if group.replica.is_leader() { keep_bytes } else { 0 };
             dropped.extend(group.flush_done(cx, keep_bytes));
         }
         let has_trimmed = self.trim_logs(cx);
         self.storage.chores.push_back(Work::Free(writes, dropped));
         self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
-        let holders = self.groups.values().filter(|group| group.holds_log()).count();
+        let holders = self.groups.values().filter(|group| group.replica.holds_log()).count();
         if has_trimmed && holders * GROUPS_PER_HOLDER <= self.groups.len() {
             self.order_purge(cx);
         }
@@ -714,11 +717,11 @@ impl<M: Machine> RaftHost<M> {
             |bytes| spare_bytes.checked_sub(bytes).map(|it| spare_bytes = it).is_some();
         for group in self.groups.values_mut() {
             // A replica that has just been sent a copy needs all the log since that began.
-            let factor = if group.feeds_laggard(cx) { 8 } else { 1 };
+            let factor = if group.replica.feeds_laggard(cx) { 8 } else { 1 };
             let is_over = log_bytes > tuning.retain_log_bytes.saturating_mul(factor);
             let has_room = |keep: &Keep| {
-                !is_over && (!crowds_disk || spares(group.kept_bytes(*keep)))
-                    || self.copies.needs_log(group.shard())
+                !is_over && (!crowds_disk || spares(group.replica.kept_bytes(*keep)))
+                    || self.copies.needs_log(group.replica.shard())
             };
             let keep = [Keep::ForAll, Keep::ForReplicas].into_iter().find(has_room);
             group.trim(cx, keep.filter(|_| !fills_disk).unwrap_or(Keep::Nothing));

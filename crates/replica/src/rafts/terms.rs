@@ -57,20 +57,22 @@ impl<M: Machine> RaftHost<M> {
         let sound = groups.filter(|(_, group)| group.may_answer());
         let leads = sound.clone().filter(|(_, group)| {
             group.is_serving()
-                && group.has_applied_all()
+                && group.replica.has_applied_all()
                 && !group.machine.as_ref().is_some_and(M::is_closed)
         });
         let known = &control.incarnations;
         Terms {
             incarnation: known.own,
             incarnation_table: known.others.iter().map(|(node, it)| (*node, *it)).collect(),
-            replicas: sound.map(|(shard, group)| (*shard, group.record.id, group.term())).collect(),
+            replicas: sound
+                .map(|(shard, group)| (*shard, group.replica.record.id, group.replica.term()))
+                .collect(),
             leads: leads
                 .map(|(shard, group)| Lead {
                     shard: *shard,
-                    term: group.term(),
-                    voters: group.applied.members.voters.clone(),
-                    applied: group.applied.commands,
+                    term: group.replica.term(),
+                    voters: group.replica.applied.members.voters.clone(),
+                    applied: group.replica.applied.commands,
                 })
                 .collect(),
         }

@@ -11,51 +11,58 @@ use raft::eraftpb::{
     Entry, EntryType,
 };
 
-use super::Group;
+use super::Membership;
 use crate::Machine;
 use crate::context::Context;
+use crate::group::replica::Replica;
 use crate::stored::{ReplicaId, Swap, node_of};
 
 impl Swap {
     /// A promotion begins a swap if its `id`, which Raft leaves to its user, names the leaver.
-    pub(super) fn begun_by(change: &ConfChange) -> Option<Self> {
+    pub(crate) fn begun_by(change: &ConfChange) -> Option<Self> {
         (change.id != 0).then_some(Self { leaver: change.id, joiner: change.node_id })
     }
 }
 
-impl<M: Machine> Group<M> {
+impl Membership {
     /// The voter whose place a learner takes, if any: that of its own zone, if it has one.
-    pub(super) fn leaver_for(&self, cx: &Context<M>, joiner: ReplicaId) -> Option<ReplicaId> {
-        let (map, voters) = (cx.control.map()?, &self.applied.members.voters);
+    pub(crate) fn leaver_for<M: Machine>(
+        &self,
+        cx: &Context<M>,
+        replica: &Replica,
+        joiner: ReplicaId,
+    ) -> Option<ReplicaId> {
+        let (map, voters) = (cx.control.map()?, &replica.applied.members.voters);
         // With other counts, the quorums would be the plain majorities.
         let gains = voters.len() >= 3 && voters.len() % 2 == 1;
         let zone = |id| map.nodes.get(&node_of(id)).map(|it| &it.info.zone);
-        let leavers = voters.iter().copied().filter(|id| !self.is_home(cx, *id));
+        let leavers = voters.iter().copied().filter(|id| !replica.is_home(cx, *id));
         leavers
-            .max_by_key(|id| (zone(*id) == zone(joiner), self.is_down(cx, *id)))
+            .max_by_key(|id| (zone(*id) == zone(joiner), self.is_down(cx, replica, *id)))
             .filter(|_| gains)
     }
 
     /// The change to make in place of `wanted`. Any change ends a swap, and the quorums that follow
     /// must meet the swap's. So it removes one of the two, or else just keeps them both.
-    pub(super) fn end_of_swap(
+    pub(crate) fn end_of_swap<M: Machine>(
         &self,
         cx: &Context<M>,
+        replica: &Replica,
         swap: Swap,
         wanted: ConfChange,
     ) -> Option<ConfChange> {
-        let (pair, members) = ([swap.leaver, swap.joiner], &self.applied.members);
+        let (pair, members) = ([swap.leaver, swap.joiner], &replica.applied.members);
         let change =
             |change_type, node_id| ConfChange { change_type, node_id, ..ConfChange::default() };
         if wanted.change_type == ConfChangeType::RemoveNode && pair.contains(&wanted.node_id) {
             return Some(wanted);
         }
-        if let Some(id) = pair.into_iter().find(|id| self.may_leave(cx, *id)) {
+        if let Some(id) = pair.into_iter().find(|id| self.may_leave(cx, replica, *id)) {
             return Some(change(ConfChangeType::RemoveNode, id));
         }
-        let is_about_to_end = pair.iter().any(|id| !self.is_home(cx, *id))
-            && members.voters.iter().all(|id| self.keeps_up(cx, *id, 0));
-        let working = members.voters.iter().filter(|id| !self.is_down(cx, **id));
+        let is_about_to_end = pair.iter().any(|id| !replica.is_home(cx, *id))
+            && members.voters.iter().all(|id| self.keeps_up(cx, replica, *id, 0));
+        let working = members.voters.iter().filter(|id| !self.is_down(cx, replica, **id));
         if is_about_to_end {
             None
         } else if working.count() >= members.majority() {
@@ -64,8 +71,10 @@ impl<M: Machine> Group<M> {
             Some(change(ConfChangeType::RemoveNode, swap.leaver))
         }
     }
+}
 
-    pub(super) fn propose_change(&mut self, change: ConfChange) {
+impl Replica {
+    pub(crate) fn propose_change(&mut self, change: ConfChange) {
         if self.applied.members.swap.is_none() {
             self.raft.propose_conf_change(Vec::new(), change).ok();
             return;
@@ -81,7 +90,7 @@ impl<M: Machine> Group<M> {
     }
 
     /// Gives Raft a committed change.
-    pub(super) fn reconfigure(&mut self, change: &ConfChange) -> raft::Result<ConfState> {
+    pub(crate) fn reconfigure(&mut self, change: &ConfChange) -> raft::Result<ConfState> {
         let step =
             |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
         if let Some(swap) = self.applied.members.swap.take() {
