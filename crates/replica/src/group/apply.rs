@@ -132,7 +132,8 @@ impl<M: Machine> Group<M> {
             if backlog.awaited.contains(&read) {
                 backlog.is_paused = true;
                 backlog.failing_since_ms.get_or_insert_with(|| {
-                    tracing::warn!(shard = self.replica.record.shard, %error, "a command waits for a read");
+                    let shard = self.replica.shard();
+                    tracing::warn!(shard, %error, "a command waits for a read");
                     cx.now_ms
                 });
             }
