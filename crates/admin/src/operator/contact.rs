@@ -212,8 +212,7 @@ impl Operator {
     pub(super) fn contact(&self, roster: &mut Roster) -> Result<Contact> {
         let (answers, era_before) = (self.ask_all(roster.listed().map(|it| &it.addr)), roster.era);
         let mut contact = Contact::of(answers, roster);
-        let answered =
-            Vec::from_iter(roster.current().filter(|it| contact.report(it).is_ok()).cloned());
+        let listed = Vec::from_iter(roster.current().cloned());
         while let Some(map) = &contact.map {
             let heard = map.nodes.values().filter(|it| contact.has_map_from(&it.info));
             roster.follow(map, &Vec::from_iter(heard.map(|it| it.info.id)));
@@ -224,7 +223,8 @@ impl Operator {
             contact = Contact::of(contact.answers.into_iter().chain(more).collect(), roster);
         }
         // The map can't learn of a move while its keepers wait, as they do after a power cut.
-        for node in answered {
+        let is_waiting = !contact.is_serving();
+        for node in listed.into_iter().filter(|it| is_waiting || contact.report(it).is_ok()) {
             roster.set_address_if(node, |mapped| contact.report(mapped).is_err());
         }
         contact.era().into_iter().for_each(|era| roster.see_era(era));

@@ -64,6 +64,9 @@ fn nodes_that_all_move_in_a_power_cut_are_found_by_their_follower() {
         listed = listed.replace(old, new);
     }
     std::fs::write(roster, listed).unwrap();
+    // A command that meets only the first must not take the map's word for the others.
+    cluster.restart(0).unwrap();
+    cluster.wait_for_status("one answers", |_| true);
     cluster.restart_all().unwrap();
     cluster.wait_for_status("all answer", |it| it.nodes.iter().all(|node| node.report.is_some()));
     cluster.follow(PATIENCE).unwrap();
