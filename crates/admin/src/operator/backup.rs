@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -23,7 +23,7 @@ use super::backup_pieces::PieceCopier;
 use super::headway::Headway;
 use super::ledger_links::LedgerLinks;
 use super::whereabouts::Whereabouts;
-use super::{Line, ORDER_TIMEOUT, Operator};
+use super::{BackupEvent, Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, Coverage, NewCopy, Pieces, Writer, read_chunk,
     write_chunk,
@@ -33,33 +33,6 @@ use crate::archive::{
 /// answer is added, since a round takes two, and the first rounds only show how long to wait.
 const STUCK: Duration = Duration::from_secs(30);
 const STUCK_ANSWERS: u32 = 6;
-
-/// What a backup tells its caller.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BackupEvent {
-    /// One more shard has a whole copy.
-    Copied {
-        /// How many have.
-        shards: usize,
-        /// How many there are.
-        of: usize,
-    },
-    /// The folder holds all that was saved, and the ledger is as whole as it can get.
-    Ready,
-    /// What keeps the ledger from being whole. It comes just before [`BackupEvent::Ready`].
-    Ledger(String),
-    /// The backup has had no cut for a while, or its cuts leave shards behind. It says why.
-    Behind(String),
-    /// That is over.
-    CaughtUp,
-    /// A shard has lost entries that the backup has, and is copied again.
-    Forked {
-        /// The shard.
-        shard: ShardId,
-        /// A backup of its own, which holds the last cut from before.
-        kept: PathBuf,
-    },
-}
 
 /// A node's address, what it is asked, and whether it is to be told that the backup lacks files.
 type Question = (String, Ask, bool);

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod backup;
+mod backup_event;
 mod backup_pieces;
 mod backup_status;
 mod closures;
@@ -40,7 +41,7 @@ use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress
 use rustls::ClientConfig;
 
 pub use self::accounts::AccountInfo;
-pub use self::backup::BackupEvent;
+pub use self::backup_event::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::follower_status::FollowerStatus;
 pub use self::invitations::{InvitationStatus, Issued};
