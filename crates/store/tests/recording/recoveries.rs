@@ -8,6 +8,7 @@ use lanternpost_store::{Claim, Command, Outcome, Placed, Query, Restriction, Tim
 use lanternpost_wire::{Answer, Ballot, Body, Cast, Denial, Members, Role, StaleReason};
 
 use crate::group_facts::{change, club, held, id, key_for, members, post, set_closed};
+use crate::ledger::Ledger;
 use crate::people::{Pen, Person, group, saved, stale};
 use crate::steps::closing;
 use crate::world::{SHARDS, World};
@@ -217,7 +218,10 @@ fn a_closed_account_loses_its_seat_although_an_opening_dropped_the_fact_for_that
     live.ledger.is_paused = true;
     live.apply(Command::Close { shard, closures: vec![closing(id(b))], era: 0 }).unwrap();
     live.write_record(shard);
-    live.recover(&live.ledger.clone());
+    // It lacks no record, so no replay reminds it of the closing.
+    let records = live.ledger.records.clone();
+    live.recover(&Ledger { claim: live.ledger.claim, ..Ledger::default() });
+    live.ledger.records.iter_mut().zip(records).for_each(|(all, old)| drop(all.splice(..0, old)));
     let w = &mut World::without_ledger(7);
     w.recover(&live.ledger);
     assert_eq!(members(live, a).len(), 2);
