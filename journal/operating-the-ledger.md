@@ -14,7 +14,17 @@ A follower has no port. It dials the nodes as an operator, and operators put it 
 
 The link has its own thread in the follower, so that a long write of the backup's log holds up no change. Operations carry numbers and run side by side, since 256 shards open at once after a power cut.
 
-MEASURED
+`benches/changes.rs` in `devcluster` runs three clusters of three nodes side by side on loopback, and times 100 of each change in turn. These are milliseconds, as median and p99, from the test profile's build on a shared machine of 32 cores at a load of about 33. The bucket is MinIO.
+
+| Change | No ledger | Folder | Bucket |
+|---|---|---|---|
+| Sign up | 5, 10 | 12, 19 | 16, 20 |
+| Link | 7, 10 | 11, 16 | 13, 18 |
+| Create a group | 10, 14 | 13, 18 | 16, 21 |
+| Remove a member | 3, 5 | 6, 10 | 8, 15 |
+| Remove a device | 6, 13 | 10, 17 | 12, 19 |
+
+An earlier run, at a load of 44 with compilers writing to the same disk, had medians 4 to 14 ms above no ledger. Its p99 was up to 191 ms above with the folder, and up to 51 ms with the bucket. We did not trace that tail.
 
 ## Which folder is the ledger
 
@@ -46,6 +56,15 @@ Files take their key from each node's settings. For the ledger that would mean e
 Putting the key, sealed, into the replicated word on the ledger was tempting. But after a power cut no shard serves until the ledger answers, so a key that had expired could never be replaced.
 
 So `cluster ledger` hands the key to each node, which tries it and keeps it beside its settings. The operator's folder keeps it too, for tokens and for `restore`.
+
+## What a tester found
+
+A model that tried it as an operator found eight faults in half an hour. Most came from one habit: checking an action against the state that we expected, and not against what it would give up.
+
+- Naming a ledger retires the last one. It did so for a key that could list and not write, and while shards waited for the old ledger after a power cut. It now writes a probe first, and needs every shard to serve.
+- `cluster upgrade` named any bucket that the operator's folder had a key to. On a rehearsal's cluster that began a later ledger in the real bucket, and a real restore took it. Now only `dev`'s folder is named unasked, and a bucket with a live ledger takes no other.
+- A folder that had moved, a copy at the old path, a node that had missed the key and a key that had just been replaced each drew advice that was wrong.
+- `verify` checked each record, and not that none was missing.
 
 ## `dev`
 
