@@ -114,6 +114,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)
 - [Preparing a change, and applying it once the ledger has it](prepare-then-apply.md)
+- [Operating the ledger](operating-the-ledger.md)
 - [A roll call after a restore](roll-call-after-a-restore.md)
 - [Facts after a restore](facts-after-a-restore.md)
 - [Groups as signed facts, and closing an account](groups-as-facts.md)
