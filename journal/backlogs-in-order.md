@@ -20,4 +20,5 @@ The first idea was one gate for the whole device, open once nothing was being re
 is released before the one that it hints at. A first draft also kept the turn until one question about a withheld message had been answered. That is a missing message delaying others, so it now ends when reading has passed the place.
 
 **The price.** A shard that is silent looks like one that is slow. If one sender's message in a backlog needs such a shard, the later ones in that backlog come half a second late, or up to 10 s while other conversations are still loading.
-A pushed message never waits, so it can pass the backlog, and two pushed messages can pass each other.
+At first each such sender had a turn of its own. A tester put 14 members' accounts on a dead shard, and a healthy sender's backlog, with her live message behind it, came 9 s late. So one turn that ends in vain now ends the ordering of that whole backlog.
+A pushed message waits only for its own sender's backlog, so it can pass the backlog, and two pushed messages can pass each other.

@@ -131,3 +131,29 @@ fn a_pushed_message_waits_for_no_other_sender() {
     world.run_for(20);
     assert_eq!(world.shown(dee), ["cyd"]);
 }
+
+#[test]
+fn a_backlog_waits_once_however_many_senders_need_a_silent_shard() {
+    let (mut world, [ada, dee]) = people(7);
+    let names = Vec::from_iter((0..8).map(|nth| format!("member{nth}")));
+    let members = Vec::from_iter(names.iter().map(|name| world.sign_up(name).0));
+    let others = names.iter().map(String::as_str).chain([NAMES[1]]);
+    world.create_group(ada, "club", &Vec::from_iter(others));
+    world.sync(dee);
+    world.stop(dee);
+    members.iter().for_each(|who| _ = world.say(*who, "club", "silent"));
+    for &who in &members {
+        world.change(&[who], Command::Rotate);
+        world.say(who, "club", "held");
+    }
+    world.say(ada, "club", "well");
+    let silent = Vec::from_iter(members.iter().map(|who| world.keys(*who).0));
+    delay(
+        &mut world,
+        dee,
+        move |it| matches!(it, Request::Facts { account, .. } if silent.contains(account)),
+    );
+    world.restart(dee);
+    world.run_for(800);
+    assert!(world.shown(dee).contains(&"well".into()));
+}

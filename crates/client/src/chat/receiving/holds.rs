@@ -79,6 +79,8 @@ pub struct Holds {
     ready: [BTreeSet<(u64, Waiter)>; 2],
     /// The live chains that keep their turns, by the `seq` of their first entry.
     turns: BTreeSet<(u64, Waiter)>,
+    /// No chain keeps its turn up to this `seq`, since one has waited for something in vain.
+    pub unordered_to: u64,
     /// Those for which a call to the store is open.
     probing: BTreeSet<Waiter>,
     /// Whether another call is due, and waits for the device to have room.

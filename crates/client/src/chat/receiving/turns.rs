@@ -49,7 +49,8 @@ impl Receiver<'_> {
     }
 
     fn is_on_its_way(&mut self, cx: &Ctx, waiter: Waiter) -> bool {
-        let Some(&Hold { wait, answers, since_ms, began_ms, .. }) = self.holds.get(waiter) else {
+        let Some(&Hold { wait, seq, answers, since_ms, began_ms, .. }) = self.holds.get(waiter)
+        else {
             return false;
         };
         let is_expected = match wait {
@@ -63,7 +64,18 @@ impl Receiver<'_> {
             _ => false,
         };
         let stalled_ms = since_ms.max(self.shared.progress_ms) + cx.session.patience_ms(STALL_MS);
-        is_expected && !self.alarm.is_due(cx, stalled_ms.min(began_ms + LONGEST_TURN_MS))
+        if seq <= self.holds.unordered_to {
+            return false;
+        }
+        let is_in_vain = match is_expected {
+            true => self.alarm.is_due(cx, stalled_ms.min(began_ms + LONGEST_TURN_MS)),
+            false => matches!(wait, Wait::Facts(_)),
+        };
+        // Many senders may need the shard that is silent, and their turns would add up.
+        if is_in_vain {
+            self.holds.unordered_to = self.log.listed;
+        }
+        is_expected && !is_in_vain
     }
 
     fn is_target_coming(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
