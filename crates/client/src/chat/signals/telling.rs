@@ -130,6 +130,10 @@ fn compose(
         return Err(Stop::Wait);
     }
     let statement = match subject {
+        // It would leave out a message that waits a moment for its author's facts.
+        Subject::Receipt(_) if it.holds.unhinted().any(|is_reported| !is_reported) => {
+            return Err(Stop::Wait);
+        }
         Subject::Receipt(read) => receipt(cx, scheduler, chat, read),
         Subject::Typing(is_typing) => {
             let said =
