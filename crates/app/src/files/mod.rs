@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use futures_util::{FutureExt, TryStreamExt};
 use lanternpost_client::{
-    Attachment, ChatCommand, ChatId, Content, Error, Location, NewFile, StoredFile, Transfers,
-    Upload, image_type, is_video, remove_location,
+    Attachment, ChatCommand, ChatId, Content, Error, KeyStatus, Location, NewFile, StoredFile,
+    Transfers, Upload, image_type, is_video, remove_location,
 };
 use lanternpost_crypto::Hash;
 use lanternpost_platform::{Instant, unblock};
@@ -55,8 +55,12 @@ impl App {
             _ => {
                 let message = (content.await, Some(upload));
                 let sent = app.submit_message(to, message, send.key, send.keep_trying).await?;
-                match failure.filter(|_| sent.status == SendStatus::Refused && !send.keep_trying) {
-                    Some(why) => Sent { chat: sent.chat, ..Sent::refused(sent.id, &why) },
+                let is_for_the_file = sent.status == SendStatus::Refused
+                    && !matches!(sent.key, Some(KeyStatus::Saved | KeyStatus::Taken));
+                match failure.filter(|_| is_for_the_file && !send.keep_trying) {
+                    Some(why) => {
+                        Sent { chat: sent.chat, key: sent.key, ..Sent::refused(sent.id, &why) }
+                    }
                     None => sent,
                 }
             }
