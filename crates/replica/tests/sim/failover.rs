@@ -34,13 +34,13 @@ fn failover_is_quick() {
 
 #[test]
 fn slow_disks_and_shared_stalls_cause_no_election() {
-    slow_all_disks_and_stall(4);
+    slow_all_disks_and_stall(5);
 }
 
 #[test]
 #[should_panic(expected = "a needless election")]
 fn known_issue_slow_disks_cause_no_election_on_another_schedule() {
-    slow_all_disks_and_stall(5);
+    slow_all_disks_and_stall(6);
 }
 
 fn slow_all_disks_and_stall(version: u16) {

@@ -23,13 +23,13 @@ fn busy_leaders_hand_back_to_a_node_that_is_no_busier() {
 
 #[test]
 fn a_node_that_returns_takes_its_shards_back_a_few_at_a_time() {
-    take_shards_back(4);
+    take_shards_back(5);
 }
 
 #[test]
 #[should_panic(expected = "too many at once")]
 fn known_issue_a_node_takes_its_shards_back_a_few_at_a_time_on_another_schedule() {
-    take_shards_back(5);
+    take_shards_back(6);
 }
 
 fn take_shards_back(version: u16) {

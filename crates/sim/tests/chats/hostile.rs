@@ -235,7 +235,9 @@ fn a_member_ends_the_wait_for_an_unfinished_removal_by_vouching_for_all_whom_it_
 #[test]
 fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_of_its_own() {
     let (mut world, [ada, bob], chat) = club(13);
-    world.sign_up("cyd");
+    // Any member may replace a spoiled key, so the others are away.
+    let cyd = world.sign_up("cyd").0;
+    world.crash(cyd);
     let mut rng = world.rng.clone();
     on_appends(&mut world, ada, Verdict::Pass, move |append| {
         append.seals.iter_mut().for_each(|it| it.1 = lanternpost_crypto::Seal::junk(&mut rng));
@@ -243,6 +245,7 @@ fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_o
     });
     world.chat(ada, add(chat, "cyd"));
     world.say(ada, "club", "spoiled");
+    world.crash(ada);
     world.run_for(2_000);
     let device = world.keys(bob).1.id();
     let builds = |it: &Stored| {
