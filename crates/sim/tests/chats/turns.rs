@@ -139,10 +139,11 @@ fn a_backlog_waits_once_however_many_senders_need_a_silent_shard() {
     let members = Vec::from_iter(names.iter().map(|name| world.sign_up(name).0));
     let others = names.iter().map(String::as_str).chain([NAMES[1]]);
     world.create_group(ada, "club", &Vec::from_iter(others));
+    members.iter().for_each(|who| _ = world.say(*who, "club", "hello"));
     world.sync(dee);
     world.stop(dee);
-    members.iter().for_each(|who| _ = world.say(*who, "club", "silent"));
     for &who in &members {
+        world.say(who, "club", "under known keys");
         world.change(&[who], Command::Rotate);
         world.say(who, "club", "held");
     }
