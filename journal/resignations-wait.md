@@ -31,6 +31,9 @@ Instead the gateway asks the account's shard, and only after a first refusal, so
 objected that repeating a recovery must change nothing. Now the shares sign a rotation only if a resignation is waiting. They don't finish it: an owner who
 uses her shares against a thief would hand her group to whomever that had just appointed.
 
+`group stay` at first cleared only the home's row. The store kept the request for 30 days, so one stolen device could second it and leave at once. It is now withdrawn at the store. The store also remembers
+which other devices had asked, and refuses each one's next try. Otherwise the asker's own repetition would begin a new wait, and leave after six days.
+
 ## The cost
 Someone with one device stays listed for three days after she leaves a group that she runs, unless she fetches her shares. A script that leaves as the founder now gets exit 5.
 We weighed an exception for an account that has never had a second device. It would have kept those scripts working, but one device is the commonest account,

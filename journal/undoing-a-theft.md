@@ -53,6 +53,15 @@ state is a list of ordinary changes, which the owner signs as any admin would. I
 
 It works only while the owner is still an admin, which is why [resignations wait](resignations-wait.md).
 
+## Two ways round it, which a tester found
+
+**A device of the thief's own.** The thief linked one, acted on that, and had it remove itself. The undoing went by the named device, and so listed nothing. It now follows the links from that device.
+It reports by itself only a device that is out, whose link is dated within the theft, and that no one but the thief's devices signed. A link's date is its author's word, so a thief can backdate it.
+Such a device is then listed, with the command that undoes it. Undoing every approved device would have cost the owner her own laptop's settings.
+
+**The owner repeats the thief's word.** `contact add` and `unblock` saved the standing that they kept, under the owner's name. Saving nothing would lose to a block that comes back after a restore, and two
+notes could be parted by a crash. So one note has a tail with what she asked for and who gave the rest, and it is read as two settings. 0.5.0 reads the note alone.
+
 ## What is left
 - The order in which members joined is not restored. It matters only when no admin is left.
 - A fact from before `cluster upgrade`, or one that came back after a loss to a device that had not seen it, has only its signer's date.

@@ -172,6 +172,7 @@ impl App {
     ) -> Result<Outcome, Error> {
         let list = || ask!(self.device, Ask::Proposals, Reply::Proposals(all) => all);
         let undoings = Undoings { app: self, out };
+        let is_wary = matches!(command, ProposalCommand::Sign { anyway: false, .. });
         let (id, act): (_, fn(ProposalId) -> Ask) = match command {
             ProposalCommand::List => {
                 let all = self.proposals().await?;
@@ -179,7 +180,7 @@ impl App {
                 self.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
                 return out.finish(all.into_iter().map(|it| Line::Proposal(it.into()))).await;
             }
-            ProposalCommand::Sign { id } => (id, Ask::Sign),
+            ProposalCommand::Sign { id, .. } => (id, Ask::Sign),
             ProposalCommand::Decline { id } => (id, Ask::Decline),
         };
         let declines = matches!(act(ProposalId::default()), Ask::Decline(_));
@@ -204,10 +205,16 @@ impl App {
                 .await
                 .unwrap_or_default(),
         };
+        let signed = listed.into_iter().find(|it| it.proposal == id);
+        if is_wary && signed.iter().any(|it| it.is_from_outside() && !it.removed_signers.is_empty())
+        {
+            return Err(Error::Refused(
+                "this comes from a removed device, which a thief may have; read it in `proposal list`, and if you asked for it there, add --anyway".into(),
+            ));
+        }
         let outcome = async {
             let (line, outcome) = self.ask_for_change(act(id)).await?;
-            let signed = listed.into_iter().find(|it| it.proposal == id).map(|it| it.change);
-            if let Some(ChangeInfo::Remove(devices)) = signed {
+            if let Some(ChangeInfo::Remove(devices)) = signed.map(|it| it.change) {
                 self.list_acts(&devices, out).await;
             } else if declines {
                 timeout(MUTES_WAIT, Box::pin(undoings.withdraw_declined())).await.ok();

@@ -611,7 +611,13 @@ pub enum ProposalCommand {
     /// List the changes that wait for a signature
     List,
     /// Sign one
-    Sign { id: String },
+    Sign {
+        id: String,
+        /// Sign it even though it comes from a removed device
+        #[arg(long)]
+        #[serde(default)]
+        anyway: bool,
+    },
     /// Drop one, or dismiss here one that a removed device asks for
     Decline { id: String },
 }

@@ -215,6 +215,12 @@ pub enum Event {
     /// What a device that is being removed has done since a time.
     Acts {
         device: DeviceId,
+        /// The device that is being removed, if this is one that it approved.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        through: Option<DeviceId>,
+        /// Whether its undoing has been asked for.
+        #[serde(skip)]
+        is_reported: bool,
         since_ms: u64,
         acts: Vec<Act>,
         /// How many are left out.
@@ -385,6 +391,8 @@ pub struct Waiting {
     pub barred: bool,
     pub wait_ms: Option<u64>,
     pub advice: String,
+    #[serde(skip)]
+    pub can_be_signed: bool,
 }
 
 #[derive(Clone, Serialize)]

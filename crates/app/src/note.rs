@@ -232,6 +232,9 @@ pub(crate) enum Tail {
     Authors(Vec<Option<Author>>),
     /// The note only reverses a thief's setting, for devices that can't skip that.
     Restated,
+    /// The note repeats a standing that `author` gave, and its sender asks only for `asked`. So a
+    /// thief's verification stays the thief's.
+    Repeated { asked: crate::ContactStatus, author: Option<Author> },
 }
 
 /// Something that the user turns on or off for one conversation.

@@ -9,7 +9,8 @@ const HOUR_MS: u64 = 3_600_000;
 impl From<&ProposalInfo> for Waiting {
     fn from(info: &ProposalInfo) -> Self {
         let advice = caution(info) + &explain(info) + &exclude(info);
-        Self { barred: info.bars, wait_ms: info.wait_ms, advice }
+        let only_waits = info.bars && info.wait_ms.is_some() && info.may_sign.is_empty();
+        Self { barred: info.bars, wait_ms: info.wait_ms, advice, can_be_signed: !only_waits }
     }
 }
 
@@ -137,7 +138,10 @@ mod tests {
             removed_signers: Vec::new(),
             barred_signers: Vec::new(),
         };
-        let advice = Waiting::from(&info).advice;
+        let (waiting, proposal) = (Waiting::from(&info), info.proposal);
+        let line = crate::Line::Waiting { status: crate::Progress::Pending, proposal, waiting };
+        let advice = line.to_string();
+        assert!(!advice.contains("proposal sign"), "{advice}");
         assert!(
             advice.contains("since abababab signed, so connect there (`lanternpost sync`)"),
             "{advice}"

@@ -5,12 +5,20 @@ use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
-use crate::index::{Index, Settings, statements_in};
+use crate::index::{Index, Settings, Source, statements_in};
 use crate::names::{not_the_saved_one, plain};
 use crate::note::{Author, Kept, Note, Setting, Tail};
 use crate::{App, ContactCommand, ContactStatus, Line, Out, Outcome, Progress};
 
 const BATCH: usize = 1024;
+
+/// What a command asks of a standing.
+#[derive(Clone, Copy)]
+enum Wanted {
+    Exactly(ContactStatus),
+    /// It ends a block, and keeps whatever more there is or was under that.
+    AtLeast(ContactStatus),
+}
 
 impl App {
     pub(crate) async fn manage_contacts(
@@ -23,8 +31,10 @@ impl App {
                 self.set_standing(&name, ContactStatus::Contact, out).await
             }
             ContactCommand::Remove { name } => {
-                let change =
-                    |now| if now == ContactStatus::Blocked { now } else { ContactStatus::Stranger };
+                let change = |now| match now {
+                    ContactStatus::Blocked => Wanted::Exactly(now),
+                    _ => Wanted::Exactly(ContactStatus::Stranger),
+                };
                 self.forget(&name, change, out).await
             }
             ContactCommand::List => {
@@ -52,9 +62,9 @@ impl App {
         let (index, is_current) = self.current_settings(out).await?;
         let Contact { name, account, .. } = self.look_up(name, &index).await?;
         let now = index.settings().standing(&account);
-        let wanted = match (now, standing) {
-            (ContactStatus::Verified, ContactStatus::Contact) => now,
-            _ => standing,
+        let wanted = match standing {
+            ContactStatus::Blocked => Wanted::Exactly(standing),
+            _ => Wanted::AtLeast(standing),
         };
         // A block replaces whatever there is, so it alone needs no knowledge of that.
         let now = match is_current {
@@ -72,9 +82,7 @@ impl App {
     }
 
     pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let change =
-            |now| if now == ContactStatus::Blocked { ContactStatus::Stranger } else { now };
-        self.forget(name, change, out).await
+        self.forget(name, |_| Wanted::AtLeast(ContactStatus::Stranger), out).await
     }
 
     /// Takes back something that was said of everyone who has this name or is saved under it. That
@@ -82,7 +90,7 @@ impl App {
     async fn forget(
         &self,
         name: &str,
-        change: impl Fn(ContactStatus) -> ContactStatus,
+        change: impl Fn(ContactStatus) -> Wanted,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let (index, true) = self.current_settings(out).await? else {
@@ -141,7 +149,10 @@ impl App {
             ContactStatus::Blocked => {
                 return Err(Error::Invalid("they are blocked; unblock them first".into()));
             }
-            now => self.restand((account, &name), Some(now), ContactStatus::Verified).await?,
+            now => {
+                self.restand((account, &name), Some(now), Wanted::Exactly(ContactStatus::Verified))
+                    .await?
+            }
         };
         let safety_number = Some(safety_number);
         let line = Line::Person { name, account, standing, safety_number };
@@ -202,19 +213,31 @@ impl App {
         &self,
         (account, name): (AccountId, &str),
         now: Option<ContactStatus>,
-        mut standing: ContactStatus,
+        wanted: Wanted,
     ) -> Result<ContactStatus, Error> {
+        let (Wanted::Exactly(asked) | Wanted::AtLeast(asked)) = wanted;
+        let (mut standing, mut tail) = (asked, None);
         if account == self.me().await?.account {
             let is_so = now == Some(standing);
             return is_so.then_some(standing).ok_or(Error::Invalid("that is your own name".into()));
         }
-        if now == Some(ContactStatus::Blocked) && standing != ContactStatus::Blocked {
-            let before = self.standing_under_block(account).await?;
-            if standing == ContactStatus::Stranger || before == ContactStatus::Verified {
-                standing = before;
+        if let (Wanted::AtLeast(_), Some(now)) = (wanted, now)
+            && ![asked, ContactStatus::Stranger].contains(&now)
+        {
+            let (under, author) = self.standing_under_block(account).await?;
+            let kept = if now == ContactStatus::Blocked { under } else { now };
+            if kept != asked
+                && (asked == ContactStatus::Stranger || kept == ContactStatus::Verified)
+            {
+                standing = kept;
+                tail = Some(Tail::Repeated { asked, author: author.filter(|_| kept == under) });
             }
         }
-        self.store(Setting::Person { account, name: name.to_owned(), standing }).await?;
+        let setting = Setting::Person { account, name: name.to_owned(), standing };
+        match tail {
+            Some(tail) => self.tell_self(self.versioned(setting).await?.with_tail(&tail)).await?,
+            None => self.store(setting).await?,
+        }
         let (saved, told) = (lanternpost_platform::Instant::now(), self.tell_stances().await);
         if standing == ContactStatus::Blocked || now == Some(ContactStatus::Blocked) {
             self.outlast_leases(saved).await;
@@ -226,8 +249,12 @@ impl App {
         }
     }
 
-    /// The standing that the account would have if it had never been blocked.
-    async fn standing_under_block(&self, account: AccountId) -> Result<ContactStatus, Error> {
+    /// The standing that the account would have if it had never been blocked, and who gave it that.
+    async fn standing_under_block(
+        &self,
+        account: AccountId,
+    ) -> Result<(ContactStatus, Option<Author>), Error> {
+        let mut latest = None;
         let (me, mut settings, mut after) = (self.me().await?.account, Settings::default(), 0);
         // Settings that wait for their turn count too, and are not in history yet.
         let mut messages = self.read_settings().await?.early;
@@ -239,12 +266,19 @@ impl App {
                     Setting::Person { standing: ContactStatus::Blocked, .. }
                 );
                 if !is_block && !thefts.void(&said) {
+                    if matches!(said.setting, Setting::Person { account: it, .. } if it == account)
+                    {
+                        let is_original = said.source == Source::Original;
+                        latest = latest.max(Some((said.version, is_original, said.author())));
+                    }
                     settings.apply((said.version, 0), said.setting);
                 }
             }
             let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
             messages = ask_chat!(self.device, read => Messages).await?;
-            let Some(last) = messages.last() else { return Ok(settings.standing(&account)) };
+            let Some(last) = messages.last() else {
+                return Ok((settings.standing(&account), latest.and_then(|it| it.2)));
+            };
             after = last.seq;
         }
     }

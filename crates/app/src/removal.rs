@@ -1,6 +1,7 @@
 //! Removing devices, by id or by label.
 
 mod acts;
+mod approved;
 mod orders;
 mod undoing;
 
@@ -12,7 +13,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_platform::{Instant, system_time, timeout, unix_time};
 
 use self::acts::{Acts, Obstacles};
-use self::orders::Stage;
+use self::orders::{Orders, Stage};
 pub(crate) use self::undoing::Undoings;
 use crate::device::ask;
 use crate::held::despite_held;
@@ -103,9 +104,12 @@ impl App {
     pub(crate) async fn list_acts(&self, removed: &[DeviceId], out: &Out) {
         let listing = async {
             let me = self.me().await?.device;
-            let since_ms = now_ms().saturating_sub(RECENT_MS);
-            let others = removed.iter().filter(|it| **it != me).map(|it| (*it, since_ms));
-            let acts = Acts { app: self, stolen: others.collect() };
+            let ordered = BTreeMap::from_iter(Orders::read(&self.device).await?.open());
+            let recent_ms = now_ms().saturating_sub(RECENT_MS);
+            let since_ms = |id| ordered.get(id).map_or(recent_ms, |it| it.since_ms());
+            let others = removed.iter().filter(|it| **it != me).map(|it| (*it, since_ms(it)));
+            let are_reported = removed.iter().all(|it| ordered.contains_key(it));
+            let acts = Acts { app: self, stolen: others.collect(), are_reported };
             if acts.stolen.is_empty() {
                 return Ok(());
             }

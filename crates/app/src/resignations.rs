@@ -11,8 +11,10 @@ use lanternpost_platform::unix_time;
 use serde::{Deserialize, Serialize};
 
 use crate::device::ask_chat;
+use crate::held::despite_held;
 use crate::index::Row;
 use crate::pending::in_hours;
+use crate::people::after_acting;
 use crate::{App, Event, Line, Out, Outcome, Progress};
 
 const ROW: &[u8] = b"vault/resignations";
@@ -62,7 +64,7 @@ impl Resignations<'_> {
         let goings = self.goings(chat, leaves).await?;
         self.set(chat, Some(Resignation { leaves, due_ms: now_ms() + wait_ms, goings })).await?;
         let advice = format!(
-            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off (`lanternpost group stay`).",
+            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off on any device (`lanternpost group stay`).",
             if leaves { "in the group" } else { "an admin" },
             in_hours(wait_ms),
         );
@@ -70,11 +72,20 @@ impl Resignations<'_> {
         Ok(Outcome::Pending)
     }
 
-    /// `group stay`.
+    /// `group stay`, on any device.
     pub(crate) async fn call_off(self, chat: ChatId) -> Result<Outcome, Error> {
-        if !self.set(chat, None).await? {
-            return Err(Error::NotFound(
-                "this device is not waiting to leave that group or step down; run this on the one that asked".into(),
+        let device = &self.app.device;
+        let own = Row::read::<Waiting>(device, ROW).await?.1.remove(&chat);
+        self.set(chat, None).await?;
+        device.call(Ask::WithdrawResignation(chat)).await.map_err(after_acting)?;
+        despite_held(device.call(Ask::Sync).await.map(drop)).map_err(after_acting)?;
+        let has_gone = match own {
+            Some(it) => self.goings(chat, it.leaves).await? > it.goings,
+            None => ask_chat!(device, ChatCommand::Info(chat.into()) => Info).await?.left,
+        };
+        if has_gone {
+            return Err(Error::Refused(
+                "it is too late, since you are already out of that group or post; ask an admin to bring you back".into(),
             ));
         }
         self.out.finish([Line::Group { chat, status: None }]).await

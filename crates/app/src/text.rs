@@ -161,6 +161,7 @@ impl Display for Line {
                 // In full, since a short id is looked up in the list, and this one may not be there.
                 write!(f, "{status} There, run:\n\n  lanternpost proposal sign {id}\n")
             }
+            Self::Waiting { waiting, .. } if !waiting.can_be_signed => f.write_str(&waiting.advice),
             Self::Waiting { proposal, waiting, .. } => {
                 write!(f, "{}\n\nTo sign on another device, run:\n\n", waiting.advice)?;
                 writeln!(f, "  lanternpost proposal sign {proposal:.12}")
@@ -293,8 +294,10 @@ impl Display for Event {
             }
             Self::Proposal(proposal) => write!(f, "waiting for a signature: {proposal}"),
             Self::Removed { by } => write!(f, "this device was removed by {}", short(by)),
-            Self::Acts { device, since_ms, acts, more, complete } => {
-                write!(f, "what device {device:.8} has done since {}:", Time(*since_ms))?;
+            Self::Acts { device, through, is_reported, since_ms, acts, more, complete } => {
+                write!(f, "what device {device:.8}")?;
+                through.iter().try_for_each(|it| write!(f, ", which came in through {it:.8},"))?;
+                write!(f, " has done since {}:", Time(*since_ms))?;
                 for it in acts {
                     let state = if it.undone { "undone" } else { "stays " };
                     write!(f, "\n    {}  {state}  {}", Time(it.at_ms), Safe(&it.text))?;
@@ -308,7 +311,7 @@ impl Display for Event {
                 }
                 if acts.iter().any(|it| it.obstacle.is_some()) {
                     f.write_str("\n    Ask an admin of each such group to mend what stays.")?;
-                } else if acts.iter().any(|it| !it.undone) {
+                } else if !is_reported && acts.iter().any(|it| !it.undone) {
                     write!(
                         f,
                         "\n    If a thief did this, run `lanternpost device remove {device:.8} --undo-hours N`."

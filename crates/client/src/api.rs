@@ -131,6 +131,11 @@ pub enum Command {
     /// The devices that are out, by the facts held. Of two, the one that went later has the higher number.
     Departures,
     ShowShares(Vec<String>),
+    /// Calls off the account's [waiting](crate::Error::ResignsLater) resignation from a group, whichever
+    /// device asked for it.
+    WithdrawResignation(ChatId),
+    /// The notice of every device's link, oldest first, by the facts held.
+    Links,
 }
 
 /// The answer to a [`Command`].

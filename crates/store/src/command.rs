@@ -504,6 +504,16 @@ pub enum Command {
         #[n(2)]
         era: u64,
     },
+    /// Forgets the requests for the resignation of the caller's account. Safe to repeat.
+    #[n(44)]
+    WithdrawResignation {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        caller: Caller,
+        #[n(2)]
+        voucher: u64,
+    },
     /// A step that the leader of `shard` takes with the ledger. Safe to repeat.
     #[n(200)]
     Ledger {
@@ -560,6 +570,9 @@ impl Command {
             Self::Ledger { .. } | Self::Gate { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
             Self::Renew { .. } => 6,
+            Self::WithdrawResignation { .. } => {
+                lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION
+            }
             _ => 4,
         }
     }
@@ -576,7 +589,9 @@ impl Placed for Command {
             Self::Append { append, .. } | Self::ChangeGroup { append, .. } => {
                 append.entry.chat.shard(shards)
             }
-            Self::CancelAttempts { chat, .. } => chat.shard(shards),
+            Self::CancelAttempts { chat, .. } | Self::WithdrawResignation { chat, .. } => {
+                chat.shard(shards)
+            }
             Self::File(command) => command.shard(shards),
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
             Self::BeginSenderSession { caller, .. }

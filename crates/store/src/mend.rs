@@ -58,6 +58,7 @@ impl Mend {
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }
             | Command::CancelAttempts { .. }
+            | Command::WithdrawResignation { .. }
             | Command::BeginSenderSession { .. }
             | Command::EndSenderSessions { .. }
             | Command::Claim { .. }

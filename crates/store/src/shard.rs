@@ -438,6 +438,11 @@ impl Shard {
                 chats.cancel_attempts(&chat, &caller, voucher, attempt, kv)?;
                 return Ok((Work::Job(chats.cancelled(&chat, &caller, kv)), None));
             }
+            Command::WithdrawResignation { chat, caller, voucher } => {
+                chats.bars.check(&caller.account, Asker::new(caller.device, voucher), index)?;
+                chat::withdraw_resignation(chat, &caller, kv);
+                (Answer::Done, None)
+            }
             Command::EndSenderSessions { caller, before, .. } => {
                 sender_sessions::end(&caller, before, kv);
                 (Answer::Done, None)

@@ -306,7 +306,8 @@ export function devicesPane() {
   const sign = (it) => {
     const { proposal: id, removes = [], check_code, from_outside } = it;
     const words = inWords(it.change);
-    const act = () => change(`Sign “${words}”`, () => ({ proposal: { sign: { id } } }), removes);
+    const command = { proposal: { sign: from_outside ? { id, anyway: true } : { id } } };
+    const act = () => change(`Sign “${words}”`, () => command, removes);
     const question = ask(
       `Sign “${words}”?`,
       "Sign",

@@ -285,7 +285,7 @@ pub enum Denial {
     Endpoint(#[n(0)] String),
     /// An admin's resignation has been noted, and has to be repeated (G9).
     #[error(
-        "one device can't give up your post as this group's admin at once; repeat this in {} hours, or now on another of your devices if both were linked over three days ago, or with your recovery shares",
+        "one device can't give up your post as this group's admin at once; repeat this in {} hours, or now on another of your devices if both were linked over three days ago, or with your recovery shares (update Lanternpost first if it is older than 0.6.0)",
         wait_ms.div_ceil(3_600_000)
     )]
     #[n(43)]

@@ -269,6 +269,10 @@ pub enum Request {
         #[n(1)]
         after: Option<(u64, AccountId)>,
     },
+    /// Forgets that the account's devices have asked for its resignation from this group (G9). Safe to
+    /// repeat. Answered `Done`.
+    #[n(44)]
+    WithdrawResignation(#[n(0)] ChatId),
     /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
     /// Safe to repeat. Answered `Done`.
     #[n(42)]
@@ -381,6 +385,9 @@ pub enum Request {
 }
 
 impl Request {
+    /// The version that brought [`Self::WithdrawResignation`].
+    pub const WITHDRAW_RESIGNATION_VERSION: crate::Version = 6;
+
     /// The entry that it adds to a log.
     pub fn append(&self) -> Option<&Append> {
         match self {

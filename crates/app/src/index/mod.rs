@@ -37,7 +37,7 @@ pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
 pub(crate) use self::table::{Row, encode, scan};
 pub(crate) use self::thefts::Thefts;
-pub(crate) use self::version::{Statement, statements_in};
+pub(crate) use self::version::{Source, Statement, statements_in};
 use crate::device::{Device, ask_chat};
 pub(crate) use crate::note::HeldShare;
 pub(crate) use crate::note::Seen;

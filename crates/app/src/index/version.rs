@@ -64,10 +64,14 @@ impl Statement {
 /// The settings that one of the account's own messages makes or gives back.
 pub(crate) fn statements_in(message: &Message) -> Vec<Statement> {
     let Some((note, tail)) = Note::parse_with_tail(&message.content) else { return Vec::new() };
+    let repeated = match tail {
+        Some(Tail::Repeated { asked, author }) => Some((asked, author)),
+        _ => None,
+    };
     let (source, authors) = match tail {
         Some(Tail::Restated) => (Source::Restated, Vec::new()),
         Some(Tail::Authors(authors)) => (Source::Original, authors),
-        None => (Source::Original, Vec::new()),
+        Some(Tail::Repeated { .. }) | None => (Source::Original, Vec::new()),
     };
     let given_back = |(at, kept): (usize, _)| {
         let source = Source::Copy(authors.get(at).copied().flatten());
@@ -82,7 +86,14 @@ pub(crate) fn statements_in(message: &Message) -> Vec<Statement> {
     let all = match note {
         Note::Set { replaces: Version(before), setting } => {
             let version = Version::dated(message.at_ms).max(Version(before.saturating_add(1)));
-            vec![(version, setting, source)]
+            match (repeated, &setting) {
+                (Some((standing, author)), Setting::Person { account, name, .. }) => {
+                    let asked = Setting::Person { account: *account, name: name.clone(), standing };
+                    let next = Version(version.0.saturating_add(1));
+                    vec![(version, asked, source), (next, setting, Source::Copy(author))]
+                }
+                _ => vec![(version, setting, source)],
+            }
         }
         Note::Setting(setting) => vec![(Version(message.seq), setting, source)],
         Note::Kept(all) => all.into_iter().enumerate().filter_map(given_back).collect(),

@@ -93,6 +93,7 @@ impl Repeat {
             | Command::Decline(_)
             | Command::InstallShares { .. }
             | Command::ShowShares(_)
+            | Command::WithdrawResignation(_)
             | Command::Confirmed(_)
             | Command::Rotate
             | Command::SetPolicy { .. }
@@ -130,6 +131,7 @@ impl Repeat {
             | Command::StanceTurn
             | Command::CountRemoved
             | Command::Departures
+            | Command::Links
             | Command::Acquaintances { .. }
             | Command::PushKey
             | Command::File { .. } => Self::Freely,

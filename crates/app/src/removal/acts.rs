@@ -8,6 +8,7 @@ use lanternpost_client::{
 };
 use lanternpost_identity::DeviceId;
 
+use super::approved::Approved;
 use crate::device::ask_chat;
 use crate::index::{Statement, Thefts, replay};
 use crate::note::{Flag, Setting, Subject};
@@ -23,6 +24,8 @@ pub(super) struct Acts<'a> {
     pub app: &'a App,
     /// Each device, with the time from which its acts are meant.
     pub stolen: Vec<(DeviceId, u64)>,
+    /// Whether the owner has said that they were stolen then.
+    pub are_reported: bool,
 }
 
 impl Acts<'_> {
@@ -30,8 +33,12 @@ impl Acts<'_> {
     /// another's accomplice is then not taken back. It fails only if another try may do better.
     pub(super) async fn reverse_in_groups(&self, thefts: &Thefts) -> Result<Obstacles, Error> {
         let (mut obstacles, mut failure) = (Obstacles::new(), Ok(()));
+        let approved = Approved::by(self.app, &self.stolen).await?;
+        let reported =
+            approved.iter().filter_map(|it| Some((it.device, thefts.since_ms(&it.device)?)));
+        let stolen = Vec::from_iter(self.stolen.iter().copied().chain(reported));
         for group in self.app.chat_infos().await?.iter().filter(|it| it.group) {
-            if self.in_group(group.chat, self.stolen.clone()).await?.acts.is_empty() {
+            if self.in_group(group.chat, stolen.clone()).await?.acts.is_empty() {
                 continue;
             }
             let mut steps = self.in_group(group.chat, thefts.all().collect()).await?.steps;
@@ -53,7 +60,7 @@ impl Acts<'_> {
         failure.map(|()| obstacles)
     }
 
-    /// Emits one event for each device that has done anything.
+    /// Emits one event for each device that has done anything, and for each that they approved and that is out.
     pub(super) async fn list(
         &self,
         obstacles: &Obstacles,
@@ -61,7 +68,11 @@ impl Acts<'_> {
         out: &Out,
     ) -> Result<(), Error> {
         let chats = self.app.chat_infos().await?;
-        for &(device, since_ms) in &self.stolen {
+        let named = self.stolen.iter().map(|it| (*it, None, self.are_reported));
+        let approved = Approved::by(self.app, &self.stolen).await?.into_iter().map(|it| {
+            ((it.device, it.through.1), Some(it.through.0), self.are_reported && it.is_thiefs)
+        });
+        for ((device, since_ms), through, is_reported) in Vec::from_iter(named.chain(approved)) {
             let mut acts = self.settings_of((device, since_ms), &chats).await?;
             for group in chats.iter().filter(|it| it.group) {
                 let done = self.in_group(group.chat, vec![(device, since_ms)]).await?.acts;
@@ -77,8 +88,17 @@ impl Acts<'_> {
             acts.sort_by_key(|it| (it.undone, !it.is_of_group, Reverse(it.at_ms)));
             let more = acts.split_off(acts.len().min(MAX_LISTED)).len();
             acts.sort_by_key(|it| it.at_ms);
-            if !acts.is_empty() || !complete {
-                out.emit(Event::Acts { device, since_ms, acts, more, complete }).await?;
+            if !acts.is_empty() || !complete && through.is_none() {
+                out.emit(Event::Acts {
+                    device,
+                    through,
+                    since_ms,
+                    acts,
+                    more,
+                    complete,
+                    is_reported,
+                })
+                .await?;
             }
         }
         Ok(())

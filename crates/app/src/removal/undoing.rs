@@ -10,6 +10,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_platform::timeout;
 
 use super::acts::Acts;
+use super::approved::Approved;
 use super::orders::{Order, Orders, Stage};
 use super::{LABELS_WAIT, now_ms};
 use crate::device::ask;
@@ -70,10 +71,13 @@ impl Undoings<'_> {
     pub(super) async fn finish(self, devices: &[DeviceId]) -> Result<(), Error> {
         let app = self.app;
         despite_held(app.catch_up(self.out).await)?;
+        if Box::pin(self.report_approved(devices)).await? {
+            despite_held(Box::pin(app.catch_up(self.out)).await)?;
+        }
         let is_current = app.read_settings().await?.is_current;
         let settings = app.settings().await?;
         let stolen = devices.iter().filter_map(|it| Some((*it, settings.thefts.since_ms(it)?)));
-        let acts = Acts { app, stolen: stolen.collect() };
+        let acts = Acts { app, stolen: stolen.collect(), are_reported: true };
         // An accomplice goes at once, whatever holds the settings back.
         let obstacles = acts.reverse_in_groups(&settings.thefts).await?;
         if !is_current {
@@ -91,6 +95,21 @@ impl Undoings<'_> {
         app.tell_mutes().await?;
         acts.list(&obstacles, true, self.out).await?;
         self.set_stage(devices, Stage::Over).await
+    }
+
+    /// Reports the devices that the thief of `devices` linked, and that are out. False if it had no news.
+    async fn report_approved(self, devices: &[DeviceId]) -> Result<bool, Error> {
+        self.app.read_settings().await?;
+        let thefts = self.app.settings().await?.thefts.clone();
+        let stolen = Vec::from_iter(thefts.all().filter(|it| devices.contains(&it.0)));
+        let mut all = Approved::by(self.app, &stolen).await?;
+        all.retain(|it| {
+            it.is_thiefs && thefts.since_ms(&it.device).is_none_or(|ms| ms > it.through.1)
+        });
+        for it in &all {
+            self.tell(it.device, Some(it.through.1)).await?;
+        }
+        Ok(!all.is_empty())
     }
 
     pub(crate) async fn are_awaited(self) -> Result<bool, Error> {

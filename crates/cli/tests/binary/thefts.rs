@@ -192,17 +192,21 @@ fn a_removal_that_every_other_device_has_signed_says_why_it_waits() -> Result<()
 
 #[test]
 fn a_waiting_resignation_can_be_called_off_or_finished_with_the_shares() -> Result<()> {
-    let World { stage: _stage, alice, bob, shares } = world()?;
+    let World { stage, alice, bob, shares } = world()?;
     let group = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
     let asked = alice.run(&["group", "leave", &group])?;
     assert_eq!((asked.code, asked.field("status")?), (5, "pending"));
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    laptop.run(&["group", "stay", &group])?.done()?;
+    let refused = alice.run(&["group", "leave", &group])?;
+    assert!(format!("{refused:?}").contains("has called this off"), "{refused:?}");
     alice.run(&["group", "stay", &group])?.done()?;
-    assert_eq!(alice.run(&["group", "stay", &group])?.code, 1);
     assert_eq!(alice.run(&["group", "leave", &group])?.code, 5);
     alice.run_with(&["shares", "use"], &shares[..2].join("\n"))?.done()?;
     alice.run(&["group", "leave", &group])?.done()?;
     let log = bob.run(&["group", "log", &group])?.done()?.column("change");
     assert!(log.contains(&"@alice left".to_owned()), "{log:?}");
+    assert_eq!(alice.run(&["group", "stay", &group])?.code, 3);
     Ok(())
 }
 
@@ -277,4 +281,65 @@ fn the_sync_that_undoes_a_thiefs_block_prints_what_it_hid_and_undoes_it_once() -
     assert!(laptop.texts(&["sync"])?.contains(&"hidden".to_owned()));
     assert!(!format!("{:?}", laptop.run(&["sync"])?.done()?).contains("are now undone"));
     Ok(())
+}
+
+#[test]
+fn a_thiefs_verification_does_not_become_the_owners_by_her_other_commands() -> Result<()> {
+    let Theft { stage, alice, laptop, stolen, .. } = Theft::new()?;
+    let commands: [(_, &[&[&str]]); 4] = [
+        ("added", &[&["contact", "add"]]),
+        ("freed", &[&["block"], &["unblock"], &["contact", "add"]]),
+        ("known", &[&["block"], &["unblock"], &["contact", "add"]]),
+        ("never", &[&["unblock"]]),
+    ];
+    for (name, commands) in commands {
+        stage.sign_up(name, name)?;
+        let verifier = if name == "known" { &laptop } else { &stolen };
+        verifier.run(&["safety", name, "--verify"])?.done()?;
+        for command in commands {
+            alice.run(&[command, &[name][..]].concat())?.done()?;
+        }
+    }
+    let standings = || anyhow::Ok(laptop.run(&["contact", "list"])?.done()?.column("standing"));
+    assert_eq!(standings()?, ["verified"; 4]);
+    alice.run(&["device", "remove", "stolen", "--undo-hours", "1"])?.done()?;
+    assert_eq!(standings()?, ["contact", "contact", "verified"]);
+    Ok(())
+}
+
+#[test]
+fn the_undoing_covers_a_device_that_the_thief_linked_and_took_out_again() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (stolen, mal) = (stage.link("alice", "stolen", &[&alice])?, stage.sign_up("mal", "mal")?.0);
+    let group = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    let (id, planted) = (stolen.device()?, stage.link("alice", "planted", &[&stolen])?);
+    planted.run(&["sync"])?.done()?;
+    planted.run(&["group", "add", &group, "@mal"])?.done()?;
+    planted.run(&["block", "@bob"])?.done()?;
+    planted.run(&["device", "remove", "planted"])?;
+    for (option, is_undone) in [(&[][..], false), (&["--undo-hours", "1"], true)] {
+        let ran = alice.run(&[&["device", "remove", &id], option].concat())?.done()?;
+        let done = ["in \"club\", @alice added @mal", "blocked @bob"];
+        assert_eq!(acts(&ran), done.map(|it| (it.to_owned(), is_undone)));
+        assert!(ran.lines.iter().any(|it| it["through"] == id.as_str()), "{ran:?}");
+    }
+    assert!(alice.run(&["contact", "list"])?.done()?.lines.is_empty());
+    alice.send(&group, "secret")?;
+    let reads = |home: &Home| anyhow::Ok(home.texts(&["sync"])?.contains(&"secret".to_owned()));
+    assert_eq!([reads(&bob)?, reads(&mal)?], [true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_removed_devices_request_is_signed_only_on_purpose() -> Result<()> {
+    let Theft { stage: _stage, alice, laptop, stolen, .. } = Theft::new()?;
+    let phone = alice.device()?;
+    alice.run(&["device", "remove", "stolen"])?.done()?;
+    stolen.run(&["device", "remove", &phone])?;
+    let listed = laptop.run(&["proposal", "list"])?.done()?;
+    let sign = ["proposal", "sign", listed.field("proposal")?, "--anyway"];
+    let refused = laptop.run(&sign[..3])?;
+    assert!(refused.code == 3 && format!("{refused:?}").contains("--anyway"), "{refused:?}");
+    alice.send("@bob", "still a member")?;
+    laptop.run(&sign)?.done().map(drop)
 }

@@ -1,6 +1,6 @@
 //! Puts the account's facts in the user's terms.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_identity::{Change, DeviceId, DeviceState, EpochId, Fact, Journal, Proposal};
 
@@ -38,6 +38,11 @@ pub(super) fn notices(cx: &Ctx, journal: &Journal, before: Option<EpochId>) -> V
     let mut page: Vec<_> = ids.filter_map(|id| notice(cx, id)).take(MAX_NOTICES).collect();
     page.reverse();
     page
+}
+
+pub(super) fn links(cx: &Ctx, journal: &Journal) -> Vec<Notice> {
+    let links = BTreeSet::from_iter(journal.devices().into_iter().map(|it| it.added_in));
+    journal.ids().filter(|id| links.contains(id)).filter_map(|id| notice(cx, id)).collect()
 }
 
 pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {

@@ -446,6 +446,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
             done(Reply::Notices(describe::notices(env.cx, env.journal()?, Some(fact))))
         }
         Command::Departures => done(Reply::Departures(describe::departures(env.journal()?))),
+        Command::Links => done(Reply::Notices(describe::links(env.cx, env.journal()?))),
         Command::Shares => shares::describe(env),
         Command::SharesShown(shown) => shares::forget(env, &shown),
         Command::Unseal(sealed) => people::unseal(&sealed),
@@ -488,6 +489,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),
         Command::Acquaintances { after } => people::acquaintances(after),
         Command::Accept(chat) => people::accept(chat),
+        Command::WithdrawResignation(chat) => people::withdraw_resignation(chat),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)
         | Command::RenewCluster(_)

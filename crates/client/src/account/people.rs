@@ -6,7 +6,7 @@ use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{Answer, ChatId, Request};
 use serde::{Deserialize, Serialize};
 
-use super::flow::{Env, Flow, call, done, resolve, synced_if_possible, unexpected, when};
+use super::flow::{Env, Flow, call, done, resolve, synced, synced_if_possible, unexpected, when};
 use super::payload;
 use crate::contacts::safety_number;
 use crate::storage::Table;
@@ -38,6 +38,16 @@ pub(super) fn contact(name: String) -> Flow {
 
 pub(super) fn tell(request: Request) -> Flow {
     call(request, |_, _| done(Reply::Done))
+}
+
+pub(super) fn withdraw_resignation(chat: ChatId) -> Flow {
+    synced(move |env| {
+        // An earlier version notes no request.
+        match env.cx.session.versions.agreed() >= Request::WITHDRAW_RESIGNATION_VERSION {
+            true => tell(Request::WithdrawResignation(chat)),
+            false => done(Reply::Done),
+        }
+    })
 }
 
 pub(super) fn push_key() -> Flow {

@@ -349,3 +349,21 @@ fn random_thieves_leave_no_trace_in_groups() {
     }
     assert!(steps_made > 100 && resignations_held > 50, "{steps_made} {resignations_held}");
 }
+
+#[test]
+fn a_request_that_any_device_has_withdrawn_counts_for_nothing() {
+    for withdrawer in 0..2 {
+        let mut club = Club::<3>::new(7);
+        let ([phone, _, stolen], chat) = (club.devices, club.chat);
+        assert_eq!(club.leave(phone), 72);
+        club.world.call(club.devices[withdrawer], Command::WithdrawResignation(chat)).unwrap();
+        pass(&mut club.world, REMOVAL_WAIT_MS);
+        assert_eq!(club.leave(stolen), 72);
+        if withdrawer == 1 {
+            club.world.sync(phone);
+            let error = club.world.call(phone, Command::Chat(leave(chat))).unwrap_err();
+            assert!(!error.may_end() && error.to_string().contains("called this off"), "{error}");
+        }
+        assert_eq!(club.leave(phone), 0);
+    }
+}

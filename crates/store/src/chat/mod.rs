@@ -37,7 +37,9 @@ pub use bars::Asker;
 use bars::Bars;
 use changes::Growth;
 pub(crate) use device_set::{await_device_set, check_reader, published};
-pub(crate) use group::{LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts};
+pub(crate) use group::{
+    LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts, withdraw_resignation,
+};
 pub use group::{NEEDS_SECOND_DEVICE, NewFacts, RESIGNATIONS_VERSION};
 pub use redact::Offered;
 use skips::Skips;

@@ -83,6 +83,7 @@ impl<'a> Subject<'a> {
             | Command::Append { .. }
             | Command::ChangeGroup { .. }
             | Command::CancelAttempts { .. }
+            | Command::WithdrawResignation { .. }
             | Command::PutOffer { .. }
             | Command::Register { .. }
             | Command::SetDeviceSets { .. }

@@ -155,6 +155,7 @@ impl Cost {
             | Request::BeginSenderSession { .. }
             | Request::SetStance { .. }
             | Request::Accept(_)
+            | Request::WithdrawResignation(_)
             | Request::StanceTurn
             | Request::PushKey
             | Request::Subscribe(_)

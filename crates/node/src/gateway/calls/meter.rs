@@ -127,7 +127,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::CancelAttempts { .. } => (Class::Vital, stores(0)),
         // A device has one subscription, which each of its syncs renews.
         Request::Subscribe(Some(_)) => (Class::Limited, Usage { bytes: 0, ..stores(0) }),
-        Request::SetMuted { .. } => (Class::Limited, stores(0)),
+        Request::SetMuted { .. } | Request::WithdrawResignation(_) => (Class::Limited, stores(0)),
         // Each makes rows whose keys are longer than the call.
         Request::SetStance { .. } | Request::StanceTurn | Request::Accept(_) => {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })

@@ -237,6 +237,12 @@ impl Gateway {
             {
                 return Err(Denial::Unsupported.into());
             }
+            Request::WithdrawResignation(chat) => {
+                if cx.cluster.active_version() < Request::WITHDRAW_RESIGNATION_VERSION {
+                    return Err(Denial::Unsupported.into());
+                }
+                Step::Do(Command::WithdrawResignation { chat, caller: who, voucher })
+            }
             Request::Amendments { chat, after } => {
                 Step::current(Query::Amendments { account, asker, chat, after })
             }

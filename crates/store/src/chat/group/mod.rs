@@ -35,6 +35,7 @@ pub use newcomers::NEEDS_SECOND_DEVICE;
 pub(super) use newcomers::Newcomers;
 pub(super) use repeated_chain_ends::{cuts_to_repeat, fact_to_repeat, note_chain_end};
 pub use resignations::RESIGNATIONS_VERSION;
+pub(crate) use resignations::withdraw_resignation;
 pub(super) use turns::take_turn;
 
 use super::device_set::last_fact_key;

@@ -8,19 +8,21 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Denial, Version};
+use lanternpost_wire::{ChatId, Denial, Version};
 use minicbor::{Decode, Encode};
 
 use super::Step;
 use crate::chat::device_set::held;
 use crate::chat::state::Circle;
 use crate::keys::Space;
-use crate::{Asker, Resigner, Say};
+use crate::{Asker, Caller, Resigner, Say};
 
 /// From this version on, resignations wait.
 pub const RESIGNATIONS_VERSION: Version = 6;
 /// A request that no one has finished in this time is forgotten, so that no later thief can use it.
 const LAPSE_MS: u64 = 10 * REMOVAL_WAIT_MS;
+const WITHDRAWN: &str =
+    "another of your devices has called this off; to ask anew, repeat the command";
 
 /// The devices of one account that have asked for its resignation from one group.
 #[derive(Default, Encode, Decode)]
@@ -30,6 +32,9 @@ struct Requests {
     heir: Option<AccountId>,
     #[n(1)]
     all: Vec<Request>,
+    /// Those whose requests another device has withdrawn. They have yet to hear of it.
+    #[n(2)]
+    withdrawn: Option<Vec<DeviceId>>,
 }
 
 #[derive(Encode, Decode)]
@@ -42,6 +47,20 @@ struct Request {
     say: Say,
     #[n(3)]
     asked_ms: u64,
+}
+
+/// Any device may do this, since it takes nothing from the account.
+pub(crate) fn withdraw_resignation(chat: ChatId, who: &Caller, kv: &mut Kv) {
+    let key = Space::Resignations.of(chat).and(who.account);
+    let Some(Tagged::<Requests>(earlier)) = key.get(kv) else { return };
+    let mut withdrawn = earlier.withdrawn.unwrap_or_default();
+    withdrawn.extend(earlier.all.iter().map(|it| it.device));
+    withdrawn.retain(|it| *it != who.device);
+    if withdrawn.is_empty() {
+        key.delete(kv);
+    } else {
+        key.put(kv, &Tagged(Requests { withdrawn: Some(withdrawn), ..Requests::default() }));
+    }
 }
 
 impl Step {
@@ -79,8 +98,14 @@ impl Step {
         let Resigner { say, times } =
             resigner.ok_or(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS })?;
         let (key, devices) = (Space::Resignations.of(self.chat).and(account), held(&account, kv));
-        let earlier = key.get(kv).map(|Tagged::<Requests>(it)| it).filter(|it| it.heir == heir);
-        let mut all = earlier.unwrap_or_default().all;
+        let Tagged::<Requests>(mut earlier) = key.get(kv).unwrap_or_default();
+        // A device repeats its request by itself, and would otherwise begin a new wait.
+        if let Some(all) = earlier.withdrawn.as_mut().filter(|it| it.contains(&asker.device)) {
+            all.retain(|it| *it != asker.device);
+            key.put(kv, &Tagged(earlier));
+            return Err(Denial::Group(WITHDRAWN.into()));
+        }
+        let mut all = if earlier.heir == heir { earlier.all } else { Vec::new() };
         all.retain(|it| {
             times.waited_ms(it.asked_ms) < LAPSE_MS
                 && !devices.as_ref().is_some_and(|set| set.bars(&it.device, it.voucher))
@@ -98,7 +123,7 @@ impl Step {
             Some(own) => own.say = say,
             None => all.push(Request { device, voucher, say, asked_ms: times.now_ms }),
         }
-        key.put(kv, &Tagged(Requests { heir, all }));
+        key.put(kv, &Tagged(Requests { heir, all, withdrawn: earlier.withdrawn }));
         Err(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS - waited_ms })
     }
 }
