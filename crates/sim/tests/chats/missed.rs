@@ -142,6 +142,7 @@ fn the_edit_or_deletion_of_a_device_that_has_been_removed_since_counts_if_it_lea
         world.run_for(20_000);
         world.say(ada, &name, "welcome");
         world.sync(cyd);
+        assert_eq!(kinds(&mut world, cyd, chat), [if has_proof { kind } else { UNREAD_EDIT }]);
         let edit = has_proof.then_some(last);
         let all = [Some("at 5".into()), edit, Some("welcome".into())];
         assert_eq!(held(&mut world, cyd, chat), Vec::from_iter(all.into_iter().flatten()));
@@ -166,9 +167,11 @@ fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once
     world.run_for(1_000);
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), "welcome".into()]);
     assert_eq!(world.shown(cyd), ["at 5", "welcome"]);
+    assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
     world.restart(cyd);
     world.restart(bob);
     world.run_for(20_000);
+    assert_eq!(kinds(&mut world, cyd, chat), [0]);
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last, "welcome".into()]);
     let inbox = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 100 });
     assert!(matches!(inbox, ChatReply::Messages(all) if all.len() == 3 && all[2].is_repair));
