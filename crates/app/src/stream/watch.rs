@@ -36,7 +36,6 @@ impl App {
                     out.emit(Event::Warning { message: error.to_string() }).await?;
                     out.emit(Event::Offline).await?;
                 }
-                Error::Unreachable if is_told => {}
                 Error::Unreachable => out.emit(Event::Offline).await?,
                 error => return Err(error),
             }
@@ -75,7 +74,6 @@ impl App {
                 Ok(()) | Err(Error::Held) if out.is_stopped() => return Ok(Outcome::Done),
                 Ok(()) | Err(Error::Held) => break,
                 Err(Error::Closed) => return Ok(Outcome::Done),
-                Err(Error::NotCurrent | Error::Unreachable) if offline => {}
                 Err(Error::NotCurrent | Error::Unreachable) => {
                     offline = true;
                     out.emit(Event::Offline).await?;
