@@ -150,6 +150,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [The tail at peak load on separate machines](separate-machines.md)
 - [Light devices](light-devices.md)
 - [Towards two million accounts](two-million.md)
+- [Crowds in the lab](crowds-in-the-lab.md)
 - [The runs at full size](full-size.md)
 - [What a message costs the nodes](server-cpu.md)
 - [What more cores buy one node](splitting-the-core.md)

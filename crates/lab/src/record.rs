@@ -347,7 +347,7 @@ enum Line {
     Run {
         version: u32,
         #[serde(flatten)]
-        run: Run,
+        run: Box<Run>,
     },
     Membership(Membership),
     Send(Send),
@@ -425,7 +425,7 @@ impl Record {
                     .chain(shows.iter().map(move |&show| Line::Show { device, show }))
             },
         );
-        let lines = std::iter::once(Line::Run { version: VERSION, run: self.run.clone() })
+        let lines = std::iter::once(Line::Run { version: VERSION, run: self.run.clone().into() })
             .chain(self.faults.iter().cloned().map(Line::Fault))
             .chain((0..).zip(self.chats.iter().cloned()).map(|(chat, id)| Line::Chat { chat, id }))
             .chain(self.memberships.iter().copied().map(Line::Membership))
@@ -459,7 +459,7 @@ impl Record {
         match serde_json::from_str(line)? {
             Line::Run { version, run } => {
                 ensure!(version == VERSION, "this lab reads version {VERSION}, not {version}");
-                self.run = run;
+                self.run = *run;
             }
             Line::Membership(membership) => self.memberships.push(membership),
             Line::Send(send) => self.sends.push(send),
