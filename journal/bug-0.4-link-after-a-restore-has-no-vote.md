@@ -15,4 +15,4 @@ So such a device now breaks a tie against its only approver. `a_device_that_is_l
 We guessed that a thief could make no use of that, and the longer search showed otherwise. An owner retired her old device from the new one, the thief added its vote, and it was then the only voter.
 So the device that breaks a tie takes the loser's vote (`a_thief_who_helps_a_new_device_to_remove_its_approver_is_not_left_in_sole_charge`).
 
-**Left open.** It still has no vote beside its approver, against the third device. That is just how a device whose removal was lost and its accomplice look. `limit_a_device_that_is_linked_after_a_restore_votes_beside_its_approver` shows it.
+**Left open.** It still has no vote beside its approver, against the third device. That is just how a device whose removal was lost and its accomplice look. Since every restore begins a quarantine, that takes a vote which is open before a second earlier device has connected.

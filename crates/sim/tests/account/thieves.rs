@@ -700,14 +700,13 @@ fn a_device_that_is_linked_after_a_restore_has_a_vote_if_the_thief_votes_first()
     outvote(&mut world, stolen, [a, b]);
 }
 
-/// These are also the steps of a thief with `a`, whose accomplice is `b`.
 #[test]
-#[should_panic(expected = "two votes leave the thief in")]
-fn limit_a_device_that_is_linked_after_a_restore_votes_beside_its_approver() {
+fn a_device_that_is_linked_after_restoring_an_old_backup_votes_beside_its_approver() {
     let mut world = World::founded_by(4, 51, Default::default());
     let a = world.sign_up("ada").0;
     let stolen = world.link(&[a]);
     let backup = world.back_up();
+    world.node_ids().into_iter().for_each(|id| world.install(id, lanternpost_wire::VERSION));
     world.restore(&backup);
     world.run_for(30_000);
     let b = world.link(&[a]);
