@@ -97,6 +97,9 @@ impl Ada {
     /// With the phone off, so that only the cluster can know of the removal.
     fn assert_removal_holds_with_no_quarantine(&self) {
         self.stolen.0.set_online(true);
+        // A status alone does not wait for a device that is still dialling.
+        let synced = self.runtime.block_on(self.stolen.0.sync());
+        assert!(matches!(synced, Err(lanternpost_client::Error::Removed { .. })), "{synced:?}");
         assert!(self.runtime.block_on(self.stolen.0.status()).unwrap().removed);
         assert!(self.saves(&self.tablet, SENDS_WITHIN));
     }
