@@ -41,6 +41,7 @@ def mishaps_under_churn(setting: Setting, world: World, cluster: Cluster, seed: 
                     mishaps.inject(seed)
                     pause.result()
                     follower.take_the_ledger()
+                    mishaps.stop_the_ledger(follower)
                     follower.verify()
                 with world.restoring():
                     last.lose_and_restore(cluster, follower)
@@ -87,6 +88,20 @@ class Mishaps:
         person.remove(person.live[0], person.live.pop())
         time.sleep(max(0, until - now()))
         follower.start()
+
+    def stop_the_ledger(self, follower: Follower) -> None:
+        """The follower keeps it. A removal that is begun while it is dead ends once it is back."""
+        person = self._person
+        person.link(person.live[0])
+        owner, stolen = person.live[0], person.live.pop()
+        follower.kill()
+        ran = owner.run("--timeout", "5", "device", "remove", stolen.id)
+        person.note_confirmed("device remove", ran.began, ran)
+        sends = [it.run("send", person.at, "meanwhile").code for it in (owner, stolen)]
+        got = ran.code, sends
+        person.expect("while the ledger is down, a removal only bars", got, (4, [0, 3]))
+        follower.start()
+        person.remove(owner, stolen)
 
     def _twin(self, a: Node, _b: Node, _c: Node) -> None:
         twin = self._start_twin(a, frozen=False)
