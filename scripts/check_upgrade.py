@@ -154,7 +154,8 @@ class Upgrade:
         commands = [["node", "run", "--dir", str(self.rig.cluster / "n1")]]
         commands += [["cluster", "verify", str(self.rig.backup)] for _ in self.followers]
         for args in commands:
-            check_refused(old, *args)
+            ran = run_old(old, *args)
+            assert ran.returncode == 1 and "upgrade" in ran.stderr, ran
         self.rig.start("n1")
         self.rig.settle()
 
@@ -167,10 +168,9 @@ class Upgrade:
             assert not (lost := set(saved) - set(shown)), f"{home.folder.name} lacks {name} {lost}"
 
 
-def check_refused(old: Path, *args: str) -> None:
+def run_old(old: Path, *args: str) -> subprocess.CompletedProcess[str]:
     argv = [str(old), *args]
-    ran = subprocess.run(argv, capture_output=True, text=True, check=False, timeout=60, env=ENV)
-    assert ran.returncode != 0 and re.search("upgrade|update", ran.stderr, re.IGNORECASE), ran
+    return subprocess.run(argv, capture_output=True, text=True, check=False, timeout=60, env=ENV)
 
 
 def check(old: Path, new: Path, root: Path, has_follower: bool) -> None:
@@ -195,7 +195,8 @@ def check(old: Path, new: Path, root: Path, has_follower: bool) -> None:
             home = ["--home", str(root / "refused")]
             # 0.2.0 takes any refusal of its protocol for an outage.
             if release_of(old) >= (0, 3, 0):
-                check_refused(old, *home, "signup", "refused", *cluster)
+                ran = run_old(old, *home, "signup", "refused", *cluster)
+                assert ran.returncode != 0 and re.search("(?i)upgrade|update", ran.stderr), ran
             rig.activate()
         with run.load():
             run.kill_each_in_turn()
