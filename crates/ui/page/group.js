@@ -30,7 +30,8 @@ export async function changeGroup(group) {
   const { chat, status, backed_up, advice } = await one({ group });
   if (status === "pending" && advice) {
     const stay = () => one({ group: { stay: { chat } } }).then(() => told.remove());
-    const told = notice(`${usable(advice)} `, button("Call it off", stay));
+    const told = notice(`${usable(advice)} `, button("Call it off", stay), " ");
+    told.classList.add("wordy");
   }
   if (backed_up === false) notice(NOT_BACKED_UP);
   if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
