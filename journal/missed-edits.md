@@ -51,8 +51,9 @@ If all who saw a change had gone, a returned member kept the old text for good.
 A deletion needs nothing more. An edit's text can't be had, so the old one is hidden as `outdated`. Its notice takes the entry's own place and id in history, so a disclosure that comes later simply replaces it, and
 no line is printed twice. It is not handed out, since in the usual case the text follows within milliseconds. So a bot is not told of an edit that no member has.
 
-We first let a removed device's notice delete, and a test objected that such a deletion needs a proof. It now only hides the text. So a store that lies, together with a removed device, can hide that account's
-texts from a returned member. Ignoring those notices would have kept a deleted text whenever its author had since replaced her phone.
+We first let a removed device's notice delete, and a test objected that such a deletion needs a proof. Then it only hid the text, and the tests' helper was made to overlook that. A second reader saw that a store that lies,
+together with a removed device, could so hide that account's texts from a returned member, which the old tests had rightly forbidden. Such a notice is now ignored. The price is that a deleted text stays if its author
+has since replaced her phone and no member who saw the deletion is left.
 
 ## What is left
 

@@ -56,6 +56,7 @@ struct Story {
     shards: u16,
     /// At most one node fails at a time, and the follower is left alone. So it must keep up.
     is_mild: bool,
+    has_ledger: bool,
     calm_at_ms: u64,
     users: Vec<User>,
     devices: Vec<Who>,
@@ -137,6 +138,7 @@ impl Story {
             world,
             shards,
             is_mild,
+            has_ledger,
             calm_at_ms: 0,
             users: users.into(),
             devices,
@@ -324,6 +326,7 @@ impl Story {
             let is_member = |user: usize| members.contains(&self.users[user].caller.account);
             if !is_member(admin)
                 || is_member(member)
+                || !self.has_ledger && self.open(chat, admin).is_none_or(|it| it.key.is_none())
                 || self.open(chat, member).is_some_and(|state| state.key.is_some())
             {
                 return Err(format!("P6: the removal of user {member} from {chat:?} is lost"));

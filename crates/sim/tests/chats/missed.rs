@@ -31,10 +31,8 @@ fn kinds(world: &mut World, who: Who, chat: ChatId) -> Vec<u8> {
     world.history(who, &chat.to_string()).iter().filter_map(|it| kind_of(&it.content)).collect()
 }
 
-/// What `who` has been given to read.
 fn held(world: &mut World, who: Who, chat: ChatId) -> Vec<Content> {
-    let all = world.history(who, &chat.to_string()).into_iter().map(|it| it.content);
-    all.filter(|it| kind_of(it) != Some(UNREAD_EDIT)).collect()
+    world.history(who, &chat.to_string()).into_iter().map(|it| it.content).collect()
 }
 
 /// Bob has edited a text twice while cyd was out. Ada has added cyd again, and died.
@@ -61,7 +59,9 @@ fn another_member_passes_the_last_edit_on_once_although_it_restarts_before_its_t
     world.restart(bob);
     world.sync(bob);
     world.stop(bob);
-    assert_eq!(held(&mut world, cyd, chat), ["at 5".into()]);
+    assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
+    let all = held(&mut world, cyd, chat);
+    assert!(all.len() == 2 && all[0] == "at 5".into(), "{all:?}");
     let before = log(&mut world, cyd, chat).len();
     for _ in 0..2 {
         world.restart(bob);
@@ -142,7 +142,7 @@ fn the_edit_or_deletion_of_a_device_that_has_been_removed_since_counts_if_it_lea
         world.run_for(20_000);
         world.say(ada, &name, "welcome");
         world.sync(cyd);
-        assert_eq!(kinds(&mut world, cyd, chat), [if has_proof { kind } else { UNREAD_EDIT }]);
+        assert_eq!(kinds(&mut world, cyd, chat), Vec::from_iter(has_proof.then_some(kind)));
         let edit = has_proof.then_some(last);
         let all = [Some("at 5".into()), edit, Some("welcome".into())];
         assert_eq!(held(&mut world, cyd, chat), Vec::from_iter(all.into_iter().flatten()));
@@ -167,7 +167,7 @@ fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once
     world.run_for(1_000);
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), "welcome".into()]);
     assert_eq!(world.shown(cyd), ["at 5", "welcome"]);
-    assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
+    assert!(kinds(&mut world, cyd, chat).is_empty());
     world.restart(cyd);
     world.restart(bob);
     world.run_for(20_000);

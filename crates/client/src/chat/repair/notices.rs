@@ -4,7 +4,7 @@
 //! a deletion. For an edit it only hides the old text, until a member supplies the new one.
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{AMENDS_VERSION, AmendmentNotice, Amends, Answer, ChatId, Request};
+use lanternpost_wire::{AMENDS_VERSION, AmendmentNotice, Answer, ChatId, Request};
 
 use crate::calls::Purpose;
 use crate::chat::calls;
@@ -101,18 +101,13 @@ impl Notices {
             }
             match (Author { account: it.account, device: it.device, epoch: it.epoch }).status(cx) {
                 AuthorStatus::Member => taken.push(it),
-                // Only the store says that it came before the removal, so it hides a text and deletes none.
-                AuthorStatus::Out => {
-                    taken.push(AmendmentNotice {
-                        amends: Amends { is_deletion: false, ..it.amends },
-                        ..it
-                    });
-                }
                 AuthorStatus::Unknown => {
                     cx.want_facts(it.account);
                     lacks_facts = true;
                 }
-                AuthorStatus::Stranger => {}
+                // Only the store says that a removed device's notice came before the removal. Such a
+                // change counts once a member passes it on and a proof leads from it to the cut.
+                AuthorStatus::Out | AuthorStatus::Stranger => {}
             }
         }
         if lacks_facts && fetch.retry.tries < MAX_TRIES_FOR_FACTS {

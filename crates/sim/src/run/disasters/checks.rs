@@ -129,7 +129,9 @@ impl Story {
         // A removed device's last messages wait for their chain's end, which only its account can write.
         match self.world.call(who, Command::Sync) {
             Ok(_) => {}
-            Err(Error::Held) => self.mark("a device sent while it held messages back"),
+            Err(Error::Held) if !self.removals.is_empty() => {
+                self.mark("a device sent while it held messages back")
+            }
             Err(error) => return Err(format!("P4: d{} can't sync: {error:?}", who.0)),
         }
         Ok(())
