@@ -542,3 +542,60 @@ These are as strict, or stricter.
 | The adapted copy of the testers' judge | It allows a returned member the changes that it missed, as A1 promises, and now also demands them. Its rollback deletes the count of writes too, which is the harder fault. |
 
 Two tests of a reaction to a request were still expected to fail, although their bug had just been fixed. The reader made them plain tests.
+
+## When changes began to wait for a ledger
+
+This is a model review, by a model that wrote none of these changes. It read each change to an existing test, story, judge, schedule or check script between `311860d9` and `1719cc9a`, and the mends below. It ran nothing.
+
+These had been loosened without need, and were made strict again.
+
+| Test | What was lost | What was done |
+|---|---|---|
+| The tests of `missed.rs` | Their helper overlooked the mark that hides an edited text. So two of them no longer showed that a removed device's unproven change has no effect, and it did hide the text. The old tests were right. | [Such a notice is now ignored](missed-edits.md#when-no-member-has-it), and the helper overlooks nothing. |
+| `check_removals` in `follows` | That the admin gets a key. Only a group that the ledger alone has may lack one, but every seed was excused. | It is demanded again without a ledger. With one, the admin must be a member. |
+| `catch_up` in `disasters` | It excused a held `sync` even in a story with no removal. | That now takes a removal. |
+| `check mishaps` | The follower that it stopped did not keep the ledger, so no removal under load met a ledger that was down. | It also stops the ledger. The removal must bar its target and stay unconfirmed, while the owner sends. |
+| `check_upgrade.py` | An old node and an old `verify` could end with any error that spoke of an update. | They must exit 1 and say "upgrade" again. |
+
+Two are looser, and were left so. No random story has the wait for resignations, which every real node has. In the lab's `regroup`, the next member leaves in an admin's place, since an admin's leaving now waits. The counts are the same, but no group changes its admin under load. So 0.5.0 must be timed again with today's lab before the two are compared.
+
+These ask for less, because the behaviour changed on purpose.
+
+| Test | Verdict |
+|---|---|
+| The stories of `old_groups.rs` and `old_losses.rs` that demanded the repair of a lost change from before facts | Seventeen are gone with [that repair](old-programs-and-old-data.md). Four others have the admin repeat the change, or demand a refusal. They still show that no one writes to a member whom it saw go. Nothing checks any more that the group mends itself. |
+| `lose_some` in the old stories | For the same reason, a restore under 0.2.0 or 0.3.0 loses only messages. |
+| The testers' script in which a restore under 0.3.0 loses a group's removal | It demands that repair, and now fails. `an_old_removal_that_a_restore_has_lost_stops_its_admin_although_old_records_have_followed` keeps its check of secrecy, but not the 30 s. |
+| Seven tests of devices or nodes of 0.4.0, and the one of settings that an older program skips | Such programs are refused now. The two tests of a sign-in that must not vouch keep their assertions. |
+| `a_group_carries_on_although_its_departed_admin_never_connects_after_a_restore`, `those_who_saw_a_lost_account_leave_go_on_sending` and `reads_on_behind` | They skip three days, since a quarantine now waits for every admin. That closed a leak, and `a_group_waits_for_the_only_member_who_knows_of_a_lost_removal` demands the wait. Their assertions are the same, but they no longer show that such a group goes on sooner. |
+| The circle in `check restore` | For the same reason, it demands a refusal and then connects the admin. So it no longer shows that plain members alone bring a lost change back. |
+| The three tests of `backed_up.rs`, ten of `backups.rs`, and half of the stories of `follows` | They run at version 5, the only one whose replies wait for a follower, with the same assertions. A new test covers every kind of change at version 6, with a ledger and without. |
+| The test of markers in `link_order.rs` | It runs at version 5, since [renewal](renewing-device-sets.md) hides a torn cut at 6. Backups at 6 still use those markers, and only the random stories check their cuts. |
+| The two tests of a follower's guess, and the parts of two archive tests about freshness | They went with the guess. One of the archive tests now demands that no folder spares the quarantine. |
+| `voteless_accomplice` in the check | No real restore has its state now, which was a roll call with no quarantine. `second_voter` and `removed_before_a_restore` check the two that remain. The simulator still makes that state, through `back_up_as_follower`. |
+| The restores of released backups | They connect the devices that the quarantine awaits, since no backup without a ledger is spared. What must be shown is the same. |
+| The tests of the rule about newcomers | They run at version 5, where that rule still holds. [Resignations wait](resignations-wait.md) at 6, and `thieves.rs` checks that. |
+| `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` | The owner leaves a friend's group, since leaving her own would wait. It no longer shows that a limit lets a resignation through. |
+| The keyed text with other line breaks, and the keyed file without its place | Each repeat is now refused, and must name the saved message. One had been called saved, which was false. |
+| The known issues of a second reading, a key that a copy has used, an edit that no member has, a thief's mute, and a file that 0.2.0 was writing | Each now asserts today's answer, and not the one that it had asked for. Those are a wait, a refusal that says "unknown", a hidden text, a listed mute, and a refusal to open. |
+| `check_upgrade.py`, while the cluster serves | It kills no node until one runs the new program. But now all nodes go back once, and an old device must still work afterwards. |
+
+These are as strict, or stricter.
+
+| Test | Verdict |
+|---|---|
+| Ten known issues and limits that became plain tests | Stricter, since they must pass. They concern quarantines, a thief's acts, a dead bucket and an interrupted copy. |
+| `no_removal_is_confirmed_while_the_ledger_is_down_and_each_says_when_there_is_none` | It keeps the old assertions, after the ledger is retired. Its two removals are then repeats, so only the simulator checks a first try. |
+| The checks `last_moment` and `rollback`, and the soak's restores | Stricter. The follower dies with the nodes again, and has no time to finish. |
+| The witness's stories, `a_single_backup_that_finds_a_fork_fails_and_stops_the_shards`, and the test of a text under a removed device's key | As strict. Each sets its premise up in another way. |
+| `check restore` and `second_voter` | They restore without the ledger, so that devices must still give lost changes back. |
+| The tests and the testers' two scripts in which a founder hands over or leaves, and `an_expelled_founder_can_remove_no_one` | As strict. They use the shares, or wait three days, and keep their assertions. |
+| `a_send_from_the_command_line_marks_only_what_its_home_has_printed` | It had counted a printed message as unread. It now also demands which message is unread. |
+| The tests of a setting that is given back, of a repeated removal's hours, and of a subscription of 0.4.0 | They moved with their code, and ask the same. |
+| The tests of versions, sends, watches, the gateway, proxies and the page | As strict. Only numbers of versions, calls, wording or a confirming click changed. |
+| `a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_of_its_own` | It had depended on which member won a race to replace a key, so it was wrong. The other two are now away, and the assertion is the same. Which change turned that race was not traced. |
+| The replica's four tests of slow disks and of taking shards back | They use versions 5 and 6 for 4 and 5, since the oldest version moved. No seed or limit changed. The two known issues must still fail, and it is they that run at today's version. |
+| `a_device_that_is_linked_after_restoring_an_old_backup_votes_beside_its_approver` | It was a limit, and must now pass. What is left of that limit has no test. |
+| `scenario race` | Stricter. Every device must catch up within 30 s. |
+
+The stories of `disasters` and `outages` are new, but their judges were eased after seeds had failed. `disasters` excuses a group that an unconfirmed removal stops, which is a known issue. `outages` excuses what a departing member misses from the moment that its departure is offered, and a gap in a log once all its members have been offered one. It does not ask whether a bar had begun. The other modes have neither excuse.
