@@ -39,7 +39,7 @@ async function converse(ada, bob) {
   await tick(ada, "Bring bread", "Delivered").waitFor();
   await shot(ada, "receipts");
 
-  await bob.getByLabel("delivery and read receipts").uncheck();
+  await switchOff(bob.getByLabel("delivery and read receipts"));
   await bob.locator("[aria-busy]").waitFor({ state: "detached" });
   await entry(bob, "@ada").click();
   await message(bob, "Bring bread").waitFor();
@@ -48,6 +48,12 @@ async function converse(ada, bob) {
   await typing.waitFor();
   assert(await tick(ada, "Bring bread", "Delivered").isVisible());
   assert(await tick(bob, "Yes", "Read").isHidden());
+}
+
+/** A switch is disabled and blank until its state has come, and `uncheck` would then do nothing. */
+async function switchOff(box) {
+  await box.and(box.page().locator(":enabled:checked")).waitFor();
+  await box.uncheck();
 }
 
 test("two native devices' pages show receipts and typing, until they are turned off", async () => {
@@ -74,7 +80,7 @@ test("a sender who was away sees who in a group has read, and who has only recei
   await page.getByRole("dialog").getByText("Delivered to @eli.").waitFor();
   await shot(page, "group-receipts");
   await page.evaluate('location.hash = "#/people"');
-  await page.getByLabel("who is typing").uncheck();
+  await switchOff(page.getByLabel("who is typing"));
   await page.locator("[aria-busy]").waitFor({ state: "detached" });
   await shot(page, "privacy");
   assert.deepEqual(JSON.parse(stage.run("cy", ["privacy"])), { receipts: "on", typing: "off" });
