@@ -50,7 +50,10 @@ async function converse(ada, bob) {
   assert(await tick(bob, "Yes", "Read").isHidden());
 }
 
-/** A switch is disabled and blank until its state has come, and `uncheck` would then do nothing. */
+/**
+ * A switch is disabled and blank until its state has come, and `uncheck` would then do nothing.
+ * @param {import("playwright-core").Locator} box
+ */
 async function switchOff(box) {
   await box.and(box.page().locator(":enabled:checked")).waitFor();
   await box.uncheck();
