@@ -48,6 +48,15 @@ class Operator:
         began, whole = now(), self.operate("wait", "--within", str(WHOLE_S)).returncode == 0
         self.record.add(Task(now(), began, "cluster wait", whole))
 
+    def await_backup(self) -> None:
+        """Returns once a restore would lose nothing that was saved before the call."""
+        began, caught_up = now(), False
+        while not caught_up and (asked := now()) < began + WHOLE_S:
+            backup = json.loads(self.operate("status").stdout or "{}").get("backup") or {}
+            age_ms = backup.get("age_ms")
+            caught_up = age_ms is not None and asked - age_ms / 1000 > began
+        self.record.add(Task(now(), began, "wait for the backup", caught_up))
+
     def await_fork(self) -> tuple[int, str | None]:
         """The exit code of `status` and the backup's state, once that is `forked` or time is up."""
         until = now() + WHOLE_S

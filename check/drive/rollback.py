@@ -49,6 +49,8 @@ class Rollback:
         for node in nodes:
             node.copy_disk()
         kept = bob.say(ann.at)[0]
+        # The removals wait for the ledger alone, so they are no sign that the backup has this.
+        self._cluster.await_backup()
         answers = [ann.do("group", "remove", self._group, cat.at)]
         answers.append(ann.do("device", "remove", self._stolen.id))
         kill_together(nodes)
