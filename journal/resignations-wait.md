@@ -46,7 +46,8 @@ So a node has a switch that no real one can set, and the simulator holds resigna
 A thief with two old devices, or one who goes unnoticed for three days, can still give a group away. A stolen device can leave a group in which its owner is a plain member,
 or a junior admin who has changed nothing. The undoing lists that, and another admin can add her again.
 
-The rule judges facts. A group that has none yet, because no one has changed it since 0.3.0, still takes that release's leaving, which only an altered program would send. We found that by reading, and have not closed it.
+The rule judges facts, and a group has none if no one has changed it since 0.3.0. Nodes already refused that release's leaving from its author, but took one that another member *gave back*. So a thief could sign one, and have an accomplice hand it in.
+No device of this version gives such a leaving back, and nodes now refuse it too.
 
 We overlooked the lab, whose workloads had admins leave, and stalled. Its schedule now has the next member go in an admin's place, so it makes as many changes as before, but no successions.
 Letting the shares vouch for one of several devices, by a rotation that both sign, failed: the journal refuses any fact that the recovery key signs with another.

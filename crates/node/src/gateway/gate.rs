@@ -257,11 +257,6 @@ impl Parsed {
         {
             self.call.request = Err(denial);
         }
-        if let Some(entry) = self.append().map(|append| &append.entry)
-            && matches!(&entry.body, Body::GivenBack { leaving, .. } if !leaving.is_signed(entry.chat))
-        {
-            self.call.request = Err(Denial::BadSignature);
-        }
         if let Ok(Request::ReturnFacts { cuts, .. }) = &self.call.request
             && !cuts.iter().all(is_signed_chain_end)
         {
@@ -317,8 +312,6 @@ fn predates_facts(body: &Body) -> bool {
             record.origin != Origin::Direct && record.heads.is_empty()
                 || !record.restated.is_empty()
         }
-        // Until a group has facts, nothing else brings back the leaving of an admin who stays away.
-        Body::GivenBack { .. } => false,
         _ => body.leaves_by().is_some(),
     }
 }

@@ -105,6 +105,19 @@ fn a_made_up_leaving_tells_a_stranger_nothing_of_who_talks_to_whom() {
 }
 
 #[test]
+fn an_accomplice_cannot_hand_in_a_leaving_that_a_thief_has_signed() {
+    let (mut world, [ada, bob], OldGroup(chat)) = OldGroup::club(12);
+    let body = Body::LeaveAt { generation: 1, record_seq: 1 };
+    let signed = Pen::of(&mut world, ada).entry(chat, Default::default(), body);
+    let leaving = lanternpost_wire::SignedLeaving::of(&signed).expect("a leaving").into();
+    let (pen, (account, keys)) = (Pen::of(&mut world, bob), world.keys(bob));
+    let append = pen.append(&mut world, chat, Body::GivenBack { generation: 1, leaving });
+    let answer = world.ask(1, account, &keys, Request::Append(append));
+    assert!(answer.is_err(), "{answer:?}");
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}
+
+#[test]
 fn a_device_that_knows_less_of_an_old_group_than_the_backup_makes_nothing_again() {
     let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(8);
     let laptop = world.link(&[ada]);

@@ -257,10 +257,6 @@ impl Gateway {
                         let adder = Adder { account, chat: entry.chat, at_ms };
                         return Ok(Start::Plan(adder.add(&record.added, step)));
                     }
-                    Body::GivenBack { leaving, .. } => {
-                        let (shard, leaver) = (entry.chat.shard(shards), leaving.account);
-                        return Ok(Start::Plan(plan::give_back_leaving(shard, leaver, step)));
-                    }
                     _ => step,
                 }
             }

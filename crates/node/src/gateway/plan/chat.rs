@@ -20,18 +20,6 @@ pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -
     })
 }
 
-/// Takes `append`, which gives back a leaving of `account`. The shard must know its author's device,
-/// and is told of no link by itself.
-pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step) -> Planned {
-    Step::current(Query::Published { shard, accounts: vec![account] }).then(move |outcome| {
-        match outcome {
-            // The shard refuses it. Any other answer would tell a stranger where the account has conversations.
-            Outcome::Unregistered(_) => append.last(),
-            _ => fetch_device_sets(shard, vec![account], append),
-        }
-    })
-}
-
 /// Gives `shard` the present device sets of `accounts`, and then takes the `last` step.
 pub(super) fn fetch_device_sets(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
     let registrations =

@@ -17,8 +17,7 @@ pub(crate) use account::{
 };
 pub(crate) use ballots::{cast, return_ballots};
 pub(crate) use chat::{
-    backed_up, cancel_if_joined, check_in, end_sender_sessions, give_back_leaving, last_entries,
-    register,
+    backed_up, cancel_if_joined, check_in, end_sender_sessions, last_entries, register,
 };
 pub(crate) use errands::errand;
 

@@ -1,5 +1,5 @@
-//! The rules by which versions 0.2.0 and 0.3.0 admitted a leaving. Nodes now take only one that is
-//! given back, but their logs and backups hold commands that must give the same state when they are replayed.
+//! The rules by which earlier versions admitted a leaving that is no fact. Nodes now take none, but their
+//! logs and backups hold commands that must give the same state when they are replayed.
 
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Body, Denial, ERA_SHIFT, Entry, Members, StaleReason};
