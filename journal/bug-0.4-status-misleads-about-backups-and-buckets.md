@@ -12,10 +12,13 @@
 
 **Cost.** None.
 
-## What is left
+## Three more, fixed later
 
-We have tried no fix for these.
+**The status said `stopped` rather than `forked`, and advised only `trust-disk`.** A replica compared itself with the follower only on its way to voting. One that knew its disk to be old never got that far.
+It now compares too, once every voter has answered, which changes only what it says (`disks_that_are_known_to_be_old_say_that_the_backup_has_more`).
 
-- In that story the status still says `stopped` rather than `forked`, and advises only `trust-disk`. We have not traced that.
-- An interrupted `cluster init` or `copy-backup` can't be repeated until its folder is deleted: `known_issue_a_copy_that_was_interrupted_can_be_repeated`. Both refuse a used folder, so that they overwrite no keys and no backup.
-- After pieces are put back into a bucket, other nodes go on reporting them lost. By reading, that lasts up to a minute.
+**Pieces that were put back counted as lost for up to a minute,** since nothing tells a node of that, and it looked once a minute. Looking more often would cost a bucket a request for each lost piece each time.
+So a status first has the node look, and the look ends after eight misses. It finds all pieces if all are back, and takes turns through them otherwise
+(`the_first_status_after_pieces_are_put_back_calls_none_of_them_lost`).
+
+**An interrupted `cluster init` or `copy-backup` could not be repeated.** Each now writes its last name last.

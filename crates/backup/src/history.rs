@@ -31,15 +31,20 @@ pub struct Place {
 }
 
 impl Place {
+    /// The record's name.
+    pub fn name(self, chain: Chain) -> String {
+        chain.record(self.claim, self.number)
+    }
+
     /// Asks for the record.
     pub fn get(self, chain: Chain) -> Op {
-        Op::Get { name: chain.record(self.claim, self.number) }
+        Op::Get { name: self.name(chain) }
     }
 
     /// The record's content, from the answer to [`Place::get`].
     pub fn content(self, chain: Chain, reply: Reply) -> Result<Bytes, Halt> {
         let Reply::Object(object) = reply else { return Err(Halt::Damaged) };
-        names::check(&chain.record(self.claim, self.number), object)
+        names::check(&self.name(chain), object)
     }
 }
 

@@ -26,8 +26,13 @@ pub struct Chain {
 }
 
 impl Chain {
+    /// The folder of the whole ledger.
+    pub fn top(self) -> String {
+        format!("{:016x}", self.ledger)
+    }
+
     fn folder(self, kind: &str) -> String {
-        format!("{:016x}/{:05}/{kind}/", self.ledger, self.shard)
+        format!("{}/{:05}/{kind}/", self.top(), self.shard)
     }
 
     pub(crate) fn put_claim(self, claim: Claim) -> Op {

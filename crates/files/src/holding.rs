@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,9 @@ use crate::{Call, FileService, LogEnds, PieceDisk, Reply};
 const SETTLE_MS: u64 = 200;
 /// How long the disk may take to show its marks.
 const MARKS_MS: u64 = 1_000;
-/// How long a peer may take over both.
+/// How long a status waits for a glance at the lost pieces.
+const GLANCE_MS: u64 = 1_000;
+/// How long a peer may take over the files and the marks.
 const PEER_MS: u64 = 2_000;
 
 /// How a node's pieces stand.
@@ -78,9 +80,21 @@ impl FileService {
 
     /// How they stand now, if the logs of the shards that it is a home of end here.
     pub async fn checked_status(&self, ends: LogEnds) -> FileStatus {
-        let short = self.lacks(&ends, SETTLE_MS).await;
+        let (short, ()) = join(self.lacks(&ends, SETTLE_MS), self.recheck_losses()).await;
         let status = self.status_with(short, &ends, &self.state());
         FileStatus { log_ends: Some(ends), ..status }
+    }
+
+    /// Someone may have put lost pieces back, which tells no node.
+    async fn recheck_losses(&self) {
+        if self.state().homes.values().all(|home| home.lost.is_empty()) {
+            return;
+        }
+        let asked = self.change(|state| {
+            state.glances.0 += 1;
+            state.glances.0
+        });
+        self.within(GLANCE_MS, self.until(|state| (state.glances.1 >= asked).then_some(()))).await;
     }
 
     fn status_with(&self, short: Vec<ShardId>, ends: &LogEnds, state: &State) -> FileStatus {

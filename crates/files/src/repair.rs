@@ -18,8 +18,12 @@ const TURN_PIECES: usize = 64;
 const SCRUB_BYTES_PER_MS: usize = 10_000;
 /// How long a scrub rests after each of a bucket's objects.
 const SCRUB_OBJECT_MS: u64 = 100;
-/// How often lost pieces are looked for again, since a disk may have come back.
+/// How often all lost pieces are looked for again, since a disk may have come back.
 const SEARCH_EVERY_MS: u64 = 60_000;
+/// In between, a glance ends once it has failed to find so many. Pieces mostly come back together.
+const GLANCE_MISSES: usize = 8;
+/// The least time between two glances.
+const GLANCE_REST_MS: u64 = 100;
 const SCRUB_EVERY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// Progress is saved each time that it passes a multiple of so many of its shard's commands.
 const SAVE_EVERY: u64 = 1 << 12;
@@ -204,6 +208,33 @@ impl FileService {
         let reply = self.answer(Call::Put(name, bytes)).await;
         self.pace_copy(size).await;
         (reply == Reply::Done).then_some(()).ok_or(None)
+    }
+
+    /// Looks for lost pieces whenever a status is about to count them, each time from where the last
+    /// glance ended.
+    pub(crate) async fn glance_at_losses(self: Arc<Self>) {
+        let mut last = None;
+        loop {
+            let is_due = |it: &mut State| (it.glances.1 < it.glances.0).then_some(it.glances.0);
+            let asked = self.until(is_due).await;
+            let mut lost = Vec::from_iter(self.state().homes.iter().flat_map(|(&shard, home)| {
+                home.lost.keys().map(move |name| (*name, Stay { shard, since: home.since }))
+            }));
+            let looked_at = lost.partition_point(|(name, _)| Some(*name) <= last);
+            lost.rotate_left(looked_at);
+            let mut misses = 0;
+            for (name, stay) in lost {
+                self.fetch(stay, name).await;
+                last = Some(name);
+                let is_lost = self.edit(stay, |home| home.lost.contains_key(&name));
+                misses += usize::from(is_lost == Some(true));
+                if misses == GLANCE_MISSES {
+                    break;
+                }
+            }
+            self.change(|state| state.glances.1 = asked);
+            self.runtime.sleep(GLANCE_REST_MS).await;
+        }
     }
 
     /// A pass begins at each start, from where the last one was interrupted.

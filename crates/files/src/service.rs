@@ -87,6 +87,8 @@ pub(crate) struct State {
     pub bucket_health: BucketHealth,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
+    /// How many glances at the lost pieces have been asked for, and how many of those have been had.
+    pub glances: (u64, u64),
 }
 
 #[derive(Default)]
@@ -157,6 +159,7 @@ impl FileService {
         });
         service.runtime.spawn(Box::pin(service.clone().follow_logs()));
         service.runtime.spawn(Box::pin(service.clone().fetch_wanted()));
+        service.runtime.spawn(Box::pin(service.clone().glance_at_losses()));
         service.runtime.spawn(Box::pin(service.clone().scrub()));
         service.runtime.spawn(Box::pin(service.clone().renew_upkeep()));
         service.runtime.spawn(Box::pin(service.clone().hand_over()));

@@ -7,6 +7,7 @@ mod groups;
 mod opening;
 mod preparing;
 mod queue;
+mod recorded;
 mod replaying;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use lanternpost_identity::{AccountId, DeviceId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
 
+pub use self::recorded::Recorded;
 use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed, Stage};
 use crate::files::{File, Files};

@@ -8,10 +8,13 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_backup::{is_sound, record_before};
-use lanternpost_replica::sync_path;
+use lanternpost_backup::{Chain, LEDGER_VERSION, Place, is_sound, record_before};
+use lanternpost_replica::{sync_path, visit_rows};
 use lanternpost_server::files;
+use lanternpost_store::Recorded;
 use walkdir::WalkDir;
+
+use super::Backup;
 
 const PREFIX: &str = "ledger-";
 const UNNAMED: &str = ".ledger";
@@ -87,6 +90,15 @@ impl LedgerFolder {
         Ok(())
     }
 
+    /// Fails if it has a ledger of these, and not the record that is named with it.
+    pub(super) fn check_has(&self, records: &[(Chain, Place)]) -> Result<()> {
+        let begun = records.iter().filter(|(chain, _)| self.path.join(chain.top()).exists());
+        begun.map(|(chain, place)| self.path.join(place.name(*chain))).try_for_each(|path| {
+            ensure!(path.exists(), "{} is missing", path.display());
+            Ok(())
+        })
+    }
+
     pub(super) fn copy_into(&self, backup: &Path) -> Result<()> {
         let copy = Self::of(backup, self.identity).path;
         fs::create_dir(&copy)?;
@@ -101,6 +113,28 @@ impl LedgerFolder {
         }
         // One sync for each of so many small files would take hours.
         Ok(rustix::fs::syncfs(File::open(copy)?)?)
+    }
+}
+
+impl Backup {
+    /// The last record that each shard has applied. Nothing in a ledger shows that its last one is gone.
+    pub fn last_records(&self) -> Result<Vec<(Chain, Place)>> {
+        if self.active_version() < Some(LEDGER_VERSION) {
+            return Ok(Vec::new());
+        }
+        let mut shards = Vec::from_iter(self.cut.points.iter().map(|_| Recorded::default()));
+        for (shard, recorded) in (0..).zip(&mut shards) {
+            visit_rows(self.chunks(shard), |key, value| recorded.see_row(key, value))?;
+        }
+        self.cut.walk(self.log(), |stretch, _| {
+            let recorded = &mut shards[usize::from(stretch.shard)];
+            stretch.entries.commands.iter().for_each(|command| recorded.see_command(command));
+            Ok(())
+        })?;
+        let last = |(shard, recorded): (_, Recorded)| {
+            recorded.last().map(|(ledger, place)| (Chain { ledger, shard }, place))
+        };
+        Ok((0..).zip(shards).filter_map(last).collect())
     }
 }
 

@@ -180,7 +180,11 @@ pub struct BackupSummary {
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
-    LedgerFolder::all(dir)?.iter().try_for_each(LedgerFolder::verify)?;
+    let ledgers = LedgerFolder::all(dir)?;
+    if !ledgers.is_empty() {
+        let records = read_latest(dir, Backup::last_records)?;
+        ledgers.iter().try_for_each(|it| it.verify().and_then(|()| it.check_has(&records)))?;
+    }
     Backup::open(dir)?.verify_pieces(summary)
 }
 
@@ -197,12 +201,20 @@ fn verify_with(
         }
         Ok(())
     };
+    read_latest(dir, |backup| {
+        backup.verify_by(&mut verify)?;
+        backup.verify_inventories(&mut verify).map(|()| backup.summary())
+    })
+}
+
+/// Reads the latest cut. A follower deletes the files of a shard that it has copied again, and the
+/// reading then begins anew.
+fn read_latest<T>(dir: &Path, mut read: impl FnMut(&Backup) -> Result<T>) -> Result<T> {
     loop {
         let backup = Backup::open(dir)?;
-        match backup.verify_by(&mut verify).and_then(|()| backup.verify_inventories(&mut verify)) {
-            // The files of a shard that has been copied again are deleted.
+        match read(&backup) {
             Err(_) if Backup::open(dir)?.copies().ne(backup.copies()) => {}
-            verdict => return verdict.map(|()| backup.summary()),
+            outcome => return outcome,
         }
     }
 }
@@ -295,17 +307,8 @@ impl Backup {
     pub fn verify_pieces(&self, summary: BackupSummary) -> Result<BackupSummary> {
         let summary =
             self.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))?;
-        loop {
-            let now = Self::open(&self.dir)?;
-            match now.check_sent_files() {
-                // The files of a shard that has been copied again are deleted.
-                Err(_) if Self::open(&self.dir)?.copies().ne(now.copies()) => {}
-                verdict => {
-                    return verdict
-                        .map(|pieces_left_out| BackupSummary { pieces_left_out, ..summary });
-                }
-            }
-        }
+        let pieces_left_out = read_latest(&self.dir, Self::check_sent_files)?;
+        Ok(BackupSummary { pieces_left_out, ..summary })
     }
 
     /// Fails if a restore would lack pieces that the backup should have, and the cluster had not lost.

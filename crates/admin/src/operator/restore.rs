@@ -84,6 +84,7 @@ impl Operator {
              two messages one `seq`"
         );
         backup.verify()?;
+        ledger.iter().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
         if !give_up_files && let Err(error) = backup.check_pieces_for_restore() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }

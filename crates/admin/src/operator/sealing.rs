@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use lanternpost_backup::{
-    Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Op, Recovery, Sealed, Survey,
+    Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Op, Recovery, Survey,
 };
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_server::token::TokenLedger;
@@ -94,12 +94,21 @@ impl LiveLedger {
         }
     }
 
+    /// Fails if it lacks a record that `backup` has applied, on which `node join` would fail.
+    pub fn check_against(&self, backup: &Backup) -> Result<()> {
+        let mut records = backup.last_records()?;
+        records.retain(|(chain, _)| chain.ledger == self.id);
+        self.check_records(records.into_iter())
+    }
+
     /// Stops the old cluster's changes for good, and fixes which records the new nodes replay.
     pub fn seal(self, era: u64, unfounded: &[u64]) -> Result<TokenLedger> {
         let mut recovery = self.recovery(era, unfounded)?;
         self.drive(&mut recovery, |_| true)?;
         let sealed = recovery.outcome().context("the recovery has not ended")??;
-        self.check_records(&sealed)?;
+        self.check_records((0..).zip(&sealed.histories).flat_map(|(shard, history)| {
+            history.places(None).map(move |place| (Chain { ledger: sealed.ledger, shard }, place))
+        }))?;
         if self.access.is_none() {
             self.store.run(Mark::Ended(era).put(self.id))?;
         }
@@ -133,10 +142,10 @@ impl LiveLedger {
     }
 
     /// So that no node finds damage hours into its loading.
-    fn check_records(&self, sealed: &Sealed) -> Result<()> {
-        let mut records = (0..).zip(&sealed.histories).flat_map(|(shard, history)| {
-            history.places(None).map(move |place| (Chain { ledger: sealed.ledger, shard }, place))
-        });
+    fn check_records(
+        &self,
+        mut records: impl Iterator<Item = (Chain, lanternpost_backup::Place)>,
+    ) -> Result<()> {
         while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
             let replies =
                 self.store.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;

@@ -124,6 +124,8 @@ impl<M: Machine> Group<M> {
             if !self.recovery.lower_floor(floor) {
                 self.start_catching_up(cx, floor);
             }
+        } else if cx.control.trust.is_none() {
+            self.explain_wait(cx, best.max(self.replica.last()));
         }
         let log = &self.replica.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };

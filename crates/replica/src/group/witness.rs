@@ -18,13 +18,31 @@ impl<M: Machine> Group<M> {
         let since_ms = *witness.needed_since_ms.get_or_insert(cx.now_ms);
         let has_heard_all =
             cx.now_ms >= since_ms + witness.patience_ms && witness.awaited().next().is_none();
-        let saved = witness.saved.get(&self.replica.shard()).copied().unwrap_or_default();
+        self.compare_with_witness(cx, best) && has_heard_all
+    }
+
+    /// A replica that is known to be old waits in any case. If no voter has what the witness has,
+    /// it says so, since a restore then loses less than `trust-disk`.
+    pub(super) fn explain_wait(&mut self, cx: &mut Context<M>, best: Position) {
+        let recovery = &self.recovery;
+        if recovery.is_waiting()
+            && recovery.is_old(cx.control)
+            && !recovery.is_forked
+            && recovery.unanswered(&self.replica).is_empty()
+        {
+            self.compare_with_witness(cx, best);
+        }
+    }
+
+    /// Stops the replica unless `best` has all that the witness has, and says whether it has.
+    fn compare_with_witness(&mut self, cx: &mut Context<M>, best: Position) -> bool {
+        let saved = cx.shared.witness.saved.get(&self.replica.shard()).copied().unwrap_or_default();
         let is_whole = best.term >= saved.term && best.index >= saved.index
             || saved.may_be_given_up_by(self.recovery.latest_term(&self.replica));
         if !is_whole {
             self.stop_as_forked(cx);
         }
-        is_whole && has_heard_all
+        is_whole
     }
 
     /// Takes a backup's word that `leader` lacks saved entries in `term`.

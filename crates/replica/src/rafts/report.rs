@@ -175,7 +175,7 @@ impl<M: Machine> RaftHost<M> {
                     "the followers of {awaited:?} answer, or `cluster retire-backup` gives them up"
                 )
             } else if silent.is_empty() && is_waiting {
-                "enough fellows prove whole, or `cluster trust-disk` accepts the risk".into()
+                "enough fellows prove whole. If none will, restore a backup that is newer than these disks, or go on from them with `cluster trust-disk`".into()
             } else if silent.is_empty() {
                 "they have caught up from whole fellows".into()
             } else {

@@ -118,6 +118,17 @@ impl World {
         Some(self.process(id)?.files.service.status())
     }
 
+    /// The same, as an operator is told it.
+    pub fn checked_file_status(&mut self, id: NodeId) -> Option<FileStatus> {
+        let service = self.process(id)?.files.service.clone();
+        let (done, mut result) = oneshot::channel();
+        let ask = async move { drop(done.send(service.checked_status(Default::default()).await)) };
+        self.spawn_file_task(id, ask.boxed());
+        self.poll_files(id);
+        self.run_until(10_000, |_| !result.is_empty());
+        result.try_recv().ok()
+    }
+
     /// The homes that don't vouch for the files of a running node's shards, when it asks them.
     pub fn homes_in_doubt(&mut self, id: NodeId) -> Option<Vec<NodeId>> {
         let process = self.slot(id).process.as_mut()?;

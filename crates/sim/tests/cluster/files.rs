@@ -556,6 +556,21 @@ fn a_damaged_object_is_counted_before_anyone_reads_it() {
 }
 
 #[test]
+fn the_first_status_after_pieces_are_put_back_calls_none_of_them_lost() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    let upload = world.another_upload(&upload, 20);
+    save(&mut world, &upload);
+    world.run_for(3_000);
+    let objects = std::mem::take(&mut bucket.state().objects);
+    restart_all(&mut world);
+    let lost = |world: &mut World| [1, 2, 3].map(|id| world.checked_file_status(id).unwrap().lost);
+    world.run_for(20_000);
+    assert_eq!(lost(&mut world), [20; 3]);
+    bucket.state().objects = objects;
+    assert_eq!(lost(&mut world), [0; 3]);
+}
+
+#[test]
 fn a_bucket_that_fails_every_read_has_lost_nothing() {
     let (mut world, upload, bucket) = scene_with_a_bucket();
     save(&mut world, &upload);

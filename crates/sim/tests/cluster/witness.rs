@@ -73,6 +73,16 @@ fn disks_that_lack_what_the_backup_has_never_serve_and_a_restore_loses_no_change
 }
 
 #[test]
+fn disks_that_are_known_to_be_old_say_that_the_backup_has_more() {
+    let Story { mut world, phone, disks, .. } = story(1, Setup::default(), true);
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    (1..).zip(disks).for_each(|(node, disk)| *world.disk(node) = disk);
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    assert_stays_stopped(&mut world);
+    assert_a_restore_keeps_the_removal(&mut world, phone);
+}
+
+#[test]
 fn a_fork_outlasts_its_follower_and_a_power_cut_until_the_disks_are_trusted() {
     let Story { mut world, ada, disks, .. } = story(1, Setup::default(), true);
     world.roll_back(disks);

@@ -286,6 +286,31 @@ fn a_damaged_record_is_found_by_verify_and_is_restored_without_only_on_the_opera
 }
 
 #[test]
+fn the_loss_of_a_last_record_is_found_by_verify_and_before_a_restore_claims() {
+    let ((mut cluster, ada), shell) = (followed(1), Shell::new());
+    ada.remove_stolen();
+    cluster.kill_follower().unwrap();
+    let dir = cluster.backup_dir();
+    // So the backup has applied every record.
+    cluster.operator().back_up(&dir, &mut |_| Ok(())).unwrap();
+    cluster.kill(0).unwrap();
+    let verify = format!("cluster verify {}", dir.display());
+    assert!(shell.output(&verify).status.success());
+    let paths = || {
+        let files = walkdir::WalkDir::new(&dir).sort_by_file_name().into_iter().flatten();
+        Vec::from_iter(files.filter(|it| it.file_type().is_file()).map(|it| it.into_path()))
+    };
+    let records = paths().into_iter().filter(|it| it.iter().any(|part| part == "records"));
+    let last = records.max_by_key(|it| it.file_name().map(std::ffi::OsStr::to_owned)).unwrap();
+    std::fs::remove_file(last).unwrap();
+    shell.fails(&verify, "is missing");
+    let (restore, before) =
+        (format!("restore {} new={}", dir.display(), cluster.nodes()[0].addr), paths());
+    shell.fails(&command(&cluster, &restore), "--without-ledger");
+    assert_eq!(paths(), before, "the ledger was claimed");
+}
+
+#[test]
 fn a_local_cluster_notices_that_every_disk_was_put_back() {
     let mut cluster = Cluster::with(1, |it| (it.replicas, it.has_ledger) = (1, true));
     assert_eq!(cluster.status().unwrap().ledger.state, LedgerState::Whole);
