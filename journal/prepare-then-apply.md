@@ -61,8 +61,24 @@ The price is that a lying store can hide, unnoticed, a sender's last messages be
 
 A tester on real processes found two more. A recovery lifted a member's bar before it replayed the expulsion, which then let that member read what was sent in between. Those bars now end only with the replay.
 
-The other is left. If an account's policy asks for two signatures to remove, the first is a proposal that bars no one, so it is refused while the ledger is down. We tried letting new votes pass like bars, but these are not votes.
-The store would have to take such signatures, and bar once a prepared proposal has enough, although no device can see it or make its fact.
+The other was that a policy of two signatures could bar no one. The first signature is a proposal, not a bar, so it was refused. Letting new votes pass like bars did not help, since these are not votes.
+
+## Signatures that no one can see
+
+Taking the signatures is not enough, because the second device can't see the first one's, and so can't make the fact. We weighed three ways.
+
+| Option | Why not |
+|---|---|
+| Show prepared proposals to the account's devices. | A read would use what a recovery can drop, which is the one thing that preparing forbids. |
+| Keep wishes in a row outside the ledger, and count them there. | A wish would be invisible once the ledger was back, so no one could decline it. Signatures from the two seconds before the ledger counts as down would still need the third way. |
+| **Prepare the signature, and let the one that completes the count be a vote.** | Chosen. A device could always sign and then vote, so it gives no new power. |
+
+We first meant to count signatures for each target, whatever else a proposal names. A thief could then have used the owner's signature on "remove the tablet and the thief" to remove the tablet alone. So they must name the same devices.
+
+Looking for the whole kind showed three more ways in which a bar waited. A ballot names the one that it replaces, so a device with one prepared ballot could cast no second, and a second stolen device stayed in. A thief could fill the account's
+queue, so each device has its own allowance for signatures. And under any policy, a device that had once taken its vote back first cast a ballot that only lifted that, which barred no one and was refused. That ballot is now a vote.
+
+A removal that gets no answer is signed again, and each copy can be admitted, since a fact that removes a device which is out already is valid. Refusing copies would leave a device with a fact that the store lacks, so devices announce only the first.
 
 ## Copying
 

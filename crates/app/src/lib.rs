@@ -319,7 +319,8 @@ impl From<&Error> for Outcome {
             | Error::NotCurrent
             | Error::Held
             | Error::Unconfirmed
-            | Error::Unwritten { .. } => Self::Unconfirmed,
+            | Error::Unwritten { .. }
+            | Error::UnwrittenSignature => Self::Unconfirmed,
             _ => Self::Failed,
         }
     }

@@ -132,6 +132,11 @@ pub enum Error {
         /// Whether it removes devices or members, and all of them are barred meanwhile.
         has_barred: bool,
     },
+    /// This device's signature for a removal waits for the cluster's ledger, where no other device sees it.
+    #[error(
+        "signed, but no one is barred yet: your policy asks for more signatures, and your other devices can't see this one while the cluster's ledger is down. Ask for the same removal on another device now"
+    )]
+    UnwrittenSignature,
     /// An admin's resignation has been noted, and has to be repeated. Nothing was changed.
     #[error("{}", Denial::ResignsLater { wait_ms: *wait_ms })]
     ResignsLater {
@@ -152,6 +157,7 @@ impl Error {
                 | NotCurrent
                 | Unconfirmed
                 | Unwritten { .. }
+                | UnwrittenSignature
                 | HomeInUse(_)
                 | Disk { .. }
         )
@@ -165,7 +171,7 @@ impl Error {
 
     /// Whether a change may have taken effect, or yet may.
     pub fn is_unconfirmed(&self) -> bool {
-        matches!(self, Self::Unconfirmed | Self::Unwritten { .. })
+        matches!(self, Self::Unconfirmed | Self::Unwritten { .. } | Self::UnwrittenSignature)
     }
 
     pub(crate) fn disk(path: impl Display, cause: impl Display) -> Self {

@@ -60,6 +60,11 @@ impl Rules {
         self >= Self::V6
     }
 
+    /// Whether a fact that removes a member whom its author spares writes nothing, and so needs no ledger.
+    pub fn ignores_spared_facts(self) -> bool {
+        self >= Self::V6
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

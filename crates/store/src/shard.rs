@@ -501,7 +501,8 @@ impl Shard {
             Command::Cast { cast, times } => {
                 let account = cast.signed.ballot.account;
                 closure::check_open(&account, &[account], kv)?;
-                let result = accounts.cast(*cast, (own(times), account_index), rules, kv)?;
+                let terms = (rules, self.queue.has_changes_of(account, kv));
+                let result = accounts.cast(*cast, (own(times), account_index), terms, kv)?;
                 self.watch_dispute(&account, times, rules, kv);
                 result
             }

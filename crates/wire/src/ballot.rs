@@ -140,6 +140,17 @@ pub enum Weight {
 #[cbor(transparent)]
 pub struct Ballots(#[n(0)] pub Vec<SignedBallot>);
 
+impl Act {
+    /// The devices whose removal it asks for or signs.
+    pub fn targets(&self) -> &[DeviceId] {
+        match self {
+            Self::Ask(devices) => devices,
+            Self::Sign(proposal) => proposal.change.removed(),
+            Self::Renew | Self::Spare | Self::Decline(_) => &[],
+        }
+    }
+}
+
 impl Ballot {
     /// Signs it with its device's key.
     pub fn sign(self, key: &SigningKey) -> SignedBallot {

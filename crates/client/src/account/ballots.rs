@@ -35,6 +35,20 @@ pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 's
     sleep(0, |env| after_returning(env, ask))
 }
 
+/// As [`fetch`], for a device that is about to cast a ballot. That is its word for its open votes, so it
+/// casts none beforehand, which the cluster would refuse while its ledger is down.
+pub(super) fn fetch_to_cast(
+    then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    let ask = |_: &mut Env<'_>| {
+        call(Request::Pending, |env, answer| match unanswered::lost(env.cx).is_empty() {
+            true => exchange(env, take(answer)?, then),
+            false => heed(env, take(answer)?, Box::new(then)),
+        })
+    };
+    sleep(0, |env| after_returning(env, ask))
+}
+
 /// The rest of [`fetch`], once the cluster has answered.
 pub(super) fn heed(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
     exchange(env, pending, |env, pending| renew(env, pending, then))

@@ -8,6 +8,8 @@ use super::code::Note;
 use crate::{ChangeInfo, Ctx, DeviceInfo, Error, Event, Notice, ProposalInfo, Signer, Warning};
 
 const MAX_NOTICES: usize = 200;
+/// How many facts may lie between two copies of a removal.
+const REPEAT_SPAN: usize = 32;
 
 pub(super) fn devices(cx: &Ctx, journal: &Journal) -> Vec<DeviceInfo> {
     let members = journal.devices().into_iter().filter(|device| journal.is_member(device.id));
@@ -45,9 +47,18 @@ pub(super) fn links(cx: &Ctx, journal: &Journal) -> Vec<Notice> {
     journal.ids().filter(|id| links.contains(id)).filter_map(|id| notice(cx, id)).collect()
 }
 
+/// Whether the same devices have lately made the same removal as `fact`. A removal that gets no answer is
+/// signed again, and the cluster may admit each copy.
+fn is_repeated_removal(cx: &Ctx, journal: &Journal, fact: &Fact) -> bool {
+    let says = |it: &Fact| (it.change().cloned(), BTreeSet::from_iter(it.signers()));
+    let earlier = journal.ids().rev().skip_while(|id| *id != fact.id()).skip(1).take(REPEAT_SPAN);
+    fact.change().is_some_and(|it| !it.removed().is_empty())
+        && earlier.filter_map(|id| journal.fact(&cx.db, id)).any(|it| says(&it) == says(fact))
+}
+
 pub(super) fn notice(cx: &Ctx, id: EpochId) -> Option<Notice> {
     let journal = cx.journal(&cx.member()?.account)?;
-    let fact = journal.fact(&cx.db, id)?;
+    let fact = journal.fact(&cx.db, id).filter(|it| !is_repeated_removal(cx, journal, it))?;
     let change = change(fact.change()?, || label(cx, id));
     let named = match &change {
         ChangeInfo::Created(device) | ChangeInfo::Add { device, .. } => vec![*device],

@@ -458,7 +458,9 @@ impl Call {
                 // The recovery key will not be there to ask again.
                 let me = env.cx.member().map(|me| me.device).filter(|_| env.own.recovery.is_none());
                 let told = &mut env.own.barred_early;
-                Some(unwritten::note(env.cx, (me, told), self.removes(), &barred.devices))
+                let signs =
+                    matches!(&*self.request, Request::Cast(it) if matches!(it.act, Act::Sign(_)));
+                Some(unwritten::note(env.cx, (me, told), (self.removes(), signs), &barred.devices))
             }
             Err(Lost::Failed(Failure::Unavailable { why: why @ Outage::LedgerDown, .. })) => {
                 Some(Error::Unavailable(why.to_string()))
@@ -474,10 +476,10 @@ impl Call {
         }
     }
 
-    /// The devices that it votes against.
+    /// The devices that it votes or signs against.
     fn removes(&self) -> Vec<DeviceId> {
         match &*self.request {
-            Request::Cast(cast) if let Act::Ask(devices) = &cast.act => devices.clone(),
+            Request::Cast(cast) => cast.act.targets().to_vec(),
             Request::Submit(facts) => {
                 let changes = facts.iter().filter_map(|(fact, _)| fact.change());
                 changes.flat_map(Change::removed).copied().collect()

@@ -13,13 +13,13 @@ pub(super) fn load(cx: &Ctx) -> BTreeSet<DeviceId> {
 }
 
 /// Takes the cluster's word that a call which removes `targets` waits, and that it has `barred` these
-/// devices. Returns what the caller is told if the wait outlasts it.
+/// devices. If it only `signs`, a bar may take further signatures. Returns what the caller is told if the wait outlasts it.
 ///
 /// `me` is the device that can ask again, and `told` the bars that its user has heard of.
 pub(super) fn note(
     cx: &mut Ctx,
     (me, told): (Option<DeviceId>, &mut BTreeSet<DeviceId>),
-    mut targets: Vec<DeviceId>,
+    (mut targets, signs): (Vec<DeviceId>, bool),
     barred: &[DeviceId],
 ) -> Error {
     // A device that is leaving will not be there to ask again.
@@ -28,6 +28,9 @@ pub(super) fn note(
     if me.is_some() && targets.iter().any(|it| !before.contains(it)) {
         let all = BTreeSet::from_iter(before.iter().chain(&targets));
         cx.db.put(Table::UnwrittenRemovals.key(), &all);
+    }
+    if signs && !has_barred {
+        return Error::UnwrittenSignature;
     }
     let error = Error::Unwritten { has_barred: has_barred && me.is_some() && !targets.is_empty() };
     if has_barred && me.is_some() && targets.iter().any(|it| !told.contains(it)) {

@@ -1,7 +1,8 @@
 //! What people see while the ledger is down, and after a recovery from it.
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatId, ChatRef, Command, Error, Event, Person, Reply, Warning,
+    ChangeInfo, ChangeStatus, ChatCommand, ChatId, ChatRef, Command, Error, Event, Notice, Person,
+    Reply, Warning,
 };
 use lanternpost_sim::{BUCKET, Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -142,19 +143,103 @@ fn a_sync_ends_at_its_deadline_while_a_removal_is_being_repeated() {
     assert!(world.now_ms() <= began_ms + 310);
 }
 
-#[test]
-fn limit_a_removal_that_needs_two_signatures_bars_no_one_without_the_ledger() {
-    let (mut world, [phone, laptop, stolen], [bob, _], _) = club(12);
-    let policy = Command::SetPolicy { grant: None, revoke: Some(2) };
-    assert_eq!(world.change(&[phone, laptop], policy), ChangeStatus::Done);
-    let remove = removal(&mut world, stolen);
-    cut_ledger(&mut world);
-    for who in [phone, laptop] {
-        let refusal = Error::Unavailable(Outage::LedgerDown.to_string());
-        assert_eq!(world.call(who, remove.clone()).err(), Some(refusal));
+/// Ada's last device is stolen, and it takes `revoke` of her devices to remove one.
+fn strict_club<const N: usize>(seed: u64, revoke: u8) -> (World, [Who; N], Who) {
+    let (mut world, devices, [bob, _], _) = club(seed);
+    let policy = Command::SetPolicy { grant: Some(revoke), revoke: Some(revoke) };
+    assert_eq!(world.change(&devices[..2], policy), ChangeStatus::Done);
+    (world, devices, bob)
+}
+
+/// `signers` ask in turn, and only the last one bars.
+fn bar_together(world: &mut World, signers: &[Who], stolen: Who, bob: Who) {
+    let (remove, (last, others)) = (removal(world, stolen), signers.split_last().unwrap());
+    for who in others {
+        assert_eq!(world.call(*who, remove.clone()).err(), Some(Error::UnwrittenSignature));
     }
-    world.say(bob, "club", "secret");
-    assert!(has_read(&mut world, stolen, "secret"));
+    let (early, late) = (format!("early for {stolen:?}"), format!("late for {stolen:?}"));
+    world.say(bob, "club", &early);
+    assert!(has_read(world, stolen, &early), "too few devices have barred another");
+    assert_eq!(world.call(*last, remove).err(), Some(BARRED));
+    world.say(bob, "club", &late);
+    assert!(has_read(world, *last, &late) && !has_read(world, stolen, &late));
+}
+
+fn assert_removed(world: &mut World, owners: &[Who], stolen: Who) {
+    world.run_for(20_000);
+    owners.iter().for_each(|who| world.sync(*who));
+    assert!(matches!(world.call(stolen, Command::Sync), Err(Error::Removed { .. })));
+    assert!(!world.shown(stolen).contains(&format!("late for {stolen:?}")));
+    assert_agree(world, owners);
+}
+
+#[test]
+fn a_removal_that_needs_several_signatures_bars_without_the_ledger() {
+    for (revoke, has_noticed, is_dropped) in
+        [(2, true, false), (2, false, false), (2, true, true), (3, true, false)]
+    {
+        let (mut world, [phone, laptop, desktop, stolen], bob) = strict_club(12, revoke);
+        world.set_ledger_up(BUCKET, false);
+        world.run_for(if has_noticed { 8_000 } else { 0 });
+        let owners = [phone, laptop, desktop];
+        bar_together(&mut world, &owners[..revoke.into()], stolen, bob);
+        world.crash(stolen);
+        match is_dropped {
+            true => drop_prepared(&mut world),
+            false => world.set_ledger_up(BUCKET, true),
+        }
+        world.run_for(20_000);
+        world.restart(stolen);
+        assert_removed(&mut world, &owners, stolen);
+    }
+}
+
+#[test]
+fn signatures_bar_behind_a_ballot_that_no_one_has_seen_and_a_queue_that_the_thief_has_filled() {
+    let (mut world, [phone, laptop, first, second], bob) = strict_club(13, 2);
+    world.set_ledger_up(BUCKET, false);
+    world.timeout_ms = 100;
+    for _ in 0..12 {
+        world.call(first, Command::Rotate).expect_err("the ledger is down");
+    }
+    world.timeout_ms = 10_000;
+    for stolen in [first, second] {
+        bar_together(&mut world, &[phone, laptop], stolen, bob);
+    }
+    world.set_ledger_up(BUCKET, true);
+    for stolen in [first, second] {
+        assert_removed(&mut world, &[phone, laptop], stolen);
+    }
+}
+
+#[test]
+fn a_device_that_has_taken_its_vote_back_can_bar_again_without_the_ledger() {
+    let (mut world, [ada, tablet, stolen], [bob, _], _) = club(14);
+    let both = Command::Remove([tablet, stolen].map(|it| crate::id(&mut world, it)).into());
+    let Ok(ChangeStatus::Pending(vote)) = change_status(world.call(ada, both)) else { panic!() };
+    world.call(ada, Command::Decline(vote)).unwrap();
+    cut_ledger(&mut world);
+    bar_together(&mut world, &[ada], stolen, bob);
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(20_000);
+    assert!(!has_read(&mut world, stolen, &format!("late for {stolen:?}")));
+}
+
+#[test]
+fn a_removal_that_is_signed_several_times_is_announced_once() {
+    let (mut world, [ada, laptop, stolen], ..) = club(15);
+    let remove = removal(&mut world, stolen);
+    world.set_ledger_up(BUCKET, false);
+    let tickets = [(); 3].map(|()| world.start(ada, remove.clone()));
+    world.run_for(4_000);
+    world.set_ledger_up(BUCKET, true);
+    tickets.into_iter().for_each(|it| _ = world.finish(it));
+    assert_removed(&mut world, &[ada, laptop], stolen);
+    for who in [ada, laptop] {
+        let is_removal =
+            |it: &Event| matches!(it, Event::Notice(Notice { change: ChangeInfo::Remove(_), .. }));
+        assert_eq!(crate::count_events(&world, who, is_removal), 1);
+    }
 }
 
 #[test]

@@ -20,24 +20,39 @@ struct Poll {
     ballots: Ballots,
     dispute: Dispute,
     proposals: Proposals,
+    /// Whether `proposals` has gained a signature that is on no ballot yet.
+    has_unlisted_signature: bool,
 }
 
 impl Accounts {
     /// Takes a device's next ballot, unless that follows another than its latest.
+    ///
+    /// While the account `has_unseen_changes`, a device can see neither its own latest ballot nor
+    /// others' signatures. What it asks about a removal then counts without either.
     pub(crate) fn cast(
         &mut self,
         Cast { signed, after, act }: Cast,
         (times, index): (Times, u64),
-        rules: Rules,
+        (rules, has_unseen_changes): (Rules, bool),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let Ballot { account, device, number, .. } = signed.ballot;
         let (_, journal) = self.load(&account, kv)?;
         let mut poll = Poll::open(device, times, journal, kv)?;
-        if poll.ballots.number(device) == after && number > after {
-            let scene = Scene { holders: &journal.holders_today(), now_ms: times.now_ms, rules };
+        let scene = Scene { holders: &journal.holders_today(), now_ms: times.now_ms, rules };
+        let mut targets = if has_unseen_changes { act.targets().to_vec() } else { Vec::new() };
+        let latest = poll.ballots.number(device);
+        if latest == after && number > after {
+            targets.retain(|_| matches!(act, Act::Sign(_)));
             poll.count(&signed.ballot, act, scene, journal, kv)?;
             poll.keep(signed, journal);
+            poll.vote(device, targets, scene, journal);
+        } else if latest > after && poll.still_wants_out(device, &targets, scene) {
+            if let Act::Sign(new) = act {
+                poll.proposals.sign(&signed.ballot, *new, &poll.ballots, journal, kv)?;
+                poll.has_unlisted_signature = poll.proposals != Proposals::load(&account, kv);
+            }
+            poll.vote(device, targets, scene, journal);
         }
         self.close(&account, poll, (times, index), kv)
     }
@@ -75,11 +90,11 @@ impl Accounts {
     fn close(
         &mut self,
         id: &AccountId,
-        Poll { ballots, dispute, mut proposals }: Poll,
+        Poll { ballots, dispute, mut proposals, has_unlisted_signature }: Poll,
         when: (Times, u64),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
-        let is_news = ballots != load_ballots(id, kv);
+        let is_news = has_unlisted_signature || ballots != load_ballots(id, kv);
         if is_news {
             let mut account = Account::load(id, kv)?;
             proposals.drop_declined(&ballots, &ballots);
@@ -101,6 +116,7 @@ impl Poll {
             ballots: load_ballots(&account, kv),
             dispute,
             proposals: Proposals::load(&account, kv),
+            has_unlisted_signature: false,
         })
     }
 
@@ -125,11 +141,8 @@ impl Poll {
         self.dispute.renew(device, scene);
         match act {
             Act::Ask(mut targets) => {
-                targets.retain(|it| *it != device && ballot.against.contains(it));
-                targets.retain(|it| journal.is_member(*it));
-                if let Some(signers) = self.signers(device, &targets, journal) {
-                    self.dispute.sign(&targets, &signers, scene);
-                }
+                targets.retain(|it| ballot.against.contains(it));
+                self.vote(device, targets, scene, journal);
                 Ok(())
             }
             Act::Sign(new) => self.proposals.sign(ballot, *new, &self.ballots, journal, kv),
@@ -138,6 +151,28 @@ impl Poll {
             }
             Act::Renew | Act::Spare => Ok(()),
         }
+    }
+
+    fn vote(
+        &mut self,
+        voter: DeviceId,
+        mut targets: Vec<DeviceId>,
+        scene: Scene<'_>,
+        journal: &Journal,
+    ) {
+        targets.retain(|it| *it != voter && journal.is_member(*it));
+        if let Some(signers) = self.signers(voter, &targets, journal) {
+            self.dispute.sign(&targets, &signers, scene);
+        }
+    }
+
+    /// Whether a request against `targets` may count although `voter` has cast another ballot. It may be
+    /// a late copy, so that ballot must spare none of them.
+    fn still_wants_out(&self, voter: DeviceId, targets: &[DeviceId], scene: Scene<'_>) -> bool {
+        let spares = self.ballots.of(voter).map_or(&[][..], |it| &it.spares);
+        !targets.is_empty()
+            && self.dispute.is_free(voter, scene.holders)
+            && !targets.iter().any(|it| spares.contains(it))
     }
 
     /// Whose votes against `targets` it is if `voter` asks, unless the policy takes more. Members who

@@ -230,6 +230,10 @@ impl Accounts {
                 if terms.rules.has_ballots() { is_taken_back } else { v3_votes::is_taken_back };
             if screen(batch, journal, kv)? {
                 let dispute = Dispute::under(terms, journal, kv);
+                if terms.rules.ignores_spared_facts() {
+                    let pending = dispute.describe(terms.times.now_ms, journal, kv);
+                    return Ok((Answer::Pending(pending), None));
+                }
                 return self.save_dispute(id, dispute, false, (terms.times, index), kv);
             }
         }

@@ -18,7 +18,7 @@ const LATELY: usize = 32;
 const MAX_BYTES_EACH: usize = MAX_NOTE_BYTES + 16 * 1024;
 
 /// Oldest first, each with the holder that brought it. A holder can crowd out only its own.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Proposals(Vec<(DeviceId, Proposal)>);
 
 impl Proposals {

@@ -142,7 +142,7 @@ impl Shard {
             (Some(account), _, Sequel::Restriction(restriction)) => {
                 vec![self.restrict(account, restriction, kv)]
             }
-            (Some(account), Part::Rows(rows), Sequel::Account { arrival, author, bytes }) => {
+            (Some(account), Part::Rows(rows), Sequel::Account { arrival, author, bytes, .. }) => {
                 let mut before = self.accounts.before(&account, kv);
                 let has = |wanted| rows.iter().any(|row| row.key.first() == Some(&(wanted as u8)));
                 let has_checked_in = has(Space::AccountRoll);

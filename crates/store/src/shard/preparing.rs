@@ -150,7 +150,10 @@ impl Shard {
             let reply = if is_repeat { Ok(Outcome::LedgerDown) } else { reply };
             return Ok((self.hold(&subject, account, reply, false, kv), None));
         };
-        if let Some(refusal) = self.obstacle(&subject, kv).filter(|_| bars.is_empty()) {
+        if let Some(refusal) = self.obstacle(&subject, kv)
+            && bars.is_empty()
+            && !self.queue.has_room_to_sign(&subject, &sequel, kv)
+        {
             let work = match is_repeat {
                 true => self.hold(&subject, account, Ok(refusal), false, kv),
                 false => Work::Ready(Ok(refusal)),
@@ -229,12 +232,18 @@ impl Shard {
                 arrival: Some((*origin, self.watch.date(*times, rules))),
                 author: wakeups::undisputed_author(account, facts, kv),
                 bytes,
+                signer: None,
             },
+            Command::Cast { cast, .. } => {
+                let signs = matches!(cast.act, Act::Sign(_)) && !cast.act.targets().is_empty();
+                let signer = signs.then_some(cast.signed.ballot.device);
+                Sequel::Account { arrival: None, author: None, bytes, signer }
+            }
             Command::Restrict { restriction, .. } => Sequel::Restriction(*restriction),
             Command::Claim { .. } | Command::Reclaim { .. } | Command::Release { .. } => {
                 Sequel::None
             }
-            _ => Sequel::Account { arrival: None, author: None, bytes },
+            _ => Sequel::Account { arrival: None, author: None, bytes, signer: None },
         }
     }
 
@@ -319,7 +328,7 @@ fn targets(command: &Command) -> Vec<DeviceId> {
             let changes = facts.iter().filter_map(|(fact, _)| fact.change());
             changes.flat_map(|change| change.removed()).copied().collect()
         }
-        Command::Cast { cast, .. } if let Act::Ask(devices) = &cast.act => devices.clone(),
+        Command::Cast { cast, .. } => cast.act.targets().to_vec(),
         _ => Vec::new(),
     }
 }

@@ -22,7 +22,7 @@ use crate::{Caller, Command, Origin, Restriction, Times};
 
 /// A record takes no further change once it has this much.
 const RECORD_BYTES: usize = 1 << 20;
-/// Past this much, or so many changes of one subject, only those that bar someone are prepared.
+/// Past this much, or so many changes of one subject, only those that bar someone or sign for that are prepared.
 const MAX_PREPARED_BYTES: u64 = 32 << 20;
 const MAX_CHANGES_EACH: usize = 8;
 
@@ -58,6 +58,9 @@ pub(super) enum Sequel {
         /// The size of its command.
         #[n(2)]
         bytes: u64,
+        /// The device that signs a removal by it.
+        #[n(3)]
+        signer: Option<DeviceId>,
     },
     #[n(2)]
     Restriction(#[n(0)] Restriction),
@@ -240,6 +243,20 @@ impl Queue {
 
     pub fn has_room(&self, subject: &[u8], kv: &Kv) -> bool {
         self.bytes < MAX_PREPARED_BYTES && self.counts_of(subject, kv).len() < MAX_CHANGES_EACH
+    }
+
+    /// Whether `sequel` is that of a signature for a removal, within its device's own allowance. No other
+    /// device can use that up.
+    pub fn has_room_to_sign(&self, subject: &[u8], sequel: &Sequel, kv: &Kv) -> bool {
+        let signer_of = |sequel: &Sequel| match sequel {
+            Sequel::Account { signer, .. } => *signer,
+            _ => None,
+        };
+        signer_of(sequel).is_some_and(|signer| {
+            let earlier = self.changes_of(subject, kv);
+            let own = earlier.iter().filter(|(_, it)| signer_of(&it.sequel) == Some(signer));
+            own.count() < MAX_CHANGES_EACH
+        })
     }
 
     /// Returns the change's count.

@@ -1,7 +1,7 @@
 //! Putting this device's votes and signatures on its ballot (S9).
 
 use lanternpost_identity::{Change, DeviceId, Proposal};
-use lanternpost_wire::{Act, Ballot, Denial, Pending};
+use lanternpost_wire::{Ballot, Denial, Pending};
 
 use super::{check_targets, complete, decline};
 use crate::Error;
@@ -52,7 +52,7 @@ pub(super) fn cast_approval(
     proposal: Proposal,
     then: impl FnOnce(&mut Env<'_>, Result<Pending, Denial>) -> Flow + Send + 'static,
 ) -> Flow {
-    ballots::fetch(move |env, pending| {
+    ballots::fetch_to_cast(move |env, pending| {
         let (id, seen) = (proposal.id(), held_ballots::all(env.cx));
         let round = seen.signed_round(id).max(seen.open_round(id, &proposal.change));
         let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
@@ -66,7 +66,7 @@ pub(super) fn cast_approval(
 }
 
 /// Lists the votes of a removal that has to wait. If the device's ballot spares a target, the fact
-/// has counted for nothing, so it lifts that and begins again. It does neither over a later decline
+/// has counted for nothing, so its vote lifts that, and it begins again. It does neither over a later decline
 /// than the first `declines`.
 pub(super) fn put_on_ballot(
     env: &mut Env<'_>,
@@ -81,8 +81,7 @@ pub(super) fn put_on_ballot(
         if env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
             return Err(Error::refused("another command has declined this removal meanwhile"));
         }
-        ballot.spares.retain(|it| !targets.contains(it));
-        Ok(if was_spared { Act::Renew } else { ballot.ask(&targets) })
+        Ok(ballot.ask(&targets))
     };
     ballots::cast(env, pending, edit, move |env, cast| match cast {
         Ok(_) if was_spared => complete(env, proposal, remakes),
