@@ -38,7 +38,24 @@ The earlier attempt was also dropped because the simulator finds lost entries by
 After a power cut, `seq` jumps, and a device needs a few more reads for each conversation's first message. With one replica, every reboot is such a cut. A send that is in doubt across it, or in the next minute, is never called refused.
 An append reads no further key. We did not time it.
 
+## With a ledger
+
+A conversation could lose more than is skipped: the lost time might hold several power cuts, or a flood. We weighed three cures.
+
+| Option | Verdict |
+|---|---|
+| Skip faster by the clock | Each start must skip 16,384 beyond the one before, so the rate would have to be thousands a second. A laptop that is off each night would spend an era's places in two months. Not built. |
+| Reserve places in the ledger ahead of their use | It needs a new object, and either messages wait for the ledger or the reservation can be outrun. Not built. |
+| **Have the ledger show every such loss** | Chosen. A shard that lacks a record already stops, and `trust-disk` then begins an era, in which no place is used twice. |
+
+So an opening now stops if the ledger's latest base is under a claim that the disks don't know, and a log that reaches a multiple of 8,192 has an empty record written.
+What goes unnoticed has lost no power cut, and about half of a skip at most. `disks_from_before_a_power_cut_stop_until_they_are_trusted` and
+`disks_that_lack_half_as_many_messages_as_logs_skip_stop_until_they_are_trusted` both served without that. A busy shard pays one PUT and one LIST for 8,192 messages at most.
+
 ## What is left
 
-A conversation may lose more than is skipped, as when the lost time had several power cuts within an hour or two (`known_issue_a_message_has_one_seq_after_a_rollback_that_loses_several_power_cuts`). Machines that are put back with their memory skip nothing. Devices then do what they did before, which the simulator's `roll_back` still tests.
+Without a ledger, or while it is down, a conversation may still lose more than is skipped, and [no design](bug-38-two-seqs.md#what-no-design-can-do) mends that.
+
+Machines that are put back with their memory skip nothing. If they lack no record, nothing outside them knows, so a send that was shown can be called refused. Devices then do what they did before, which the simulator's `roll_back` still tests.
+A record for each minute with a message would narrow that, but adds 90,000 objects a day to a ledger that every recovery reads. A device could also notice that the cluster's uptime has fallen behind its own clock, but any step of that clock would then leave its sends unconfirmed. We built neither.
 Nodes that boot with slow clocks [no longer make a shown send refused](bug-0.4-wrong-clocks-hide-news.md). By their code, devices of 0.4.0 still add 2^40, and after a rollback can hold a message whose hint names a skipped place until its sender writes there again. One try did not show that hold: the released 0.4.0 program read and wrote across a power cut and a rollback.

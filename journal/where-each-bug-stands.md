@@ -518,7 +518,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md) | fixed |  |
 | [Reading a log again hid what a restore had lost](bug-0.4-second-reading-hides-a-fork.md) | fixed |  |
 | [A second restore gave an accomplice a vote](bug-0.4-second-restore-gives-an-accomplice-a-vote.md) | fixed |  |
-| [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | partly fixed | Without invitations, an altered program can claim an earlier era: *not reached*. A read mark can cover unseen messages: *not reached*. |
+| [A second restore gave strangers what the first had let them take](bug-0.4-second-restore.md) | partly fixed | Without invitations, an altered program can claim an earlier era: *not reached*. |
 | [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
 | [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
 | [A send marked as read what a kill had cost at the end of a block](bug-0.4-send-reads-what-a-killed-unblock-missed.md) | fixed |  |

@@ -37,6 +37,7 @@ mod flags;
 mod forward_keys;
 #[doc(hidden)]
 pub mod fuzzing;
+mod gaps;
 mod groups;
 mod hazards;
 mod held;

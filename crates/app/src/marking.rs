@@ -17,12 +17,12 @@ use lanternpost_platform::timeout;
 use self::covering::{Mark, Sight};
 pub(crate) use self::unsaved::UnsavedMarks;
 use crate::device::ask_chat;
-use crate::index::{Index, ReadMarks, Walk};
+use crate::index::{GAP, Index, ReadMarks, Walk};
 use crate::note::{Setting, place};
 use crate::people::after_acting;
 use crate::printed::{Listed, Unprinted};
 use crate::unread::pass_over_blocked;
-use crate::{App, Event, Line, Out, Outcome, Placeholder, Progress};
+use crate::{App, Event, Line, Out, Outcome, Placeholder, Progress, gaps};
 
 /// How long a send waits for the shard of its mark, which any later sync saves otherwise.
 const SEND_PATIENCE: Duration = Duration::from_millis(500);
@@ -57,6 +57,7 @@ impl Tail {
         let marks = unsaved.added_to(index.settings().read_marks(info), chat);
         let mut wider = marks.clone();
         received.held.extend(pass_over_blocked(&index, chat, &mut wider).await?);
+        gaps::heed(&index, chat, &mut wider).await?;
         Ok(Self { chat, posts: posts(&index, chat, &wider).await?, received, marks })
     }
 
@@ -77,7 +78,15 @@ impl Tail {
             false => Sight::Unseen,
         };
         let all = Vec::from_iter(self.posts.iter().map(|it| (it.device, it.seq, sight(it))));
-        let Mark { seq, seen, stretches } = Mark::covering(&all, &self.received, seq);
+        let Mark { seq, seen, mut stretches } = Mark::covering(&all, &self.received, seq);
+        let reached = all.iter().map(|it| place(it.1).min(seen.end())).chain([seen.end()]);
+        let unseen = all.iter().filter(|it| it.2 == Sight::Unseen).map(|it| place(it.1));
+        let held = self.received.held.iter().map(|(_, last)| last.saturating_add(1));
+        let (reached, unseen) = (Vec::from_iter(reached), Vec::from_iter(unseen.chain(held)));
+        let index = app.index().await?;
+        let gaps = gaps::after_mark(&index, self.chat, &self.marks, &reached, &unseen).await?;
+        stretches.extend(gaps.into_iter().map(|(start, last)| ((GAP, start), last)));
+        drop(index);
         app.owe_read_receipt(self.chat, seq, &seen).await?;
         let before = self.marks.lasting();
         let mut after = before.clone();

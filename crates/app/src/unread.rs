@@ -3,7 +3,7 @@
 use lanternpost_client::{ChatId, DeviceId, Error};
 
 use crate::index::{Index, ReadMarks, View, Walk};
-use crate::{Placeholder, Quote};
+use crate::{Placeholder, Quote, gaps};
 
 /// The count goes no higher. A mention is looked for among all unread messages.
 pub(crate) const MAX_UNREAD: usize = 1000;
@@ -25,6 +25,7 @@ pub(crate) async fn unread(
 ) -> Result<Unread, Error> {
     let chat = walk.chat;
     pass_over_blocked(index, chat, &mut marks).await?;
+    gaps::heed(index, chat, &mut marks).await?;
     let answered = index.formerly_answered(chat);
     let is_unread = |post: &View<'_>| {
         let is_read = marks.cover(&post.author().device, (post.at().seq, post.at_ms()));

@@ -24,7 +24,7 @@ pub enum Halt {
     #[error("a later recovery has claimed the ledger")]
     #[n(0)]
     Superseded,
-    /// The disks lack records that the ledger has, and no operator has begun a recovery.
+    /// The disks lack records or an opening that the ledger has, and no operator has begun a recovery.
     #[error("the disks lack changes that the ledger has")]
     #[n(1)]
     Forked,

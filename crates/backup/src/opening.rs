@@ -184,11 +184,14 @@ impl Opening {
             mark => mark == Mark::Retired,
         };
         let has_shard = marks.contains(&Mark::Whole(self.chain.shard));
+        // A shard logs each claim before it makes it, so only old disks don't know the latest.
+        let Intent { is_recovery, holding, last_claim, .. } = self.intent;
+        let has_served_since = last_claim.is_some() && sealed_by > last_claim;
         if marks.iter().any(ends) {
             return Err(Halt::Dead);
         } else if has_shard && sealed_by.is_none() {
             return Err(Halt::Damaged);
-        } else if !self.intent.is_recovery && history.is_ahead_of(self.intent.holding) {
+        } else if !is_recovery && (history.is_ahead_of(holding) || has_served_since) {
             return Err(Halt::Forked);
         } else if !self.has_won {
             return Ok(Stage::WouldClaim);

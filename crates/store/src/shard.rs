@@ -152,6 +152,9 @@ impl Machine for Shard {
             command => self.run(version, command, bytes, kv),
         });
         self.note_opening(rules, kv);
+        if let Ok((_, Some(change))) = &result {
+            self.queue.note_growth(change, kv);
+        }
         if self.queue != queue {
             self.queue.fix_record(&self.chats, kv);
             self.queue.save(kv);

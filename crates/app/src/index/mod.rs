@@ -33,7 +33,7 @@ use self::page::Said;
 pub(crate) use self::page::{Page, View};
 pub(crate) use self::profiles::{Profiles, Written};
 use self::seen::is_former_mark;
-pub(crate) use self::settings::{ReadMarks, Settings};
+pub(crate) use self::settings::{GAP, ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
 pub(crate) use self::table::{Row, encode, scan};
 pub(crate) use self::thefts::Thefts;

@@ -1,7 +1,7 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
@@ -59,8 +59,13 @@ struct Read {
 }
 
 /// What has been read of one conversation: marks, each with the date of the last message that it can cover.
+/// Stretches add to them, and the places in the gaps are left out.
 #[derive(Clone, Default)]
-pub(crate) struct ReadMarks(Vec<(Seen, u64)>, Vec<(Stretch, u64)>);
+pub(crate) struct ReadMarks(Vec<(Seen, u64)>, Vec<(Stretch, u64)>, Vec<Range<u64>>);
+
+/// A stretch of this device's is one of the [`ReadMarks::gaps`]. It begins after the first place of an era
+/// and ends before it, so to earlier releases it is empty.
+pub(crate) const GAP: DeviceId = DeviceId([0; 32]);
 
 /// What has been read of one device's messages, beyond some that have not.
 #[derive(Clone)]
@@ -210,8 +215,8 @@ impl Settings {
         self.unfiltered.iter_mut().for_each(|it| it.trim());
     }
 
-    /// Everything, in a form that [`Settings::apply`] takes again. The stretches are left out, since
-    /// 0.4.0 could read no part of a note that had one. The next send marks them again.
+    /// Everything, in a form that [`Settings::apply`] takes again. Of the stretches it has only the
+    /// gaps. The next send marks the others again.
     pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
         let people = self.people.iter().flat_map(|(&account, it)| {
             let set = move |standing| Setting::Person { account, name: it.name.clone(), standing };
@@ -225,6 +230,10 @@ impl Settings {
             let joined = (joined.0 != *latest).then_some((Version::default(), &joined.0));
             let marks = joined.into_iter().chain([(*version, latest)]);
             marks.map(move |(version, seen)| (version, Setting::Seen { chat, seen: seen.clone() }))
+        });
+        let gaps = self.stretches.iter().filter(|((_, device, _), _)| *device == GAP);
+        let gaps = gaps.map(|(&(chat, device, after), &(version, (up_to, _)))| {
+            (version, Setting::SeenSince { chat, device, after, up_to })
         });
         let labels = self.labels.iter().map(|(&device, (version, label))| {
             (*version, Setting::Label { device, label: label.clone() })
@@ -244,6 +253,7 @@ impl Settings {
             .chain(flags)
             .chain(namesakes)
             .chain(accepted)
+            .chain(gaps)
             .chain(read)
             .chain(labels)
             .map(|(version, setting)| Kept::Versioned { version: version.shared(), setting })
@@ -264,7 +274,7 @@ impl Settings {
                 )
             },
         );
-        ReadMarks(marks.collect(), stretches.collect())
+        ReadMarks(marks.collect(), stretches.collect(), Vec::new())
     }
 
     /// The groups that some device has seen share this title.
@@ -351,6 +361,17 @@ impl ReadMarks {
         self
     }
 
+    /// For the place at which an era begins, the last one before it that the marks are meant to cover.
+    pub(crate) fn gaps(&self) -> BTreeMap<u64, u64> {
+        let all = self.1.iter().filter(|(it, _)| it.device == GAP);
+        let all = BTreeSet::from_iter(all.map(|(it, _)| (it.places.start() - 1, *it.places.end())));
+        all.into_iter().filter(|(start, last)| last < start).collect()
+    }
+
+    pub(crate) fn leave_out(&mut self, gap: Range<u64>) {
+        self.2.push(gap);
+    }
+
     /// The devices for which a mark stops early, each with the place.
     pub(crate) fn stops(&self) -> BTreeSet<(DeviceId, u64)> {
         self.0.iter().flat_map(|(seen, _)| seen.behind.clone()).collect()
@@ -364,13 +385,16 @@ impl ReadMarks {
     /// Whether the message of `device` with this place and date is read.
     pub(crate) fn cover(&self, device: &DeviceId, (seq, at_ms): (u64, u64)) -> bool {
         let has = |it: &Stretch| it.device == *device && it.places.contains(&place(seq));
-        self.0.iter().any(|(seen, until_ms)| seen.covers(device, seq) && at_ms <= *until_ms)
+        let is_marked =
+            |(seen, until_ms): &(Seen, _)| seen.covers(device, seq) && at_ms <= *until_ms;
+        self.0.iter().any(is_marked) && !self.2.iter().any(|gap| gap.contains(&place(seq)))
             || self.1.iter().any(|(stretch, until_ms)| has(stretch) && at_ms <= *until_ms)
     }
 
     /// Whether everyone's messages up to this place and date are read.
     pub(crate) fn cover_all(&self, (seq, at_ms): (u64, u64)) -> bool {
         self.0.iter().any(|(seen, until_ms)| place(seq) <= seen.floor() && at_ms <= *until_ms)
+            && self.2.iter().all(|gap| place(seq) < gap.start)
     }
 
     /// What is read, whatever its date.

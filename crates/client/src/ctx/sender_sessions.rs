@@ -37,6 +37,11 @@ fn knowing_key() -> Key {
     Table::SenderSessions.key().bytes(&[0])
 }
 
+/// Holds the sender sessions that the store has lost, and that a later restore may bring back.
+fn lost_key() -> Key {
+    Table::SenderSessions.key().bytes(&[1])
+}
+
 #[derive(Default)]
 pub(crate) struct SenderSessions {
     row: Row,
@@ -311,7 +316,16 @@ impl Ctx {
         }
         let is_own = sender_sessions.row.unanswered.contains(&latest);
         // A lower number means that the store has lost sender sessions, which is no news about the home.
-        let is_copy = !is_own && latest.number >= sender_sessions.row.highest;
+        let is_loss = latest.number < sender_sessions.row.highest;
+        let mut lost = self.db.get::<Vec<SenderSession>>(&lost_key()).unwrap_or_default();
+        let is_copy = !is_own && !is_loss && !lost.contains(&latest);
+        if !is_own {
+            lost.push(sender_sessions.row.latest);
+            lost.extend(&sender_sessions.row.unanswered);
+            lost.retain(|it| it.number >= sender_sessions.row.highest.max(latest.number));
+            lost.drain(..lost.len().saturating_sub(MAX_UNANSWERED));
+            self.db.put(lost_key(), &lost);
+        }
         // The others followed an earlier sender session, so they can never begin.
         sender_sessions.row.unanswered =
             sender_sessions.run.filter(|run| is_own && *run != latest).into_iter().collect();

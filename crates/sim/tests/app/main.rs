@@ -3,5 +3,6 @@
 //! The app draws its ids from the system, so a seed fixes a story's faults and not every byte of it.
 
 mod blocks;
+mod read_marks;
 mod stage;
 mod undoing;

@@ -778,3 +778,19 @@ fn a_subscription_that_0_4_0_cached_outlasts_the_cache_once_the_home_has_been_op
     let read = world.call(ada, Command::AppRead { from, to, backward: false, limit: 1 });
     assert!(matches!(&read, Ok(Reply::AppRows(rows)) if rows.iter().any(|it| it.1 == row)));
 }
+
+#[test]
+fn a_sender_session_that_one_restore_loses_and_the_next_brings_back_shows_no_copy() {
+    let (mut world, [ada, _], _) = club(32);
+    world.use_bucket_ledger();
+    let older = world.back_up();
+    world.restart(ada);
+    world.say(ada, "club", "lost at first");
+    for backup in [older, world.back_up()] {
+        world.restore(&backup);
+        world.restart(ada);
+        world.sync(ada);
+    }
+    world.say(ada, "club", "after");
+    assert_eq!(copies_reported(&world, ada), 0);
+}

@@ -873,7 +873,7 @@ fn disks_that_are_booted_twice_give_each_message_a_seq_of_its_own() {
 
 #[test]
 #[should_panic(expected = "two seqs after a rollback")]
-fn known_issue_a_message_has_one_seq_after_a_rollback_that_loses_several_power_cuts() {
+fn limit_with_no_ledger_a_message_has_one_seq_after_a_rollback_that_loses_several_power_cuts() {
     let (mut world, [ada, bob], _) = club(41);
     let disks = world.copy_disks();
     for _ in 0..3 {

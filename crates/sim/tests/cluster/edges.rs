@@ -242,7 +242,7 @@ fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_set_the_clocks_bac
 
 #[test]
 #[should_panic(expected = "a message that was shown is called refused")]
-fn known_issue_a_send_that_was_shown_is_not_refused_after_a_rollback_that_skips_nothing() {
+fn limit_a_send_that_was_shown_is_not_refused_after_a_rollback_that_skips_nothing() {
     let ends = end_after_a_rollback(false, false, 0);
     assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
 }

@@ -298,6 +298,42 @@ fn machines_that_go_back_with_their_memory_stop_once_they_look_at_the_ledger() {
     assert!(is_out(&mut world) && it.phone_alone_sends(&mut world));
 }
 
+/// Plays a rollback that loses only `messages`, and no `seq` may be used again.
+fn loses_more_places_than_logs_skip(cuts: usize, messages: u64) {
+    let mut world = World::with(15, Setup { shards: 1, ..Setup::default() });
+    world.use_bucket_ledger();
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "before");
+    let disks = world.copy_disks();
+    world.crash(bob);
+    for _ in 0..cuts {
+        cut_power(&mut world);
+        world.run_for(20_000);
+        reaches(&mut world, LedgerStage::Whole);
+    }
+    for _ in 0..messages.div_ceil(64) {
+        let sends = Vec::from_iter((0..64).map(|_| world.start_send(ada, "@bob", "lost")));
+        sends.into_iter().for_each(|it| drop(world.finish(it).unwrap()));
+    }
+    world.boot_on(disks);
+    reaches(&mut world, LedgerStage::Halted(Halt::Forked));
+    world.trust_disks(&[]);
+    reaches(&mut world, LedgerStage::Whole);
+    world.say(ada, "@bob", "after");
+    world.sync(ada);
+    assert!(world.history(ada, "@bob").pop().unwrap().seq > 1 << lanternpost_wire::ERA_SHIFT);
+}
+
+#[test]
+fn disks_from_before_a_power_cut_stop_until_they_are_trusted() {
+    loses_more_places_than_logs_skip(1, 1);
+}
+
+#[test]
+fn disks_that_lack_half_as_many_messages_as_logs_skip_stop_until_they_are_trusted() {
+    loses_more_places_than_logs_skip(0, lanternpost_wire::LEAST_SKIP / 2);
+}
+
 #[test]
 fn whole_machines_from_before_the_ledger_wait_for_it_if_their_settings_name_it() {
     let mut world = World::with(14, Setup { shards: 1, ..Setup::default() });

@@ -63,7 +63,7 @@ pub enum GateStep {
         claim: Claim,
     },
     /// It is behind the ledger, or has been claimed by someone else. A new leader may have yet to apply
-    /// what the last has written, so this counts only if the shard still has the same `holding`.
+    /// what the last has written, so this counts only if the shard still has the same `holding` and `claim`.
     #[n(3)]
     Halt {
         #[n(0)]
@@ -72,6 +72,8 @@ pub enum GateStep {
         halt: Halt,
         #[n(2)]
         holding: Option<Holding>,
+        #[n(3)]
+        claim: Option<Claim>,
     },
     /// Ends an opening in `era`, with a ledger that `has_shard`. A recovery begins a quarantine unless
     /// the ledger `is_whole`.

@@ -59,8 +59,8 @@ impl Shard {
             GateStep::Follow(choice) if gate.choice.as_ref() < Some(&choice) => gate.follow(choice),
             GateStep::Close { is_recovery } => gate.close(self.holding(), is_recovery),
             GateStep::Claim { round, claim } if round == gate.round => gate.claim = Some(claim),
-            GateStep::Halt { round, halt, holding }
-                if (round, holding) == (gate.round, self.holding()) =>
+            GateStep::Halt { round, halt, holding, claim }
+                if (round, holding, claim) == (gate.round, self.holding(), gate.claim) =>
             {
                 gate.close(holding, false);
                 gate.halt = Some(halt);

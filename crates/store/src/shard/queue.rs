@@ -8,8 +8,8 @@ use lanternpost_backup::Claim as LedgerClaim;
 use lanternpost_cbor as cbor;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::ChatId;
 use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{ChatId, LEAST_SKIP};
 use minicbor::{Decode, Encode};
 
 use super::copying;
@@ -18,13 +18,15 @@ use crate::chat::{self, Chats};
 use crate::keys::{Key, Space};
 use crate::ledger::record::{self, Part};
 use crate::ledger::{LedgerState, OpeningDate, Record};
-use crate::{Caller, Command, Origin, Restriction, Times};
+use crate::{Caller, Change, Command, Origin, Restriction, Times};
 
 /// A record takes no further change once it has this much.
 const RECORD_BYTES: usize = 1 << 20;
 /// Past this much, or so many changes of one subject, only those that bar someone or sign for that are prepared.
 const MAX_PREPARED_BYTES: u64 = 32 << 20;
 const MAX_CHANGES_EACH: usize = 8;
+/// The subject of the empty change that shows how far the logs have grown.
+const GROWTH: Bytes = Bytes::from_static(b"growth");
 
 /// A change that has been judged, and is yet to be applied.
 #[derive(Encode, Decode)]
@@ -271,6 +273,23 @@ impl Queue {
         self.end += 1;
         self.bytes += change.part.bytes() as u64;
         count
+    }
+
+    /// Has a record written whenever a log has taken half of the places that a power cut skips. Disks that
+    /// lack a record stop, so no rollback goes unnoticed that loses more places than are skipped.
+    pub fn note_growth(&mut self, change: &Change, kv: &mut Kv) {
+        match change {
+            Change::Several(all) => all.iter().for_each(|it| self.note_growth(it, kv)),
+            Change::Entry { saved, .. }
+                if self.phase == Phase::Recording
+                    && saved.seq.is_multiple_of(LEAST_SKIP / 2)
+                    && self.has_room(&GROWTH, kv) =>
+            {
+                let (part, bars) = (Part::Rows(Vec::new()), EarlyBars::default());
+                self.push(&Prepared { subject: GROWTH, part, sequel: Sequel::None, bars }, kv);
+            }
+            _ => {}
+        }
     }
 
     /// Takes out the oldest change.

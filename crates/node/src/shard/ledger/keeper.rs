@@ -43,6 +43,8 @@ pub(super) struct Keeper {
     round: u64,
     /// The shard's, when the task began.
     holding: Option<Holding>,
+    /// The gate's then, or the task's own.
+    claim: Option<Claim>,
     task: Task,
     pub line: Line,
     /// The last of its proposals. Nothing goes on until that has ended.
@@ -197,9 +199,12 @@ impl Keeper {
                 duty.lookout.alarms.fetch_add(1, Relaxed);
             }
             match halt {
-                Halt::Superseded | Halt::Forked => {
-                    Next::log(it.gate(GateStep::Halt { round, halt, holding: self.holding }))
-                }
+                Halt::Superseded | Halt::Forked => Next::log(it.gate(GateStep::Halt {
+                    round,
+                    halt,
+                    holding: self.holding,
+                    claim: self.claim,
+                })),
                 Halt::Damaged | Halt::Dead => {
                     (self.trouble, self.checked_ms) = (Some(halt), None);
                     self.pause_until_ms = cx.now_ms + TROUBLE_MS;
@@ -238,7 +243,7 @@ impl Keeper {
                 let Some(task) = self.choose_task(cx, duty, it, chain) else {
                     return Ok(Next::Wait);
                 };
-                (self.task, self.holding) = (task, it.holding);
+                (self.task, self.holding, self.claim) = (task, it.holding, it.gate.claim);
             }
             Task::Open(opening) => match opening.progress() {
                 Progress::Asks(op) => match self.line.ask(cx, to, || op) {
@@ -246,6 +251,7 @@ impl Keeper {
                     None => return Ok(Next::Wait),
                 },
                 Progress::WouldClaim(claim) if it.gate.claim != Some(claim) => {
+                    self.claim = Some(claim);
                     return Ok(Next::log(it.gate(GateStep::Claim { round: self.round, claim })));
                 }
                 Progress::WouldClaim(_) | Progress::HasWon => opening.proceed(),
