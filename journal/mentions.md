@@ -25,6 +25,12 @@ loses its entry when it must stand for others. These numbers are guesses, with n
 
 A browser with previews off had left its service worker no keys, so it could not have told whom a message mentions. It now leaves those of muted groups, sealed for that purpose, and shows no names or text.
 
+## A mention that an edit adds
+
+The list looked only at unread messages, and an edit leaves its message at a place that may be read. Looking at every edited message would walk all history for each listing.
+So the index notes such an edit on the page of the edit's own place, which the walk over unread places passes anyway. It is read once its message has been in sight.
+Only a message's first mention counts, or each mended typo would mark it again. That note also keeps a chat out of the archive when a later edit removes the mention.
+
 ## What went wrong
 
 The test on real processes failed once in 22 runs, with a doubt where it expected a mention, and a loop showed an extra wake-up with no entry. The relay kept an entry for only one sweep, so whatever it told

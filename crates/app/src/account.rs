@@ -101,6 +101,7 @@ impl App {
             removed_by: signers(&status.removed_by),
             barred_by: status.barred_by,
             removing: status.removing,
+            resigning: if status.removed { Vec::new() } else { self.resignations().await? },
             closed: status.closed,
             suspended: status.suspended,
             encrypted: protection != Protection::None,

@@ -27,20 +27,24 @@ impl Flags {
     }
 }
 
-/// Whether a message has brought an archived conversation back. Each is judged as it was when it
-/// came, so that no later edit, deletion or block puts the conversation away again.
+/// Whether a message, or an edit that adds a mention, has brought an archived conversation back. Each
+/// is judged as it came, so that no later edit, deletion or block puts the conversation away again.
 pub(crate) async fn is_heeded(index: &Index, mut walk: Walk) -> Result<bool, Error> {
     let (settings, chat) = (index.settings(), walk.chat);
     let Some(archived_ms) = settings.flagged_ms(Flag::Archived, chat) else { return Ok(false) };
     let is_muted = settings.flagged_ms(Flag::Muted, chat).is_some();
-    let was_shown = |post: View<'_>| {
+    let was_shown = |post: View<'_>, at_ms: u64| {
         let blocked_ms = || settings.people.get(&post.author().account)?.version.date_ms();
-        !index.hides(post) || blocked_ms().is_some_and(|ms| post.at_ms() < ms)
+        !index.hides(post) || blocked_ms().is_some_and(|ms| at_ms < ms)
     };
     let counts = |it: View<'_>| {
-        index.is_own(it) || was_shown(it) && (!is_muted || index.has_mentioned_me(it))
+        index.is_own(it) || was_shown(it, it.at_ms()) && (!is_muted || index.came_with_mention(it))
     };
     while let Some(page) = walk.next(index).await? {
+        let late = index.late_mentions(chat, &page, |edit| edit.at_ms > archived_ms).await?;
+        if late.iter().any(|it| was_shown(it.post(), it.edit.at_ms)) {
+            return Ok(true);
+        }
         if let Some(post) = page.posts().rfind(|it| it.at_ms() <= archived_ms || counts(*it)) {
             return Ok(post.at_ms() > archived_ms);
         }

@@ -121,7 +121,7 @@ pub use crate::sending::Input;
 use crate::short_id::by_part;
 pub use crate::signal_types::{MemberReceipt, Receipts, Switch};
 pub use command::Draft;
-pub use line::{Mentioned, Notification};
+pub use line::{Mentioned, Notification, Resigning};
 
 /// An open home. Clones share it.
 #[derive(Clone)]

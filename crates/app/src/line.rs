@@ -290,10 +290,22 @@ pub struct Status {
     pub removed_by: Vec<String>,
     pub barred_by: Option<DeviceId>,
     pub removing: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub resigning: Vec<Resigning>,
     pub closed: bool,
     pub suspended: bool,
     pub encrypted: bool,
     pub protection: Protection,
+}
+
+/// An admin's leaving or stepping down that this device has asked for, and will finish after its wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Resigning {
+    pub chat: ChatId,
+    /// Otherwise the account only steps down.
+    pub leaves: bool,
+    pub wait_ms: u64,
+    pub advice: String,
 }
 
 /// What an account says of itself. Only `name` and `account` are checked.
@@ -590,6 +602,8 @@ pub struct Chat {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub seniors: Vec<AccountId>,
     pub left: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resigning: Option<Resigning>,
     pub request: bool,
     pub unread: usize,
     pub first_unread: Option<u64>,

@@ -28,10 +28,13 @@ use crate::{App, Event, Line, Out, Outcome, Placeholder, Progress, gaps};
 const SEND_PATIENCE: Duration = Duration::from_millis(500);
 const SAVED_AT_ONCE: usize = 32;
 
-/// Another account's message, in the part of a conversation that is not all read.
+/// Another account's message, or its edit that adds a mention, in the part of a conversation that is
+/// not all read.
 struct Post {
     device: DeviceId,
     seq: u64,
+    /// Where the page shows it. For an edit, that is the place of its message.
+    shown_at: u64,
     /// In the inbox, or zero.
     position: u64,
     is_read: bool,
@@ -97,13 +100,23 @@ impl Tail {
 
     /// For the messages that were in sight at `seqs`.
     async fn mark_span(&self, app: &App, seqs: RangeInclusive<u64>) -> Result<(), Error> {
-        self.mark(app, *seqs.end(), |it| seqs.contains(&it.seq) && !it.is_blocked).await
+        self.mark(app, *seqs.end(), |it| seqs.contains(&it.shown_at) && !it.is_blocked).await
     }
 }
 
 async fn posts(index: &Index, chat: ChatId, marks: &ReadMarks) -> Result<Vec<Post>, Error> {
     let (mut walk, mut all) = (Walk::newest_first(chat), Vec::new());
     'pages: while let Some(page) = walk.next(index).await? {
+        let late =
+            index.late_mentions(chat, &page, |it| !marks.cover_all((it.seq, it.at_ms))).await?;
+        all.extend(late.iter().filter(|it| index.mentions_me(it.post())).map(|it| Post {
+            device: it.edit.device,
+            seq: it.edit.seq,
+            shown_at: it.edit.on.seq,
+            position: it.edit.position,
+            is_read: marks.cover(&it.edit.device, (it.edit.seq, it.edit.at_ms)),
+            is_blocked: index.hides(it.post()),
+        }));
         for post in page.posts().rev() {
             let (device, at @ (seq, _)) = (post.author().device, (post.at().seq, post.at_ms()));
             if seq <= index.formerly_answered(chat) || marks.cover_all(at) {
@@ -111,11 +124,12 @@ async fn posts(index: &Index, chat: ChatId, marks: &ReadMarks) -> Result<Vec<Pos
             }
             if !index.is_own(post) && post.text() != Err(Placeholder::Deleted) {
                 let (is_read, is_blocked) = (marks.cover(&device, at), index.hides(post));
-                all.push(Post { device, seq, position: post.position(), is_read, is_blocked });
+                let position = post.position();
+                all.push(Post { device, seq, shown_at: seq, position, is_read, is_blocked });
             }
         }
     }
-    all.reverse();
+    all.sort_by_key(|it| it.seq);
     Ok(all)
 }
 

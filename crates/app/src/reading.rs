@@ -298,7 +298,7 @@ impl App {
         let infos = self.selected(only).await?;
         let all = if only.is_some() { &self.chat_infos().await? } else { &infos };
         let circle = Circle::new(me, settings, all);
-        let mut chats = Vec::new();
+        let (resignations, mut chats) = (self.resignations().await?, Vec::new());
         for info in infos {
             let welcome = circle.welcome(self, &info).await?;
             let is_blocked = welcome == Welcome::Blocked;
@@ -313,6 +313,7 @@ impl App {
             let unread = unread(index, walk.clone(), marks).await?;
             let mut chat = summarise(index, walk, me, info, unread, request).await?;
             chat.flags = Flags::of(chat.chat, chat.last_at_ms, is_heeded, settings);
+            chat.resigning = resignations.iter().find(|it| it.chat == chat.chat).cloned();
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }
@@ -349,6 +350,7 @@ async fn summarise(
         members,
         seniors,
         left,
+        resigning: None,
         request,
         unread: count,
         first_unread: first,

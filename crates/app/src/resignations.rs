@@ -15,7 +15,7 @@ use crate::held::despite_held;
 use crate::index::Row;
 use crate::pending::in_hours;
 use crate::people::after_acting;
-use crate::{App, Event, Line, Out, Outcome, Progress};
+use crate::{App, Event, Line, Out, Outcome, Progress, Resigning};
 
 const ROW: &[u8] = b"vault/resignations";
 
@@ -33,6 +33,43 @@ struct Resignation {
     due_ms: u64,
     /// How often the account had gone that way before. Once it has again, a later return stands.
     goings: usize,
+}
+
+impl Resigning {
+    fn new(chat: ChatId, leaves: bool, wait_ms: u64) -> Self {
+        let advice = format!(
+            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off on any device (`lanternpost group stay`).",
+            if leaves { "in the group" } else { "an admin" },
+            in_hours(wait_ms.max(1)),
+        );
+        Self { chat, leaves, wait_ms, advice }
+    }
+}
+
+impl App {
+    /// The resignations that this home is still to finish.
+    pub(crate) async fn resignations(&self) -> Result<Vec<Resigning>, Error> {
+        let mut all = Vec::new();
+        for (chat, it) in Row::read::<Waiting>(&self.device, ROW).await?.1 {
+            // A device that is being rebuilt may not have the group yet, and will still finish this.
+            if self.goings(chat, it.leaves).await.unwrap_or(0) <= it.goings {
+                all.push(Resigning::new(chat, it.leaves, it.due_ms.saturating_sub(now_ms())));
+            }
+        }
+        Ok(all)
+    }
+
+    async fn goings(&self, chat: ChatId, leaves: bool) -> Result<usize, Error> {
+        let me = self.me().await?.account;
+        let log = ask_chat!(self.device, ChatCommand::GroupLog(chat.into()) => GroupLog).await?;
+        let is_going = |it: &&GroupEvent| match &it.act {
+            GroupAct::Left => it.by.as_ref().is_some_and(|by| by.account == me),
+            GroupAct::Removed(who) => who.account == me,
+            GroupAct::Demoted(who) => !leaves && who.account == me,
+            _ => false,
+        };
+        Ok(log.iter().filter(is_going).count())
+    }
 }
 
 impl Resignations<'_> {
@@ -61,13 +98,9 @@ impl Resignations<'_> {
             device.call(Ask::Chat(command)).await?;
         }
         let chat = ask_chat!(device, ChatCommand::Info(chat) => Info).await?.chat;
-        let goings = self.goings(chat, leaves).await?;
+        let goings = self.app.goings(chat, leaves).await?;
         self.set(chat, Some(Resignation { leaves, due_ms: now_ms() + wait_ms, goings })).await?;
-        let advice = format!(
-            "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off on any device (`lanternpost group stay`).",
-            if leaves { "in the group" } else { "an admin" },
-            in_hours(wait_ms),
-        );
+        let advice = Resigning::new(chat, leaves, wait_ms).advice;
         self.out.emit(Line::Resigning { chat, status: Progress::Pending, wait_ms, advice }).await?;
         Ok(Outcome::Pending)
     }
@@ -80,7 +113,7 @@ impl Resignations<'_> {
         device.call(Ask::WithdrawResignation(chat)).await.map_err(after_acting)?;
         despite_held(device.call(Ask::Sync).await.map(drop)).map_err(after_acting)?;
         let has_gone = match own {
-            Some(it) => self.goings(chat, it.leaves).await? > it.goings,
+            Some(it) => self.app.goings(chat, it.leaves).await? > it.goings,
             None => ask_chat!(device, ChatCommand::Info(chat.into()) => Info).await?.left,
         };
         if has_gone {
@@ -103,7 +136,7 @@ impl Resignations<'_> {
     pub(crate) async fn finish_due(self) -> Result<(), Error> {
         let (_, all) = Row::read::<Waiting>(&self.app.device, ROW).await?;
         for (chat, it) in all.into_iter().filter(|(_, it)| it.due_ms <= now_ms()) {
-            if self.goings(chat, it.leaves).await? > it.goings {
+            if self.app.goings(chat, it.leaves).await? > it.goings {
                 self.set(chat, None).await?;
                 continue;
             }
@@ -126,19 +159,6 @@ impl Resignations<'_> {
             self.out.emit(Event::Warning { message }).await?;
         }
         Ok(())
-    }
-
-    async fn goings(self, chat: ChatId, leaves: bool) -> Result<usize, Error> {
-        let me = self.app.me().await?.account;
-        let log =
-            ask_chat!(self.app.device, ChatCommand::GroupLog(chat.into()) => GroupLog).await?;
-        let is_going = |it: &&GroupEvent| match &it.act {
-            GroupAct::Left => it.by.as_ref().is_some_and(|by| by.account == me),
-            GroupAct::Removed(who) => who.account == me,
-            GroupAct::Demoted(who) => !leaves && who.account == me,
-            _ => false,
-        };
-        Ok(log.iter().filter(is_going).count())
     }
 
     /// Returns whether there was one before.

@@ -371,6 +371,9 @@ impl Display for Chat {
             write!(f, "  ({count} member{}, id {chat})", if count == 1 { "" } else { "s" })?;
         }
         f.write_str(if self.left { "  left" } else { "" })?;
+        if let Some(resigning) = &self.resigning {
+            write!(f, "  {resigning}")?;
+        }
         f.write_str(if self.request { "  request" } else { "" })?;
         f.write_str(if self.flags.pinned { "  pinned" } else { "" })?;
         f.write_str(if self.flags.muted { "  muted" } else { "" })?;
@@ -385,6 +388,16 @@ impl Display for Chat {
     }
 }
 
+impl Display for crate::Resigning {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(if self.leaves { "leaving" } else { "stepping down" })?;
+        match self.wait_ms {
+            0 => f.write_str(" at the next sync"),
+            wait_ms => write!(f, " in {}", crate::pending::in_hours(wait_ms)),
+        }
+    }
+}
+
 impl Display for Status {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "account  @{} ({})", Safe(&self.name), self.account)?;
@@ -396,6 +409,9 @@ impl Display for Status {
             true => writeln!(f, "at rest  encrypted, under the {}", self.protection),
             false => writeln!(f, "at rest  not encrypted; run `lanternpost protect passphrase`"),
         }?;
+        for it in &self.resigning {
+            writeln!(f, "group    {}: {it}, unless `group stay` calls that off", it.chat)?;
+        }
         f.write_str("state    ")?;
         if self.removed {
             let by = short(&self.removed_by);
@@ -549,6 +565,7 @@ mod tests {
             group,
             members,
             left,
+            resigning: None,
             request,
             unread,
             first_unread,

@@ -1,5 +1,7 @@
 //! Counting a conversation's unread messages.
 
+use std::collections::BTreeSet;
+
 use lanternpost_client::{ChatId, DeviceId, Error};
 
 use crate::index::{Index, ReadMarks, View, Walk};
@@ -17,6 +19,17 @@ pub(crate) struct Unread {
     pub mention: Option<Quote>,
 }
 
+impl Unread {
+    fn add(&mut self, index: &Index, post: View<'_>) {
+        let seq = post.at().seq;
+        self.count = MAX_UNREAD.min(self.count + 1);
+        self.first = Some(self.first.map_or(seq, |first| first.min(seq)));
+        if self.mention.as_ref().is_none_or(|it| it.seq < seq) && index.mentions_me(post) {
+            self.mention = Some(index.start_of(post));
+        }
+    }
+}
+
 /// `walk` goes over a whole conversation, newest first.
 pub(crate) async fn unread(
     index: &Index,
@@ -31,18 +44,24 @@ pub(crate) async fn unread(
         let is_read = marks.cover(&post.author().device, (post.at().seq, post.at_ms()));
         post.at().seq > answered && !is_read && !index.is_own(*post) && !index.hides(*post)
     };
-    let mut unread = Unread::default();
+    // A message that an edit makes mention this account is unread again, and counts once.
+    let (mut unread, mut again) = (Unread::default(), BTreeSet::new());
     while let Some(page) = walk.next(index).await? {
+        let late = index
+            .late_mentions(chat, &page, |it| !marks.cover(&it.device, (it.seq, it.at_ms)))
+            .await?;
+        for post in late.iter().map(|it| it.post()) {
+            if index.mentions_me(post) && !index.hides(post) && again.insert(post.at()) {
+                unread.add(index, post);
+            }
+        }
         for post in page.posts().rev() {
             if post.at().seq <= answered || marks.cover_all((post.at().seq, post.at_ms())) {
                 return Ok(unread);
             }
-            if is_unread(&post) && post.text() != Err(Placeholder::Deleted) {
-                (unread.count, unread.first) =
-                    (MAX_UNREAD.min(unread.count + 1), Some(post.at().seq));
-                if unread.mention.is_none() && index.mentions_me(post) {
-                    unread.mention = Some(index.start_of(post));
-                }
+            let is_deleted = post.text() == Err(Placeholder::Deleted);
+            if is_unread(&post) && !is_deleted && !again.contains(&post.at()) {
+                unread.add(index, post);
             }
         }
     }

@@ -58,9 +58,12 @@ impl App {
     }
 
     /// The warnings that a page which opens now does not need: all that others have shown, but the latest.
+    /// Nor does it need word of an earlier wait for the ledger, which may be over.
     pub(crate) fn old_warnings(&self, pulse: &Pulse) -> PageWarned {
         let shown = self.warned.pages.0.lock().unwrap_or_else(PoisonError::into_inner);
         let old = pulse.warnings.iter().rev().skip(1).filter(|(id, _)| shown.contains(id));
+        let is_wait = |it: &Warning| matches!(it, Warning::Failed(Error::Unwritten { .. }));
+        let old = old.chain(pulse.warnings.iter().filter(|(_, it)| is_wait(it)));
         let ever = Warned(Mutex::new(old.map(|(id, _)| *id).collect()));
         PageWarned { ever, while_behind: Warned::default() }
     }
@@ -145,6 +148,16 @@ mod tests {
         }
         app.note_warning_shown("lost".into()).await.unwrap();
         assert_eq!(Vec::from_iter(shown.try_iter().flatten()), ["lost"]);
+    }
+
+    #[tokio::test]
+    async fn a_reloaded_page_is_not_told_again_that_a_removal_waits_for_the_ledger() {
+        let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
+        let warnings = vec![(1, Warning::Failed(Error::Unwritten { has_barred: true }))];
+        let ((out, mut lines), pulse) = (Out::channel(), Pulse { warnings, ..Pulse::fresh() });
+        app.warn_page(&app.old_warnings(&pulse), &pulse, &out).await.unwrap();
+        drop(out);
+        assert!(lines.recv().await.is_none());
     }
 
     #[tokio::test]

@@ -9,7 +9,6 @@ import {
   copyButton,
   describe,
   dialog,
-  failureNotices,
   field,
   fill,
   folded,
@@ -18,7 +17,9 @@ import {
   input,
   notice,
   reconcile,
+  takeBack,
 } from "./dom.js";
+import { doubtUntil } from "./doubts.js";
 import { frontChoice } from "./front.js";
 import { storageState } from "./install.js";
 import { keptLink, ownLink } from "./link.js";
@@ -112,7 +113,7 @@ async function conclude(action, areOut) {
   if (!areOut) return report(action, "failed", UNDONE);
   // Repeating it also undoes the settings, if that was asked for.
   reportAnswer(action, await (action.repeat?.() ?? one({ device: "confirm" })));
-  if (action.error) failureNotices.get(action.error)?.remove();
+  if (action.error) takeBack(action.error);
   if (action.status === "confirmed") for (const id of action.removes) reminders.get(id)?.remove();
 }
 
@@ -193,6 +194,8 @@ export function devicesPane() {
       return answer.status;
     } catch (error) {
       Object.assign(action, { repeat: run, error });
+      const areOut = () => removes.every((id) => !model.me.members.includes(id));
+      if (removes.length > 0) doubtUntil(error, areOut);
       if (hasFailed(error)) report(action, "failed", `Failed. ${describe(error)}`);
       else report(action, "unconfirmed", `Not confirmed. ${describe(error)}`);
       throw error;
@@ -414,6 +417,8 @@ export function devicesPane() {
     const areOut = action !== undefined && action.removes.length > 0 && action.removes.every(isOut);
     const isOpen = status === "pending" || status === "unconfirmed";
     const awaited = status === "removing" || (isOpen && areOut) ? action : undefined;
+    // Whatever it was waiting for has come, though that may not be confirmed for a while yet.
+    if (awaited && areOut && me.removing) report(awaited, "removing", PROGRESS.removing);
     fill(unfinished, me.removing && !me.removed && latest?.status !== "removing" && OTHER_REMOVAL);
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
     if (me.removed) return awaited && report(awaited, "done", OUT);

@@ -183,12 +183,20 @@ export function notice(...words) {
 function tellOfFailure(action, problem) {
   const fate = hasFailed(problem) ? "failed" : "was not confirmed";
   const node = notice(h("bdi", "", `“${action}”`), ` ${fate}. ${describe(problem)}`);
-  if (problem instanceof Error) failureNotices.set(problem, node);
+  if (problem instanceof Error) failures.set(problem, () => node.remove());
   return node;
 }
 
-/** @type {WeakMap<Error, HTMLElement>} So that one can be taken back when the action turns out to be done. */
-export const failureNotices = new WeakMap();
+/** @type {WeakMap<object, () => void>} What takes each failure off the page. */
+const failures = new WeakMap();
+
+/**
+ * For an action that has turned out to be done.
+ * @param {Error} problem
+ */
+export function takeBack(problem) {
+  failures.get(problem)?.();
+}
 
 /**
  * @param {string} label
@@ -277,8 +285,10 @@ export function form(label, act, ...children) {
     fill(problem);
     const place = node.closest("dialog, section[aria-label]")?.ariaLabel ?? label;
     await act().catch((error) => {
-      if (node.checkVisibility()) fill(problem, describe(error));
-      else tellOfFailure(place.replace(/\?$/, ""), error);
+      if (!node.checkVisibility()) return tellOfFailure(place.replace(/\?$/, ""), error);
+      fill(problem, describe(error));
+      if (!(error instanceof Error)) return;
+      failures.set(error, () => node.closest("dialog")?.close() ?? fill(problem));
     });
     submit.ariaBusy = null;
   };

@@ -1,6 +1,6 @@
 // About one group: its members and admins, and the changes that the user may make to them.
 
-import { NOT_BACKED_UP, one, usable } from "./api.js";
+import { NOT_BACKED_UP, one } from "./api.js";
 import { exportButtons, flagButtons, personDetails } from "./details.js";
 import {
   ask,
@@ -16,8 +16,10 @@ import {
   reconcile,
   toast,
 } from "./dom.js";
+import { doubtUntil } from "./doubts.js";
 import { chatNamed, isShutOut, model, modelEvents, names } from "./model.js";
 import { called, profileOf } from "./profiles.js";
+import { tellAgain } from "./resignations.js";
 
 /** More would make the dialog slow to draw. The search finds the rest. */
 const MOST_ROWS = 100;
@@ -27,20 +29,22 @@ const SUCCESSION =
 /** @param {unknown} group */
 export async function changeGroup(group) {
   /** @type {{chat: string} & Partial<import("./types").Change>} */
-  const { chat, status, backed_up, advice } = await one({ group });
-  if (status === "pending" && advice) {
-    const stay = () => one({ group: { stay: { chat } } }).then(() => told.remove());
-    const told = notice(`${usable(advice)} `, button("Call it off", stay), " ");
-    told.classList.add("wordy");
-  }
+  const { chat, status, backed_up } = await one({ group });
+  if (status === "pending") await tellAgain(chat);
   if (backed_up === false) notice(NOT_BACKED_UP);
   if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
   return chat;
 }
 
-/** @type {(question: string, label: string, what: string, group: unknown) => () => void} */
-const confirmed = (question, label, what, group) => () =>
-  ask(question, label, () => changeGroup(group), h("p", "", what));
+/** @type {(question: string, label: string, what: string, group: unknown, isDone?: () => boolean) => () => void} */
+const confirmed = (question, label, what, group, isDone) => () => {
+  const act = () =>
+    changeGroup(group).catch((problem) => {
+      if (isDone) doubtUntil(problem, isDone);
+      throw problem;
+    });
+  ask(question, label, act, h("p", "", what));
+};
 
 /**
  * @param {string} chat
@@ -68,7 +72,8 @@ function memberNode({ chat, name, admin, mayChange, displayName }) {
   if (!name) return h("li", "muted", "Someone whose name has not come yet");
   const [other, them] = [name !== model.me.name, { chat, people: [name] }];
   const keeps = "They keep what they have, and get nothing new.";
-  const remove = confirmed(`Remove @${name}?`, "Remove", keeps, { remove: them });
+  const isOut = () => !chatNamed(chat)?.members.some((it) => it.name === name);
+  const remove = confirmed(`Remove @${name}?`, "Remove", keeps, { remove: them }, isOut);
   const [label, question, stays] = other
     ? ["Dismiss as admin", `Dismiss @${name} as an admin?`, "They stay in the group."]
     : ["Step down", "Step down as an admin?", "You stay in the group."];
@@ -99,9 +104,8 @@ export function groupDetails(group) {
     const { members } = now();
     const isOnlyAdmin =
       members.length > 1 && members.every((it) => it.admin === (it.name === model.me.name));
-    confirmed("Leave this group?", "Leave", isOnlyAdmin ? `${kept} ${SUCCESSION}` : kept, {
-      leave: { chat },
-    })();
+    const what = isOnlyAdmin ? `${kept} ${SUCCESSION}` : kept;
+    confirmed("Leave this group?", "Leave", what, { leave: { chat } }, () => now().left)();
   };
   const [renaming, leaving] = [
     button("Rename", rename),

@@ -25,6 +25,7 @@ import {
 import { notify, renewWakeups } from "./notify.js";
 import { keepOffline, undoHardReload } from "./offline.js";
 import { peoplePane } from "./people.js";
+import { checkResignations } from "./resignations.js";
 import { closeStaleShares, showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
 import { keepReserve, noteStorage, storage, storageEvents } from "./storage.js";
@@ -188,6 +189,7 @@ async function shell(root) {
     if (now.chats !== seen?.chats || (isCurrent && model.isCatchingUp)) refreshChats();
     if (now.signals !== seen?.signals) pane.refreshSignals?.();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
+    if (seen && now.vault !== seen.vault) checkResignations();
     const quotesMayDiffer = now.chats !== seen?.chats && quotesMessages();
     if (now.vault !== seen?.vault || now.account !== seen?.account || quotesMayDiffer) {
       refreshVault();

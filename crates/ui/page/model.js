@@ -21,11 +21,12 @@ export const model = {
   about: /** @type {import("./types").About} */ ({ command: "lanternpost ui" }),
 };
 
-/** Fires `chats` when the list of chats has been read. */
+/** Fires `chats` when the list of chats has been read, and `status` when that has. */
 export const modelEvents = new EventTarget();
 
 export async function loadStatus() {
   model.me = await one("status");
+  modelEvents.dispatchEvent(new Event("status"));
   return model.me;
 }
 

@@ -106,6 +106,7 @@ function chatEntry({
   muted,
   pinned,
   mention,
+  resigning,
 }) {
   const name = group ? chat : title;
   const href = linkTo(chat || name);
@@ -114,7 +115,8 @@ function chatEntry({
   const count = unread > 999 ? "999+" : String(unread || "");
   const badge = request ? `request ${count}`.trim() : count;
   const open = model.open === name;
-  const marks = [pinned && "pinned", muted && "muted", last_at_ms > 0 && when(last_at_ms)];
+  const going = resigning && (resigning.leaves ? "leaving" : "stepping down");
+  const marks = [going, pinned && "pinned", muted && "muted", last_at_ms > 0 && when(last_at_ms)];
   const time = marks.filter(Boolean).join(" · ");
   const mentioned = Boolean(mention) && !request;
   const entry = {
@@ -123,7 +125,7 @@ function chatEntry({
     group,
     line,
     time,
-    isMarked: pinned || muted,
+    isMarked: pinned || muted || Boolean(going),
     badge,
     open,
     flag: "",

@@ -12,9 +12,18 @@ export interface Status {
   removed_by: string[];
   barred_by: string | null;
   removing: boolean;
+  members: string[];
+  resigning?: Resigning[];
   closed?: boolean;
   encrypted: boolean;
   protection: string;
+}
+
+/** A leaving or stepping down that the device will finish after its wait. */
+export interface Resigning {
+  chat: string;
+  leaves: boolean;
+  advice: string;
 }
 
 /** Why a conversation's saved messages can't be shown yet. */
@@ -66,6 +75,7 @@ export interface Chat {
   /** The admins whom the user can't remove or dismiss. */
   seniors?: string[];
   left: boolean;
+  resigning?: Resigning;
   request: boolean;
   unread: number;
   first_unread: number | null;

@@ -247,6 +247,53 @@ test("a removal that is confirmed after a wait says that the backup has stopped"
   assert.match(await line.innerText(), /backup has stopped/);
 });
 
+/**
+ * Answers removals as a device does whose cluster's ledger is down, and makes none.
+ * @param {import("playwright-core").Page} page
+ */
+async function awaitLedger(page) {
+  await page.route("**/api/run", async (route) => {
+    const command = route.request().postDataJSON();
+    const removal = command.device?.remove ?? command.group?.remove;
+    if (removal && !removal.dry_run) {
+      return route.fulfill({ body: '{"exit":4,"error":"barred, not yet confirmed"}\n' });
+    }
+    if (command !== "status") return route.fallback();
+    const real = await (await route.fetch()).text();
+    await route.fulfill({ body: real.replace('"removing":false', '"removing":true') });
+  });
+}
+
+test("a removal that waited for the ledger is no longer called barred once the device is out", async (context) => {
+  stage.signUp("iris");
+  stage.link("iris", "iris-old");
+  const page = await stage.open("iris");
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await awaitLedger(page);
+  await openDevices(page);
+  await press(page, "Remove iris-old");
+  await press(page.getByRole("dialog"), "Remove");
+  await page.getByText(/^Remove iris-old: Not confirmed. Barred/).waitFor();
+  stage.run("iris", ["device", "remove", "iris-old"]);
+  await page.getByText(/^Remove iris-old: Removing…/).waitFor();
+  assert.equal(await page.getByText("Barred").count(), 0);
+});
+
+test("nor is a member, once they are out of the group", async (context) => {
+  for (const name of ["joy", "kai"]) stage.signUp(name);
+  stage.run("joy", ["group", "create", "band", "kai"]);
+  const page = await stage.open("joy");
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await awaitLedger(page);
+  await entry(page, "band").click();
+  await press(page, "Details");
+  await press(page, "Remove");
+  await press(page.getByLabel("Remove @kai?"), "Remove");
+  await page.getByText("Barred, not yet confirmed").waitFor();
+  stage.run("joy", ["group", "remove", "band", "kai"]);
+  await page.getByText("Barred, not yet confirmed").waitFor({ state: "detached" });
+});
+
 test("a device that removes itself does not call that confirmed", async () => {
   stage.run("gus", ["signup", "gus", "--cluster", stage.clusterFile]);
   const link = ["link", "gus", "--cluster", stage.clusterFile, "--device", "old", "--no-wait"];

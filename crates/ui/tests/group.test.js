@@ -106,3 +106,17 @@ test("a request from which one has been removed can be put away", async () => {
   await press(page, "Archive");
   await entry(page, "offers").waitFor({ state: "detached" });
 });
+
+test("a waiting leave is shown after a reload, and follows the command line", async () => {
+  const chat = club("fay", "gil");
+  const page = await stage.open("fay");
+  await entry(page, "club").waitFor();
+  assert.throws(() => stage.run("fay", ["group", "leave", chat]), { status: 5 });
+  await readable(page.getByText("You are still in the group"));
+  await page.reload();
+  await readable(page.getByText("You are still in the group"));
+  await entry(page, "club").getByText("leaving").waitFor();
+  stage.run("fay", ["group", "stay", chat]);
+  await page.getByText("You are still in the group").waitFor({ state: "detached" });
+  await entry(page, "club").getByText("leaving").waitFor({ state: "detached" });
+});

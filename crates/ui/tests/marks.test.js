@@ -118,3 +118,15 @@ test("the page marks what the device counts as a mention, and a pick mentions on
   for (const key of ["Home", "ArrowRight", "ArrowRight", "a", "Tab"]) await box(page).press(key);
   assert.equal(await box(page).inputValue(), "@mary-ann hi");
 });
+
+test("a mention that an edit adds to a read message is marked until the chat is opened", async () => {
+  const { chat, listed } = club("zoe");
+  const { id } = JSON.parse(stage.run("bob", ["send", chat, "lunch?"]));
+  await until(() => listed().unread === 1);
+  stage.run("zoe", ["read", chat]);
+  const page = await stage.open("zoe", PHONE);
+  stage.run("bob", ["edit", chat, id, "lunch, @zoe?"]);
+  await readable(entry(page, "club").getByLabel("You are mentioned"));
+  await entry(page, "club").click();
+  await until(() => listed().unread === 0);
+});

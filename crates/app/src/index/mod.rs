@@ -5,6 +5,7 @@
 //! leaves no word index on the disk. The newest messages are folded in memory only.
 
 mod authors;
+mod late_mentions;
 mod own_chat;
 mod page;
 mod profiles;
@@ -100,16 +101,17 @@ pub(crate) struct Folded {
 impl App {
     /// The index, with everything that the device has stored so far.
     pub(crate) async fn index(&self) -> Result<Index, Error> {
+        let own_name = self.me().await?.name.as_str().into();
         let mut shared = self.index.index.lock().await;
         let mut index = match shared.take() {
             Some(index) => index,
             None => Index::load(self.device.clone(), self.me().await?.account).await?,
         };
+        index.own_name = own_name;
         index.refresh().await?;
         let index = shared.insert(index).clone();
         drop(shared);
-        let own_name = self.me().await?.name.as_str().into();
-        Ok(Index { settings: self.settings().await?, own_name, ..index })
+        Ok(Index { settings: self.settings().await?, ..index })
     }
 
     /// The settings that the device has stored so far.
@@ -180,7 +182,8 @@ impl Index {
             }
             let most = if next.is_some() { UNSAVED_AT_WORK } else { UNSAVED_AT_REST };
             if self.unsaved_weight >= most && !self.save().await? {
-                *self = Self::load(self.device.clone(), self.me).await?;
+                let stored = Self::load(self.device.clone(), self.me).await?;
+                *self = Self { own_name: self.own_name.clone(), ..stored };
                 reading = read(&self.device, self.cursor());
                 continue;
             }
@@ -211,9 +214,9 @@ impl Index {
         !self.is_own(post) && post.text().is_ok_and(|text| mentions(text, &self.own_name))
     }
 
-    /// As [`Self::mentions_me`], whatever an edit or a deletion has done to the message since.
-    pub(crate) fn has_mentioned_me(&self, post: View<'_>) -> bool {
-        post.texts_ever().any(|text| mentions(text, &self.own_name))
+    /// As [`Self::mentions_me`], for the message as it came.
+    pub(crate) fn came_with_mention(&self, post: View<'_>) -> bool {
+        post.first_text().is_some_and(|text| mentions(text, &self.own_name))
     }
 
     pub(crate) fn profiles(&self) -> &Profiles {
@@ -376,7 +379,14 @@ impl Index {
             }
             (Some(Note::Mark { on, kind, value }), _) => {
                 let on = self.locate(chat, at.seq, on).await?;
+                let mentions_me = kind == MarkKind::Edit
+                    && message.account != self.me
+                    && mentions(&value, &self.own_name);
                 self.edit(chat, on.seq).await?.add_mark(&message, on, kind, value);
+                if mentions_me {
+                    self.edit(chat, on.seq).await?.note_mention(&message, on);
+                    self.edit(chat, at.seq).await?.add_mentioning_edit(&message, on);
+                }
                 None
             }
             (Some(Note::Setting(_) | Note::Set { .. } | Note::Profile(_)), _) => None,

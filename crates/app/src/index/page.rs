@@ -25,6 +25,18 @@ pub(crate) struct Page {
     posts: Vec<Post>,
     /// Each account's latest mark of each kind on each message, which need not have arrived.
     marks: BTreeMap<(Target, MarkKind, AccountId), Mark>,
+    /// The edits among its places that mention this account, wherever their messages are.
+    mentions: BTreeMap<u64, MentioningEdit>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MentioningEdit {
+    pub seq: u64,
+    pub on: Target,
+    pub device: DeviceId,
+    pub at_ms: u64,
+    /// In the inbox, or zero.
+    pub position: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,6 +68,8 @@ struct Mark {
     seq: u64,
     from: String,
     value: String,
+    /// Of this edit and those that it has replaced, the place of the first that mentions this account.
+    first_mention: Option<u64>,
 }
 
 /// One message's marks, on their way to another page.
@@ -138,9 +152,28 @@ impl Page {
         if self.marks.get(&(rival, kind, account)).is_none_or(|mark| mark.seq <= seq) {
             let counts = kind != MarkKind::Edit || author == Some(account);
             let value = if counts { value } else { String::new() };
-            self.marks.remove(&(rival, kind, account));
-            self.marks.insert((on, kind, account), Mark { seq, from: message.from.clone(), value });
+            let replaced = self.marks.remove(&(rival, kind, account)).filter(|_| rival == on);
+            let (from, first_mention) =
+                (message.from.clone(), replaced.and_then(|it| it.first_mention));
+            self.marks.insert((on, kind, account), Mark { seq, from, value, first_mention });
         }
+    }
+
+    /// Notes that `edit`, which has been added as a mark `on` a message here, mentions this account.
+    pub(crate) fn note_mention(&mut self, edit: &Message, on: Target) {
+        if let Some(mark) = self.marks.get_mut(&(on, MarkKind::Edit, edit.account)) {
+            mark.first_mention = mark.first_mention.into_iter().chain([edit.seq]).min();
+        }
+    }
+
+    /// The same, for the page that holds the edit's own place.
+    pub(crate) fn add_mentioning_edit(&mut self, edit: &Message, on: Target) {
+        let &Message { seq, device, at_ms, position, .. } = edit;
+        self.mentions.insert(seq, MentioningEdit { seq, on, device, at_ms, position });
+    }
+
+    pub(crate) fn mentioning_edits(&self) -> impl DoubleEndedIterator<Item = MentioningEdit> {
+        self.mentions.values().copied()
     }
 
     /// What an account's mark on the place `seq` names, if that is no message here.
@@ -194,13 +227,17 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Its first text and that of its latest edit, even if it has been deleted.
-    pub(crate) fn texts_ever(self) -> impl Iterator<Item = &'a String> {
-        let first = match &self.post.said {
+    /// The text that it came with, even if it has been edited or deleted.
+    pub(crate) fn first_text(self) -> Option<&'a str> {
+        match &self.post.said {
             Said::Text { text, .. } | Said::File { text, .. } => Some(text),
             Said::Share | Said::Unreadable => None,
-        };
-        first.into_iter().chain(self.own_mark(MarkKind::Edit).map(|it| &it.value))
+        }
+    }
+
+    /// The place of the first of its edits that mentions this account.
+    pub(crate) fn first_mentioning_edit(self) -> Option<u64> {
+        self.own_mark(MarkKind::Edit)?.first_mention
     }
 
     fn file(self) -> Option<&'a ShownFile> {
