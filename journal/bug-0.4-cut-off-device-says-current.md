@@ -18,3 +18,6 @@ Sending `Resync` after 5 s was tried first, since 0.4.0 knows that. But it made 
 The test is `status_without_a_sync_is_current_only_if_the_cluster_says_so`. The page's indicator, the library's local status and `watch`'s `offline` still follow the notice.
 
 `limit_a_device_knows_at_once_that_it_is_cut_off` shows those seconds.
+
+**`watch` still said nothing.** The notice makes a device `Behind`, and `watch` took that state for a backlog that was being read. It now says `offline` once the device has been behind for 2 s with no backlog moving,
+and `online` only when it has caught up. Messages from other shards do not count as progress, or a busy reader would never be told. A new state or event would have been exact, but would have broken programs that match on all of them.

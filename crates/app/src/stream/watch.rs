@@ -117,13 +117,9 @@ impl App {
         is_told: &mut bool,
         out: &Out,
     ) -> Result<T, Error> {
-        let unread = || async {
-            let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await;
-            (!self.is_trickling().await).then_some(backlogs)
-        };
         let telling = async {
             if !*is_told {
-                stall::stalled(self.device.pulse(), unread).await;
+                self.stalled(self.device.pulse()).await;
                 out.emit(Event::Offline).await?;
                 *is_told = true;
             }
@@ -134,6 +130,14 @@ impl App {
             ended = work => ended,
             failed = telling => failed,
         }
+    }
+
+    async fn stalled(&self, pulse: watch::Receiver<Pulse>) {
+        let unread = || async {
+            let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await;
+            (!self.is_trickling().await).then_some(backlogs)
+        };
+        stall::stalled(pulse, unread).await
     }
 }
 
@@ -154,11 +158,12 @@ impl<'a> Watch<'a> {
     }
 
     async fn run(mut self, pulse: watch::Receiver<Pulse>) -> Result<Outcome, Error> {
-        let (outage, out) = (Outage::default(), self.reader.out);
+        let (outage, app, out) = (Outage::default(), self.reader.app, self.reader.out);
+        let stalled = || app.stalled(pulse.clone());
         tokio::select! {
             biased;
             ended = self.keep_printing(pulse.clone(), &outage) => ended,
-            failed = outage.keep_telling(pulse, out) => failed,
+            failed = outage.keep_telling(pulse.clone(), stalled, out) => failed,
         }
     }
 
@@ -209,12 +214,12 @@ impl<'a> Watch<'a> {
         }
         app.warn(out).await?;
         self.has_waited |= self.reader.is_stuck;
-        let mut is_online = has_synced && !self.reader.is_stuck;
+        let mut is_online = now.state.is_caught_up() && !self.reader.is_stuck;
         // The connection may have lasted all along, so only a sync shows that nothing is missing.
         if is_online && was_offline && self.has_waited {
             is_online = self.catch_up().await?;
         }
-        if is_online && was_offline && pulse.borrow().state.has_synced() {
+        if is_online && was_offline && pulse.borrow().state.is_caught_up() {
             outage.end(out).await?;
         }
         self.has_waited &= outage.is_told() || !is_online;

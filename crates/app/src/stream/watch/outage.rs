@@ -1,6 +1,6 @@
 //! Saying `offline`. That runs beside the printing, which may itself be waiting for the cluster.
 
-use lanternpost_client::Error;
+use lanternpost_client::{Error, SyncState};
 use lanternpost_platform::{Instant, sleep_until};
 use tokio::sync::watch;
 
@@ -35,8 +35,51 @@ impl Outage {
         Ok(())
     }
 
-    /// Says `offline` whenever the device has been without the cluster for [`OFFLINE_AFTER`].
-    pub(super) async fn keep_telling<T>(
+    /// Says `offline` whenever the device has been without the cluster for [`OFFLINE_AFTER`]. Its own
+    /// node may be all that is left of that, so `stalled` says when a device that is behind gets nowhere.
+    pub(super) async fn keep_telling<T, F: Future<Output = ()>>(
+        &self,
+        pulse: watch::Receiver<Pulse>,
+        stalled: impl Fn() -> F,
+        out: &Out,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            failed = self.tell_of_losses(pulse.clone(), out) => failed,
+            failed = self.tell_of_stalls(pulse, stalled, out) => failed,
+        }
+    }
+
+    async fn tell(&self, out: &Out) -> Result<(), Error> {
+        if self.0.send_if_modified(|it| !std::mem::replace(&mut it.is_told, true)) {
+            out.emit(Event::Offline).await?;
+        }
+        Ok(())
+    }
+
+    async fn tell_of_stalls<T, F: Future<Output = ()>>(
+        &self,
+        mut pulse: watch::Receiver<Pulse>,
+        stalled: impl Fn() -> F,
+        out: &Out,
+    ) -> Result<T, Error> {
+        let (mut state, is_behind) =
+            (self.0.subscribe(), |it: &Pulse| it.state == SyncState::Behind);
+        loop {
+            state.wait_for(|it| !it.is_told).await.map_err(|_| Error::Closed)?;
+            pulse.wait_for(is_behind).await.map_err(|_| Error::Closed)?;
+            let has_stalled = tokio::select! {
+                biased;
+                _ = pulse.wait_for(|it| !is_behind(it)) => false,
+                () = stalled() => true,
+            };
+            if has_stalled {
+                self.tell(out).await?;
+            }
+        }
+    }
+
+    async fn tell_of_losses<T>(
         &self,
         mut pulse: watch::Receiver<Pulse>,
         out: &Out,
@@ -47,8 +90,7 @@ impl Outage {
             let is_lost = is_stuck || !pulse.borrow_and_update().state.has_synced();
             due = (is_lost && !is_told).then(|| due.unwrap_or(Instant::now() + OFFLINE_AFTER));
             if due.is_some_and(|at| at <= Instant::now()) {
-                self.0.send_modify(|it| it.is_told = true);
-                out.emit(Event::Offline).await?;
+                self.tell(out).await?;
                 continue;
             }
             tokio::select! {

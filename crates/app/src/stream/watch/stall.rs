@@ -1,5 +1,6 @@
-//! Noticing that a device which is catching up gets nowhere.
+//! Noticing that a device which is signed in and not caught up gets nowhere.
 
+use lanternpost_client::SyncState;
 use lanternpost_platform::{Instant, sleep};
 use tokio::sync::watch;
 
@@ -17,8 +18,10 @@ pub(super) async fn stalled<T: PartialEq, F: Future<Output = Option<T>>>(
         sleep(OFFLINE_AFTER / 8).await;
         let Pulse { state, chats, account, held, .. } = *pulse.borrow();
         if state.is_connected() {
-            let now = unread().await.map(|left| (left, chats, account, held));
-            if state.has_synced() || now.is_none() || now != seen {
+            // Pushes from the shards within reach say nothing of those that have fallen silent.
+            let news = (state != SyncState::Behind).then_some((chats, account, held));
+            let now = unread().await.map(|left| (left, news));
+            if state.is_caught_up() || now.is_none() || now != seen {
                 (since, seen) = (Instant::now(), now);
             }
         }
@@ -33,12 +36,22 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_device_that_is_signed_in_is_offline_two_seconds_after_its_last_progress() {
-        let (_beat, pulse) = watch::channel(Pulse {
-            state: lanternpost_client::SyncState::CatchingUp,
-            ..Pulse::default()
-        });
+        let (_beat, pulse) =
+            watch::channel(Pulse { state: SyncState::CatchingUp, ..Pulse::default() });
         let start = Instant::now();
         stalled(pulse, || ready(Some(5u64.saturating_sub(start.elapsed().as_secs())))).await;
         assert_eq!(start.elapsed().as_secs(), 7);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pushes_from_other_shards_are_no_progress_for_a_device_that_is_behind() {
+        let (beat, pulse) = watch::channel(Pulse { state: SyncState::Behind, ..Pulse::default() });
+        let start = Instant::now();
+        let unread = || {
+            beat.send_modify(|it| it.chats += u64::from(start.elapsed().as_secs() < 60));
+            ready(Some(0))
+        };
+        let ended = lanternpost_platform::timeout(2 * OFFLINE_AFTER, stalled(pulse, unread)).await;
+        assert!(ended.is_ok());
     }
 }

@@ -569,6 +569,35 @@ async fn a_watch_says_offline_in_time_while_its_printing_waits_for_the_cluster()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_watch_whose_node_has_lost_the_others_is_offline_until_it_has_caught_up() {
+    let app = crate::model::app(Path::new("unused"), |command| {
+        Ok(Reply::Chat(match command {
+            Ask::Chat(ChatCommand::Era) => ChatReply::Era(0),
+            Ask::Chat(ChatCommand::Backlogs) => ChatReply::Backlogs(Vec::new()),
+            Ask::Chat(ChatCommand::Inbox { .. }) => ChatReply::Messages(Vec::new()),
+            _ => return Err(Error::Unreachable),
+        }))
+    });
+    let (out, mut lines) = Out::channel();
+    let seen = Pulse { state: SyncState::Current, ..Pulse::default() };
+    let (beat, pulse) = watch::channel(seen.clone());
+    let reader = Reader::new(&app, Resume { after: Some("start".into()) }, &out).await.unwrap();
+    let story = async {
+        let mut said = Vec::new();
+        for state in [SyncState::Behind, SyncState::Behind, SyncState::Current] {
+            beat.send_modify(|it| it.state = state);
+            let line = timeout(2 * OFFLINE_AFTER, lines.recv()).await.ok();
+            said.push(serde_json::to_value(line).unwrap()["event"].as_str().map(str::to_owned));
+        }
+        said
+    };
+    tokio::select! {
+        said = story => assert_eq!(said, [Some("offline".into()), None, Some("online".into())]),
+        ended = Watch::new(reader, seen, ToldHeld::default()).run(pulse) => panic!("{:?}", ended.err()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_prints_a_message_once_the_doubt_about_a_block_has_ended_with_no_news() {
     let healed = lanternpost_platform::Instant::now() + Duration::from_secs(5);
     let app = device_with_a_message(move |command| match command {
