@@ -26,7 +26,10 @@ The index also replaced the table that kept a sender's last message while key re
 
 Progress needed no new state. Pages were always parked on disk, and what a restart lost was only the answers that are now needless.
 
-**What still asks.** A hint to a place that the reader has not accepted and never will, and one to an entry that 0.5.0 accepted, still take a question for each pair.
-A home that 0.5.0 left stalled in this way therefore works through its old hints at the old pace, and only within one process. A tester's `watch` took 72 s on a line of 300 ms, and 15 runs of `sync` got nowhere. That is open.
+**What still asks.** A hint to a place that the reader has not accepted and never will, and one to an entry that 0.5.0 accepted, have no hash to meet them.
+A home that 0.5.0 had left stalled therefore worked through its old hints at the old pace, and only within one process. A tester's `watch` took 72 s on a line of 300 ms, and 15 runs of `sync` got nowhere.
+
+Storing the answers would have kept the progress, but still taken one question for each pair. The third option above turned out to be free here: whatever an earlier process has left was saved before this one asked what has changed,
+so that first listing is already the store's word on every pair. The simulator's stalled home now takes no `Open` in place of 361, and at most 12 round trips. Only an entry that is newer than the last listing, or a hint into a muted conversation, still asks.
 
 The scenario `race` had logged that catching up kept failing, and had passed. It now fails if its last devices need over 30 s.

@@ -83,6 +83,9 @@ pub struct Log {
     /// last asked about that one.
     #[serde(skip)]
     pub confirmed: BTreeMap<ChatId, Reach>,
+    /// How far it reached when the store was last asked about all conversations, and listed them.
+    #[serde(skip)]
+    pub confirmed_to_all: Reach,
     /// Whether it is to be read again, although nothing is lost.
     #[serde(skip)]
     pub wants_rewind: bool,

@@ -1,9 +1,10 @@
 //! Catching up takes round trips in proportion to its bytes, however the sends overlapped (P4).
 
 use std::cell::Cell;
+use std::ops::Bound::{Excluded, Included};
 use std::rc::Rc;
 
-use lanternpost_client::Command;
+use lanternpost_client::{Command, Direction, Space, Storage};
 
 use super::*;
 
@@ -83,6 +84,35 @@ fn a_reader_that_is_killed_every_few_round_trips_keeps_what_it_has_achieved() {
     assert!(counts[0] < 20 + 2_000, "no run was cut short");
     assert_eq!(counts.last(), Some(&(20 + 2_000)), "{counts:?}");
     assert!(world.call(bob, Command::Sync).is_ok());
+}
+
+#[test]
+fn one_sync_cures_a_home_that_was_left_behind_with_no_hashes_of_what_it_had_accepted() {
+    const ACCEPTED_HASHES: u8 = 118;
+    let (mut world, [ada, bob], titles) = groups(2, 20);
+    world.restart(bob);
+    world.sync(bob);
+    world.after(1_300, move |world| world.crash(bob));
+    overlap(&mut world, ada, &titles, 100);
+    // It hears where the conversations end, and gets no further.
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restart(bob);
+    world.run_for(6 * ROUND_TRIP_MS);
+    world.crash(bob);
+    assert!((500..1_500).contains(&world.shown(bob).len()), "{}", world.shown(bob).len());
+    let storage = world.storage(bob);
+    let table = (Included(&[ACCEPTED_HASHES][..]), Excluded(&[ACCEPTED_HASHES + 1][..]));
+    let rows = storage.scan(Space::Cache, table, Direction::Forward, usize::MAX).unwrap();
+    assert!(!rows.is_empty());
+    storage.commit(Space::Cache, rows.into_iter().map(|(key, _)| (key, None)).collect()).unwrap();
+
+    let opens = count_opens(&mut world, bob);
+    let round_trips = catch_up(&mut world, bob);
+    assert_eq!((world.shown(bob).len(), opens.get()), (20 + 2_000, 0));
+    assert!(round_trips <= 12, "{round_trips}");
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Receiver<'_> {
         if self.is_lost(cx, device, target) {
             return self.has_shown_all_before(cx, device, target.rank);
         }
-        self.is_passed(cx, device, target) && self.is_confirmed(target, own_seq)
+        self.is_passed(cx, device, target) && self.is_confirmed(cx, target, own_seq)
     }
 
     fn is_lost(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
@@ -81,10 +81,14 @@ impl Receiver<'_> {
 
     /// Whether the store has spoken of the target's log since the entry at `own_seq` was saved. One
     /// shard can go back while pushes from the others go on, so nothing earlier rules out a fork.
-    fn is_confirmed(&self, target: Target, own_seq: u64) -> bool {
+    fn is_confirmed(&mut self, cx: &Ctx, target: Target, own_seq: u64) -> bool {
         let is_from_0_2_0 = (target.entry, target.rank) == Default::default();
+        let own = (self.log.rewinds, own_seq);
+        // A listing does not have the log of a muted conversation checked.
+        let is_listed = self.others.look_at(cx, target.chat).log.muted_head == 0;
         is_from_0_2_0 && self.shared.listing.is_complete()
-            || self.log.confirmed.get(&target.chat) >= Some(&(self.log.rewinds, own_seq))
+            || is_listed && self.log.confirmed_to_all >= own
+            || self.log.confirmed.get(&target.chat) >= Some(&own)
     }
 
     /// Whether nothing of `device` is left elsewhere that may come before its entry here. A message
@@ -128,7 +132,7 @@ impl Receiver<'_> {
         }
         let (Target { chat, seq, .. }, are_reading) = (target, self.others.are_reading());
         let needs_word =
-            self.is_passed(cx, waiter.device, target) && !self.is_confirmed(target, own_seq);
+            self.is_passed(cx, waiter.device, target) && !self.is_confirmed(cx, target, own_seq);
         let other = self.others.look_at(cx, chat);
         // The target may well be here, and itself wait for what is being read or is on its way.
         let hold = other.holds.get(Waiter::Chain(ChainId::live(chat, waiter.device)));

@@ -18,7 +18,7 @@ use crate::chat::common::timing::Alarm;
 use crate::chat::conversation::Baseline;
 use crate::chat::log::Log;
 
-use crate::calls::{Lane, Tag};
+use crate::calls::{Lane, Reach, Tag};
 use crate::chat::schedule::Scheduler;
 use crate::cluster_time::ClusterTime;
 use crate::ctx::Kept;
@@ -62,6 +62,10 @@ pub struct Heads {
     /// How far each unlisted conversation had been seen when the open question was asked.
     #[serde(skip)]
     expected: BTreeMap<ChatId, u64>,
+    /// How far each conversation with something left to show reached then. The answer speaks of every
+    /// log that their hints name, so what an earlier process has left needs no question of its own.
+    #[serde(skip)]
+    unshown: Vec<(ChatId, Reach)>,
 }
 
 impl Heads {
@@ -149,6 +153,9 @@ impl Heads {
             };
             self.expected = unlisted.into_iter().filter_map(seen).collect();
             scheduler.unlisted = self.expected.keys().copied().collect();
+            let unshown = scheduler.active().map(|(it, _)| it);
+            let unshown = unshown.filter(|it| !it.holds.is_empty() || !it.log.is_caught_up());
+            self.unshown = unshown.map(|it| (it.chat, (it.log.rewinds, it.log.head))).collect();
             let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
             let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
             let serial = scheduler.shared.next_serial();
@@ -181,8 +188,12 @@ impl Heads {
     ) {
         let is_whole = self.take_changes(cx, scheduler, resets, answer);
         scheduler.shared.listing.on_ended(is_whole);
+        let unshown = std::mem::take(&mut self.unshown);
         if scheduler.shared.listing.is_complete() {
             cx.catch_up.on_listed();
+            for (chat, reach) in unshown {
+                scheduler.update(cx, chat, |_, it, _| it.log.confirmed_to_all = reach);
+            }
             scheduler.update_active(cx, |_, conversation, _| conversation.holds.wake_hinted());
         }
     }
