@@ -61,7 +61,33 @@ That listing turned out to catch one more case. Machines that go back with their
 Two of our first suspicions were wrong. Ten seeds that seemed to leak to an expelled member came from the story, which added that person again. And a reader that holds a removed device's last messages until that
 account connects is as designed: only chain ends that name a group's fact are in the ledger.
 
+We later took that second verdict back, as [the next section](#chain-ends) says.
+
 Applying a change before it is written fails 20 of the first 35 seeds.
+
+## Chain ends
+
+A confirmed removal should stay confirmed, but a recovery could lose its chain ends, and readers then held the removed device's last messages until its account returned. Putting every chain end in the ledger is not
+enough. It names the tip of a chain whose last entries are usually lost with it, so nothing links what is left to that tip.
+
+| Option | Verdict |
+|---|---|
+| Confirm a removal only once the follower has its chain ends. | It does nothing for old disks, or for a bucket with no follower. |
+| Append the lost chain end to the log again. | Its author's own chain has lost entries too, so it would open a gap there, and later a fork. |
+| Record the whole chain's digests. | A removal would read a device's whole history while the shard's other commands wait. |
+| **Record the chain end with the digests of the last 256 entries, if they are under three days old.** | Chosen. The store answers `Proof` from the log and then from those, and a reader checks it like any proof. |
+
+The account still writes a new chain end when it returns, since the old one counts only while its author is in. Plain chain ends now take the same way through the ledger as those that name a fact, so a removal costs one more write
+of a record. The price is a limit: a recovery that loses more of one chain than that still waits for the account.
+
+Seed 102253 of `disasters` looked like the same bug, and was worse. A device added someone to a group with its only entry there, and was removed. The restore lost that entry, and the replay brought the fact back when the
+shard already knew its signer to be out. So the device was in no list of writers, no chain end was asked for, and the removal was confirmed with the group stopped for good. A record now names the author of its facts.
+We don't take the signer from the fact, because a fact that members gave back may be a thief's, which a chain end must not vouch for.
+
+## Deletions before the first copy
+
+A copy had only the rows that existed. Replayed on an older backup, it left those that had been deleted in between, such as a released name. Tombstones would have had to be kept for ever, in case a ledger began one
+day. Each page now says which keys it spans, and a replay clears that span first. Journals are left out, since they only grow.
 
 ## What was not built
 

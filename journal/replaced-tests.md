@@ -553,7 +553,7 @@ These had been loosened without need, and were made strict again.
 |---|---|---|
 | The tests of `missed.rs` | Their helper overlooked the mark that hides an edited text. So two of them no longer showed that a removed device's unproven change has no effect, and it did hide the text. The old tests were right. | [Such a notice is now ignored](missed-edits.md#when-no-member-has-it), and the helper overlooks nothing. |
 | `check_removals` in `follows` | That the admin gets a key. Only a group that the ledger alone has may lack one, but every seed was excused. | It is demanded again without a ledger. With one, the admin must be a member. |
-| `catch_up` in `disasters` | It excused a held `sync` even in a story with no removal. | That now takes a removal. |
+| `catch_up` in `disasters` | It excused a held `sync` even in a story with no removal. | That now takes a removal that was never confirmed, in another account. |
 | `check mishaps` | The follower that it stopped did not keep the ledger, so no removal under load met a ledger that was down. | It also stops the ledger. The removal must bar its target and stay unconfirmed, while the owner sends. |
 | `check_upgrade.py` | An old node and an old `verify` could end with any error that spoke of an update. | They must exit 1 and say "upgrade" again. |
 

@@ -182,6 +182,8 @@ spaces! {
     LastFact = 180, Part;
     /// Group, device: a chain end of it that the log has lost, and that has been given back.
     LostChainEnd = 181, Part;
+    /// Conversation, device, tip: a chain end that names that tip, with the last links of its chain.
+    Ending = 184, Part;
     /// By group, account and device: who last chain end that device, and the fact that the chain end names.
     NamingCut = 183, No;
     /// Nothing: how far the shard has come with its ledger.

@@ -79,6 +79,11 @@ impl Rules {
         self >= Self::V6
     }
 
+    /// Whether a chain end is also kept beside its log, with the last links of its chain.
+    pub fn keeps_endings(self) -> bool {
+        self >= Self::V6
+    }
+
     /// Whether only a newcomer's succession waits.
     pub fn holds_newcomers(self) -> bool {
         self == Self::V5

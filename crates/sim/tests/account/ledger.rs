@@ -91,6 +91,27 @@ fn without_the_ledger_changes_are_refused_with_the_cause_and_messages_go_on() {
 }
 
 #[test]
+fn a_recovery_that_loses_the_end_of_a_confirmed_removal_holds_back_no_message() {
+    let (mut world, [ada, stolen], [bob, _], _) = club(11);
+    world.crash(bob);
+    let say = |world: &mut World, text| ["club", "@bob"].map(|it| world.say(stolen, it, text));
+    say(&mut world, "kept");
+    world.run_for(3_000);
+    let backup = world.backup_so_far();
+    say(&mut world, "lost");
+    let remove = removal(&mut world, stolen);
+    assert_eq!(world.change(&[ada], remove), ChangeStatus::Confirmed);
+    [ada, stolen].into_iter().for_each(|who| world.crash(who));
+    world.stop_following();
+    assert!(world.restore_with(&backup, Some(BUCKET)));
+    world.await_whole_ledger();
+
+    world.restart(bob);
+    world.sync(bob);
+    assert_eq!(world.shown(bob).iter().filter(|it| *it == "kept").count(), 2);
+}
+
+#[test]
 fn a_thief_is_barred_without_the_ledger_and_is_removed_once_that_is_back() {
     for (is_dropped, has_noticed) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, [ada, stolen], [bob, _], _) = club(2);

@@ -269,6 +269,10 @@ impl Chats {
         if let Body::ChainEnd { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
             super::group::note_chain_end(&saved.entry, kv);
+            // One that has been through the ledger has brought its own.
+            if rules.keeps_endings() && !has_had_turn {
+                self.ending(&saved.entry, at_ms, kv).inspect(|it| it.keep(kv));
+            }
             if Rules::of(version).screens_chats()
                 && target.is_some_and(|writer| writer.named.is_some())
             {

@@ -89,8 +89,8 @@ impl Chats {
         }
     }
 
-    /// The device's facts have gone behind a marker. Its chain end is to name them, even if it is out by now.
-    pub(crate) fn enrol_author(&mut self, who: &Caller, chat: ChatId, voucher: u64, kv: &mut Kv) {
+    /// The device's facts may have gone behind a marker. Its chain end is to name them, even if it is out by now.
+    pub(super) fn enrol_author(&mut self, who: &Caller, chat: ChatId, voucher: u64, kv: &mut Kv) {
         let id = (chat, who.device);
         let status = match self.writers.load(&id, kv) {
             Some(writer) => writer.status,

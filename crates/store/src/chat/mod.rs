@@ -10,6 +10,7 @@ mod authors;
 mod bars;
 mod changes;
 mod device_set;
+mod endings;
 mod group;
 mod legacy;
 mod listeners;
@@ -37,6 +38,7 @@ pub use bars::Asker;
 use bars::Bars;
 use changes::Growth;
 pub(crate) use device_set::{await_device_set, check_reader, published};
+pub(crate) use endings::Ending;
 pub(crate) use group::{
     LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts, withdraw_resignation,
 };

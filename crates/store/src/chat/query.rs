@@ -5,14 +5,14 @@ use std::borrow::Cow;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, FactCursor, Filter,
+    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, Entry, FactCursor, Filter,
     MissingChainEnd, Position, Proof, Read, Saved, Stored, Tip,
 };
 
 use super::device_set::seats;
 use super::reader::Reader;
 use super::state::{Access, KeyState, Log, Status, Writer};
-use super::{Chats, group};
+use super::{Chats, Ending, group};
 use crate::keys::Space;
 use crate::{Caller, Outcome, ReadJob};
 
@@ -20,6 +20,8 @@ use crate::{Caller, Outcome, ReadJob};
 const MAX_CHAIN_ENDS: usize = 128;
 /// The most digests in a page of a proof, or entries in a page of a chain. Each is a read of history, which may be cold.
 const PROOF_PAGE_DIGESTS: usize = 1024;
+/// Stands for the `seq` of a chain end that is kept beside the log.
+const NO_PLACE: u64 = u64::MAX;
 
 impl Chats {
     pub(crate) fn read(&self, account: &AccountId, read: Read, kv: &Kv) -> Result<ReadJob, Denial> {
@@ -135,6 +137,13 @@ impl Chats {
         let (log, _) = self.authorise(account, &chat, kv)?;
         let writer = self.writers.peek(&(chat, device), kv).unwrap_or_default();
         let mut reader = Reader::new(kv, &self.authors, chat, log.shelf, *account);
+        let has_cut = matches!(writer.status, Status::ChainEnd { .. });
+        if after_n == u64::MAX
+            && let Some(cut) = super::group::lost_chain_end(&chat, &device, has_cut, kv)
+        {
+            let proof = Box::new(Proof { cut: Some(unplaced(cut)), ..Proof::default() });
+            return Ok(ReadJob::new(move || Ok(answer(Answer::Proof(proof)))));
+        }
         if (writer.account, writer.status) == (*account, Status::Unbarred) {
             let later = writer.tip.n.saturating_sub(after_n);
             let places: Vec<_> = writer.recent().take(later as usize).collect();
@@ -143,28 +152,13 @@ impl Chats {
                 Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut, rest: None }))))
             }));
         }
-        let has_cut = matches!(writer.status, Status::ChainEnd { .. });
-        if after_n == u64::MAX
-            && let Some(cut) = super::group::lost_chain_end(&chat, &device, has_cut, kv)
-        {
-            // It has no place in this log.
-            let (prev_seq, at_ms, hash, hints, seal) = Default::default();
-            let cut = Stored {
-                seq: u64::MAX,
-                prev_seq,
-                at_ms,
-                hash,
-                entry: cut.into(),
-                hints,
-                seal,
-                uptime: None,
-            };
-            let proof = Box::new(Proof { cut: Some(cut), ..Proof::default() });
-            return Ok(ReadJob::new(move || Ok(answer(Answer::Proof(proof)))));
-        }
         let nothing = || answer(Answer::Proof(Box::default()));
-        let Status::ChainEnd { seq: chain_end_seq } = writer.status else {
-            return Ok(ReadJob::new(move || Ok(nothing())));
+        let (chain_end_seq, ending) = match writer.status {
+            Status::ChainEnd { seq } => (seq, None),
+            _ => match Ending::find((&chat, &device), writer.tip, after_n, kv) {
+                None => return Ok(ReadJob::new(move || Ok(nothing()))),
+                ending => (NO_PLACE, ending),
+            },
         };
         let mut at = until.unwrap_or(ChainPlace { seq: writer.seq, tip: writer.tip });
         Ok(ReadJob::new(move || {
@@ -186,7 +180,13 @@ impl Chats {
                 at = ChainPlace { seq: stored.prev_seq, tip };
             }
             digests.reverse();
-            let mut cut = reader.entry(chain_end_seq)?;
+            let mut cut = match ending {
+                Some(ending) => {
+                    digests.extend(ending.digests.into_iter().filter(|_| until.is_none()));
+                    unplaced(ending.cut)
+                }
+                None => reader.entry(chain_end_seq)?,
+            };
             cut.hints.clear();
             let rest = Some(at).filter(|at| at.tip.n > after_n);
             Ok(answer(Answer::Proof(Box::new(Proof { digests, cut: Some(cut), rest }))))
@@ -278,6 +278,12 @@ impl Chats {
         let writer = self.writers.peek(&(*chat, who.device), kv);
         writer.filter(|writer| writer.account == who.account).unwrap_or_default()
     }
+}
+
+/// A chain end that the log has lost.
+fn unplaced(cut: Entry) -> Stored {
+    let (prev_seq, at_ms, hash, hints, seal, uptime) = Default::default();
+    Stored { seq: NO_PLACE, prev_seq, at_ms, hash, entry: cut.into(), hints, seal, uptime }
 }
 
 fn answer(answer: Answer) -> crate::Reply {

@@ -8,6 +8,8 @@ use lanternpost_wire::{ChatId, Entry};
 use minicbor::{Decode, Encode};
 
 use super::{LedgerClaim, LedgerStep, OpeningDate};
+use crate::Caller;
+use crate::chat::Ending;
 use crate::quota::Restrictions;
 
 /// A replay's command is full once it has this much.
@@ -22,12 +24,25 @@ pub(crate) enum Part {
     /// What an operator has set for an account.
     #[n(1)]
     Restrictions(#[n(0)] AccountId, #[n(1)] Restrictions),
-    /// Some of a group's facts.
+    /// Some of a group's facts, or the end of a chain in any conversation.
     #[n(2)]
     Group(#[n(0)] GroupPart),
+    /// Begins a page of earlier rows, which are all that the shard has with keys in this span.
+    #[n(3)]
+    Span(#[n(0)] Span),
 }
 
-/// What the ledger holds of a group. The rest is derived from it.
+/// Some stored keys.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Span {
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub after: Bytes,
+    /// The last of them, unless they have no end.
+    #[cbor(n(1), with = "cbor::bytes")]
+    pub through: Option<Bytes>,
+}
+
+/// What the ledger holds of a conversation. The rest is derived from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct GroupPart {
     #[n(0)]
@@ -41,6 +56,11 @@ pub(crate) struct GroupPart {
     /// Those that name a fact.
     #[n(3)]
     pub chain_ends: Vec<Entry>,
+    #[cbor(n(4), default)]
+    pub endings: Vec<Ending>,
+    /// The devices that have written there, with their vouchers, and whose chain ends are to name facts.
+    #[cbor(n(5), default)]
+    pub authors: Vec<(Caller, u64)>,
 }
 
 /// A stored key, and its value unless it is deleted.
@@ -68,7 +88,7 @@ impl Part {
         match self {
             Self::Rows(rows) => rows.iter().map(Row::bytes).sum(),
             Self::Restrictions(..) => size_of::<(AccountId, Restrictions)>(),
-            Self::Group(part) => cbor::to_vec(part).len(),
+            Self::Group(_) | Self::Span(_) => cbor::to_vec(self).len(),
         }
     }
 
@@ -76,7 +96,7 @@ impl Part {
     fn split(self) -> Vec<Self> {
         match self {
             Self::Rows(rows) => rows.into_iter().map(|row| Self::Rows(vec![row])).collect(),
-            Self::Restrictions(..) | Self::Group(_) => vec![self],
+            Self::Restrictions(..) | Self::Group(_) | Self::Span(_) => vec![self],
         }
     }
 }
@@ -104,7 +124,7 @@ pub fn replay_steps(
             room_bytes = STEP_BYTES;
         }
         // A new conversation's logs are numbered by its command, so no two may share one.
-        let is_last = matches!(part, Part::Group(_));
+        let is_last = matches!(&part, Part::Group(it) if !it.facts.is_empty());
         room_bytes = if is_last { 0 } else { room_bytes.saturating_sub(part.bytes()) };
         steps.last_mut().expect("one has been begun").push(part);
     }

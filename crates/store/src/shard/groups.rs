@@ -1,4 +1,4 @@
-//! Prepares changes to groups, and applies them once they are written.
+//! Prepares changes to groups and chain ends, and applies them once they are written.
 //!
 //! An entry that brings facts is judged when it comes, and offered to its log again when the ledger has
 //! those. It reserves no place there, or messages would wait. If it no longer fits, a marker brings its
@@ -45,12 +45,12 @@ impl Shard {
         };
         let (chat, objection) = (append.entry.chat, self.objection(append, kv));
         let is_chain_end = matches!(append.entry.body, Body::ChainEnd { .. });
-        let part = match is_chain_end {
-            true => {
-                GroupPart { chat, chain_ends: vec![(*append.entry).clone()], ..Default::default() }
-            }
-            false => GroupPart { chat, facts, ..Default::default() },
-        };
+        let mut part = GroupPart { chat, ..Default::default() };
+        match append.entry.body {
+            Body::ChainEnd { last_fact: None, .. } => {}
+            Body::ChainEnd { .. } => part.chain_ends.push((*append.entry).clone()),
+            _ => (part.facts, part.authors) = (facts, Vec::from_iter(command.group_author())),
+        }
         if matches!(&part.facts[..], [only] if is_import(only)) {
             return self.import(version, command, (bytes, part), kv);
         }
@@ -65,6 +65,7 @@ impl Shard {
         if let Some(refusal) = self.obstacle(&chat.0, kv).filter(|_| !bars_someone) {
             return Ok((self.answer_unprepared(chat, who, Ok(refusal), kv), None));
         }
+        part.endings.extend(self.chats.ending(&append.entry, date.at_ms, kv));
         let sequel = GroupSequel { entry: Some(command), bytes, index: self.applied, date, going };
         let change = self.push_for_group(part, sequel, kv);
         let unwritten = Ok(self.unwritten_in(chat, kv));
@@ -246,7 +247,6 @@ impl Shard {
         kv: &mut Kv,
     ) -> Option<Reply> {
         let (chat, mut reply) = (part.chat, None);
-        let author = entry.as_ref().and_then(Command::group_author);
         if let Some(command) = entry
             && let Ok((work, change)) =
                 self.execute(version, command, (bytes, Stage::Written { index }), kv)
@@ -258,9 +258,6 @@ impl Shard {
         let occasion =
             crate::chat::Occasion { shelf: index, ..self.occasion(date.era, date.at_ms) };
         let (joiners, marker) = self.chats.install(part, (occasion, version), kv);
-        if let Some((who, voucher)) = author.filter(|_| marker.is_some()) {
-            self.chats.enrol_author(&who, chat, voucher, kv);
-        }
         changes.extend(marker);
         changes.extend(self.lift_bars(chat, kv));
         joiners.into_iter().for_each(|it| self.prepare_unseating(chat, it, date.era, kv));

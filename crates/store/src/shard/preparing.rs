@@ -73,7 +73,7 @@ impl<'a> Subject<'a> {
             Command::Close { ref closures, era, .. } => Self::Closures(closures, era),
             Command::ChangeGroup { ref new, .. } if !new.facts.is_empty() => Self::Group,
             Command::Append { ref append, .. } | Command::ChangeGroup { ref append, .. }
-                if matches!(append.entry.body, Body::ChainEnd { last_fact: Some(_), .. }) =>
+                if matches!(append.entry.body, Body::ChainEnd { .. }) =>
             {
                 Self::Group
             }

@@ -16,7 +16,7 @@ use super::{Shard, copying};
 use crate::account::Before;
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
-use crate::ledger::record::{self, GroupPart, Part};
+use crate::ledger::record::{self, GroupPart, Part, Row};
 use crate::{Change, Origin, Times, chat};
 
 /// How many accounts one command settles.
@@ -33,13 +33,8 @@ impl Shard {
         let mut changes = Vec::new();
         for part in record::decode(parts).unwrap_or_default() {
             match part {
-                Part::Rows(rows) => {
-                    let of_accounts = rows.iter().filter(|it| it.key[0] != Space::Claim as u8);
-                    for account in of_accounts.filter_map(|it| copying::account_in(&it.key)) {
-                        self.settle_later(account, kv);
-                    }
-                    put_rows(rows, kv);
-                }
+                Part::Rows(rows) => self.replay_rows(rows, kv),
+                Part::Span(span) => self.replay_rows(copying::clearing(&span, kv), kv),
                 Part::Restrictions(account, all) if part != copying::restrictions(account, kv) => {
                     let steps =
                         Vec::from_iter(all.steps().map(|it| self.restrict(account, it, kv)));
@@ -54,6 +49,14 @@ impl Shard {
             }
         }
         changes
+    }
+
+    fn replay_rows(&mut self, rows: Vec<Row>, kv: &mut Kv) {
+        let of_accounts = rows.iter().filter(|it| it.key[0] != Space::Claim as u8);
+        for account in of_accounts.filter_map(|it| copying::account_in(&it.key)) {
+            self.settle_later(account, kv);
+        }
+        put_rows(rows, kv);
     }
 
     fn settle_later(&mut self, account: AccountId, kv: &mut Kv) {

@@ -5,7 +5,9 @@ use lanternpost_group::{Fact, Group};
 use lanternpost_identity::Change;
 use lanternpost_store::ledger::LedgerStep;
 use lanternpost_store::{Claim, Command, Outcome, Placed, Query, Restriction, Times};
-use lanternpost_wire::{Answer, Ballot, Body, Cast, Denial, Members, Role, StaleReason};
+use lanternpost_wire::{
+    Answer, Ballot, Body, Cast, Denial, Members, Role, StaleReason, chain_hash,
+};
 
 use crate::group_facts::{change, club, held, id, key_for, members, post, set_closed};
 use crate::ledger::Ledger;
@@ -138,6 +140,91 @@ fn a_replayed_removal_reaches_the_conversations_and_is_finished_again() {
     assert_eq!(stolen.say(w), Err(Denial::Removed));
     assert!(matches!(stale(own.say(w)), StaleReason::Roster(_)));
     assert_eq!(own.missing_chain_ends(w).len(), 1);
+}
+
+#[test]
+fn a_device_whose_only_entry_was_lost_gets_a_chain_end_that_names_its_fact() {
+    for (is_copied, steps) in [(false, 3), (true, 2), (true, 3)] {
+        let live = &mut if is_copied { World::without_ledger(3) } else { World::new(3) };
+        let ([mut ann, ..], mut own) = story(live, steps);
+        if is_copied {
+            live.open_ledger();
+        }
+        if steps == 2 {
+            ann.remove(live, 1);
+            live.tell();
+        }
+        let w = &mut World::without_ledger(3);
+        story(w, 1);
+        // The shard has heard of the removal when the fact comes back.
+        let mut accounts = live.ledger.clone();
+        accounts.records[usize::from(own.chat.shard(SHARDS))].clear();
+        w.recover(&accounts);
+        w.recover(&live.ledger);
+        let named = |w: &mut World, own: &mut Pen| {
+            Vec::from_iter(own.missing_chain_ends(w).iter().map(|it| (it.device, it.last_fact)))
+        };
+        let due = named(live, &mut own);
+        assert_eq!((named(w, &mut own), due.len()), (due, 1));
+    }
+}
+
+#[test]
+fn what_is_left_of_a_removed_devices_chain_can_be_proved_after_a_recovery() {
+    let play = |w: &mut World, said: usize| {
+        let [ann, bob] = [2, 1].map(|devices| Person::new(w, devices));
+        let [own, reader] = group(w, [&ann, &bob]);
+        let mut stolen = ann.pen(w, 1, own.chat);
+        let tips = Vec::from_iter((0..said).map(|_| saved(stolen.say(w)).tip));
+        (ann, own, reader, tips)
+    };
+    for is_copied in [false, true] {
+        let live = &mut if is_copied { World::without_ledger(8) } else { World::new(8) };
+        let (mut ann, mut own, reader, _) = play(live, 20);
+        ann.remove(live, 1);
+        live.tell();
+        let cut = own.missing_chain_ends(live).remove(0);
+        let (device, tip) = (cut.device, cut.tip);
+        saved(own.write(live, Body::ChainEnd { device, tip, last_fact: None }));
+        if is_copied {
+            live.open_ledger();
+        }
+        for kept in [1, 7, 20] {
+            let w = &mut World::without_ledger(8);
+            let (.., tips) = play(w, kept);
+            w.recover(&live.ledger);
+            for from in tips {
+                let (account, chat, asker) = (id(&reader), reader.chat, Default::default());
+                let (after_n, until) = (from.n, None);
+                let proof = w.ask(Query::Proof { account, asker, chat, device, after_n, until });
+                let Ok(Answer::Proof(proof)) = proof else { panic!("no proof: {proof:?}") };
+                let reached =
+                    proof.digests.iter().fold(from.hash, |hash, it| chain_hash(&hash, it));
+                let named = proof.cut.map(|it| it.entry.body.clone());
+                let expected = Body::ChainEnd { device, tip, last_fact: None };
+                assert_eq!((reached, named), (tip.hash, Some(expected)), "{kept} kept");
+            }
+        }
+    }
+}
+
+#[test]
+fn names_that_were_released_before_the_ledger_began_stay_free() {
+    let name = |n: usize| Claim::Name(format!("name{n}"));
+    let [live, w] = &mut [(); 2].map(|()| World::without_ledger(10));
+    let [account, _] = [&mut *live, &mut *w].map(|w| {
+        let account = Person::new(w, 1).id;
+        (0..3_000).for_each(|n| drop(w.run(Command::Claim { claim: name(n), account }).unwrap()));
+        account
+    });
+    for n in (0..3_000).step_by(3) {
+        live.run(Command::Release { claim: name(n), account }).unwrap();
+    }
+    live.open_ledger();
+    w.recover(&live.ledger);
+    for n in 0..3_000 {
+        assert_eq!(w.query(Query::Find(name(n))).is_ok(), n % 3 > 0, "name {n}");
+    }
 }
 
 #[test]

@@ -35,13 +35,13 @@ impl Receiver<'_> {
     }
 
     fn attempt(&mut self, cx: &mut Ctx, waiter: Waiter) -> Attempt {
-        let Some(hold @ &Hold { wait, n, seq, .. }) = self.holds.get(waiter) else {
+        let Some(hold @ &Hold { wait, n, seq, answers, .. }) = self.holds.get(waiter) else {
             return Attempt::NotYet;
         };
         match (wait, waiter) {
             (Wait::Gap { until }, Waiter::Chain(id)) if self.log.has_read(until.min(seq)) => {
                 // What is missing may lie before the chain's start, and a chain only moves forward.
-                if hold.answers >= TRIES_BEFORE_REREADING
+                if answers >= TRIES_BEFORE_REREADING
                     && self.chains.get(&cx.db, id.device, id.lane).is_unproved
                 {
                     self.log.wants_rewind = true;
@@ -56,6 +56,8 @@ impl Receiver<'_> {
                     true if self.follows_from_later_proof(cx, &of) => return Attempt::NotYet,
                     true => self.ask_proof(cx, id, &of, n),
                     false if self.is_behind_a_hint(cx, of) => return Attempt::Done,
+                    // A log that has lost the chain end may still have it on the side.
+                    false if answers % 2 == 1 => self.ask_proof(cx, id, &of, n),
                     false => self.probe_chain_end(cx, id, &of, seq),
                 }
             }

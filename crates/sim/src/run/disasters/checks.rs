@@ -127,10 +127,13 @@ impl Story {
 
     fn catch_up(&mut self, who: Who) -> Checked {
         // A removed device's last messages wait for their chain's end, which only its account can write.
+        let account = self.keys[&who].0;
+        let mut unconfirmed = self.removals.iter().filter(|it| !it.1).map(|it| self.keys[it.0].0);
+        let may_wait = unconfirmed.any(|it| it != account);
         match self.world.call(who, Command::Sync) {
             Ok(_) => {}
-            Err(Error::Held) if !self.removals.is_empty() => {
-                self.mark("a device sent while it held messages back")
+            Err(Error::Held) if may_wait => {
+                self.mark("a removal that was never confirmed held messages back")
             }
             Err(error) => return Err(format!("P4: d{} can't sync: {error:?}", who.0)),
         }

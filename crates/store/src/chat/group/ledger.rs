@@ -9,8 +9,10 @@ use lanternpost_wire::{Body, ChatId, Closing, Entry, Version};
 
 use super::{LostSigners, Occasion, Step, Summary, lost_chain_ends, parse};
 use crate::chat::Chats;
+use crate::chat::device_set::writer_key;
 use crate::chat::reader::Reader;
 use crate::chat::state::{Log, Status};
+use crate::keys::Space;
 use crate::ledger::record::GroupPart;
 use crate::{Caller, Change};
 
@@ -20,7 +22,7 @@ impl Step {
             chat: self.chat,
             facts: self.facts.iter().map(|fact| fact.bytes().clone()).collect(),
             credentials: self.credentials.into_iter().collect(),
-            chain_ends: Vec::new(),
+            ..GroupPart::default()
         }
     }
 }
@@ -62,7 +64,7 @@ impl Chats {
     /// Also returns the members that this has brought in.
     pub(crate) fn install(
         &mut self,
-        GroupPart { chat, facts, credentials, chain_ends }: GroupPart,
+        GroupPart { chat, facts, credentials, chain_ends, endings, authors }: GroupPart,
         when: (Occasion, Version),
         kv: &mut Kv,
     ) -> (Vec<AccountId>, Option<Change>) {
@@ -70,6 +72,8 @@ impl Chats {
         let signers = LostSigners { credentials, ..LostSigners::default() };
         let step = self.merging(chat, facts, signers, None, kv);
         let change = step.and_then(|step| self.bring(step, when, kv));
+        authors.iter().for_each(|(who, voucher)| self.enrol_author(who, chat, *voucher, kv));
+        endings.iter().for_each(|it| it.keep(kv));
         for cut in chain_ends {
             let Body::ChainEnd { device, .. } = cut.body else { continue };
             let logged = self.chain_end_of(&Caller { account: cut.account, device }, chat, kv);
@@ -89,6 +93,12 @@ impl Chats {
         let shelf = self.logs.peek(&chat, kv)?.shelf;
         let cut = Reader::new(kv, &self.authors, chat, shelf, who.account).entry(seq).ok()?.entry;
         matches!(cut.body, Body::ChainEnd { last_fact: Some(_), .. }).then(|| Entry::clone(&cut))
+    }
+
+    /// The voucher of `who`, if it has written in `chat`, and its chain there has no end yet.
+    pub(crate) fn uncut_voucher(&self, who: &Caller, chat: ChatId, kv: &Kv) -> Option<u64> {
+        let key = |space| writer_key(space, who, &chat);
+        key(Space::Unbarred).get(kv).or_else(|| key(Space::Uncut).get(kv).map(|()| 0))
     }
 
     /// The group's first fact, if it has no other.
