@@ -24,6 +24,6 @@ mod world;
 pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
 pub use world::{
-    BUCKET, Backup, BucketState, Drag, Frame, LedgerWeather, Setup, SharedBucket, Straggler,
-    Ticket, Upload, Verdict, Weather, Who, World,
+    BUCKET, Backup, BucketState, Counts, Drag, Frame, HeapReading, LedgerWeather, Setup,
+    SharedBucket, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
 };

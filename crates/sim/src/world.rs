@@ -12,6 +12,7 @@ mod devices;
 mod drag;
 mod files;
 mod ledger;
+mod meter;
 mod nodes;
 mod peers;
 mod push;
@@ -32,6 +33,7 @@ pub use drag::Drag;
 use lanternpost_replica::Tuning;
 use lanternpost_wire::{ChatId, NodeId};
 pub use ledger::{BUCKET, LedgerWeather};
+pub use meter::{Counts, HeapReading};
 pub use peers::Straggler;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -151,6 +153,7 @@ pub struct World {
     steps_this_ms: u32,
     digest: DefaultHasher,
     nodes: BTreeMap<NodeId, nodes::Slot>,
+    meter: meter::Meter,
     peers: peers::Peers,
     push: push::PushService,
     devices: devices::Devices,
@@ -194,6 +197,7 @@ impl World {
             steps_this_ms: 0,
             digest: DefaultHasher::new(),
             nodes: BTreeMap::new(),
+            meter: meter::Meter::default(),
             peers: peers::Peers::default(),
             push: push::PushService::default(),
             devices: devices::Devices::default(),

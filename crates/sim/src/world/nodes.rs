@@ -420,7 +420,7 @@ impl World {
     }
 
     fn feed(&mut self, id: NodeId, run: u64, input: impl FnOnce(&mut Process) + 'static) {
-        let skipped_ms = self.skipped_ms;
+        let (skipped_ms, began) = (self.skipped_ms, self.meter.begin());
         let Some(process) = self.slot(id).process.as_mut().filter(|process| process.run == run)
         else {
             return;
@@ -432,6 +432,7 @@ impl World {
                 input(process);
             }
         }
+        self.meter.end(began);
         self.wake_node(id, self.now_ms);
     }
 
@@ -453,6 +454,7 @@ impl World {
         }
         self.carry_out(id);
         self.read_calls(id);
+        let began = self.meter.begin();
         let slot = self.slot(id);
         let Some(process) = slot.process.as_mut() else { return };
         process.wake_ms = u64::MAX;
@@ -470,6 +472,7 @@ impl World {
         outputs.iter().filter_map(|(_, it)| Cost::of(it)).for_each(|cost| slot.cpu.spend(cost));
         process.unpaid = outputs;
         let took_ms = slot.cpu.end_turn(steady_ms);
+        self.meter.end(began);
         moves.into_iter().for_each(|(conn, core)| self.note_move(conn, core));
         match took_ms {
             0 => {
@@ -492,6 +495,7 @@ impl World {
         };
         let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
         for (core, output) in outputs {
+            self.meter.note(&output);
             match output {
                 Output::ToDevice { conn, frame } => {
                     self.hold_down(id, conn, frame.len());
@@ -553,7 +557,9 @@ impl World {
         let start_ms = self.latency_ms(self.weather.late_inside) - 1;
         self.after(start_ms, move |world| {
             if world.process(id).is_some_and(|process| process.run == run) {
+                let began = world.meter.begin();
                 let (result, end_ms) = (work(), world.rng.random_range(0..2));
+                world.meter.end(began);
                 world.after(end_ms, move |world| {
                     world.feed_node(id, run, move |node| done(node, result))
                 });
