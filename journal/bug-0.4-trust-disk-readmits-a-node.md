@@ -8,4 +8,13 @@
 
 **Test.** `a_trusted_disk_that_missed_a_nodes_removal_is_given_it_again`. **Cost.** One more look at the nodes.
 
-**Left open.** The key counts until the command's last step. If the node runs, or the old map has too few nodes to lose one, the command fails and names it, and the key counts until `cluster remove` succeeds.
+**That was not enough.** The key counted until the command's last step, and for good if the node ran or the old map had too few nodes to lose one. A rollback that needed no `trust-disk` undid the removal silently.
+
+**The second fix** parts a key's refusal from the map's placement. Each node has a set of removals that its map lacks, which only grows, and refuses those nodes' links and tells devices of them. The set has three sources:
+a mark in the ledger, which `cluster remove` waits for and every node lists when it starts; the briefing that `trust-disk` gives before it trusts anything; and peers.
+
+Forcing the removal into the map was the other option. It needs a leader of the map, which a rollback may have taken, and it would shrink groups below their number of replicas.
+
+**Tests.** `crates/sim/tests/cluster/removed_nodes.rs`. **Cost.** One LIST at each start, and one PUT and LIST by each node for a removal.
+
+**The limit.** A whole machine that is put back knows nothing until the ledger or the operator has told it. With a ledger that answers, that is about one request after its start. To refuse all peers until then would make every restart wait for the ledger.

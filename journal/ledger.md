@@ -96,5 +96,3 @@ shard lacks. Copying messages first, then groups, accounts and names would give 
 the follower would have to replay parts of a stretch. A backup that stores rows apart from messages would make it simple. The waits for files, and the follower's lag, count markers too.
 
 **Nothing is deleted from a ledger,** and a leader replays one record at a time. Disks from before the ledger therefore replay all of it.
-
-**A node's removal is not in the ledger.** The operator's folder still repeats it.

@@ -106,6 +106,13 @@ pub enum Mark {
     Ended(u64),
     /// The operator has given it up, or these objects are a copy, in which a claim stops no one.
     Retired,
+    /// A node has been removed from the cluster.
+    Removed {
+        /// That of the cluster's founding. A restored cluster may give the number out again.
+        era: u64,
+        /// Its number.
+        node: u16,
+    },
 }
 
 impl Mark {
@@ -116,6 +123,7 @@ impl Mark {
             Self::Whole(shard) => format!("whole-{shard}"),
             Self::Ended(era) => format!("ended-{era}"),
             Self::Retired => "retired".into(),
+            Self::Removed { era, node } => format!("removed-{era}-{node}"),
         };
         Op::Put { name: format!("{MARKS}{ledger:016x}-{mark}"), bytes: Bytes::new() }
     }
@@ -132,6 +140,10 @@ impl Mark {
             ("whole", shard) => Self::Whole(shard.parse().ok()?),
             ("ended", era) => Self::Ended(era.parse().ok()?),
             ("retired", "") => Self::Retired,
+            ("removed", rest) => {
+                let (era, node) = rest.split_once('-')?;
+                Self::Removed { era: era.parse().ok()?, node: node.parse().ok()? }
+            }
             _ => return None,
         };
         Some((parse_number(ledger)?, mark))

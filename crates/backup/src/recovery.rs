@@ -26,6 +26,17 @@ impl Survey {
         (!marks.contains(&Mark::Retired)).then_some(*ledger)
     }
 
+    /// The nodes that were removed from the cluster founded in `era`. `None` until a shard has opened
+    /// that ledger.
+    pub fn removals(&self, ledger: LedgerId, era: u64) -> Option<Vec<u16>> {
+        let marks = self.0.get(&ledger).filter(|marks| marks.contains(&Mark::Begun))?;
+        let node = |mark: &Mark| match *mark {
+            Mark::Removed { era: of, node } if of == era => Some(node),
+            _ => None,
+        };
+        Some(marks.iter().filter_map(node).collect())
+    }
+
     /// Every ledger there.
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
         self.0.keys().copied()

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use futures_util::future::{Either, select, try_join_all};
-use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
+use lanternpost_replica::{ClusterMap, NodeId, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
@@ -198,13 +198,6 @@ impl FileService {
             let progress = state.homes.get_mut(&shard).and_then(|home| home.progress.as_mut());
             progress.into_iter().for_each(|progress| progress.held = progress.held.min(end));
         });
-    }
-
-    /// Whether `node` has left the cluster for good.
-    pub fn has_removed(&self, node: NodeId) -> bool {
-        self.map().is_some_and(|map| {
-            map.nodes.get(&node).is_some_and(|it| it.state == NodeState::Removed)
-        })
     }
 
     /// Answers a peer, or this node itself.

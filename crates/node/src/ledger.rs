@@ -1,9 +1,9 @@
 //! What a node asks of its cluster's ledger, and what it reports of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_backup::{Choice, Halt, LedgerId, Op, Reply};
-use lanternpost_replica::ShardId;
+use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// An operation on a ledger. The runtime tries it once, and answers within about five seconds.
@@ -22,9 +22,16 @@ pub struct LedgerRequest {
 /// Names a [`LedgerRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerTicket {
-    /// `None` for the hub's own.
-    pub(crate) shard: Option<ShardId>,
+    pub(crate) asker: Asker,
     pub(crate) number: u64,
+}
+
+/// The part of a node that waits for an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Shard(ShardId),
+    Naming,
+    Removals,
 }
 
 /// The answer, or the cause of a failure in words for an operator.
@@ -37,6 +44,9 @@ pub struct LedgerStatus {
     pub choice: Option<Choice>,
     /// Whether it has written into the last retired ledger that this is retired.
     pub has_marked_retirement: bool,
+    /// The nodes whose removal it has seen in the ledger.
+    #[serde(default)]
+    pub removed_nodes: BTreeSet<NodeId>,
     /// The shards that it leads.
     pub shards: BTreeMap<ShardId, ShardLedger>,
 }

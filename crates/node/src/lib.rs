@@ -9,6 +9,7 @@
 //! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `ledger`, `locks` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
+//! | `removals` | The removed nodes, whatever the map says |
 //! | `read` | Reads that run on other threads |
 //! | `api` | Settings and outputs |
 //! | `links`, `detour` | One ordered link to each node, through a third if need be |
@@ -36,6 +37,7 @@ mod node;
 mod outage;
 mod post;
 mod read;
+mod removals;
 mod shard;
 mod summary;
 mod time;

@@ -110,6 +110,9 @@ pub(crate) enum PeerMessage {
     /// The sender's latest word on the cluster's ledger.
     #[n(150)]
     Ledger(#[n(0)] lanternpost_backup::Choice),
+    /// These nodes have been removed, although the sender's map may lack that.
+    #[n(151)]
+    Removed(#[n(0)] Vec<NodeId>),
 }
 
 /// What travels between two nodes by way of a third.

@@ -19,6 +19,7 @@ use crate::{
     links::{self, Links},
     message::{DetourPacket, PeerMessage},
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
+    removals::Removals,
     shard::{self, Backups, Naming, ShardSet, ShardShare, Shards},
     time::{Moment, Timekeeper},
     view::{ClusterView, Snapshot},
@@ -45,6 +46,7 @@ pub struct Node {
     shards: ShardSet,
     backups: Backups,
     naming: Naming,
+    removals: Removals,
     host: Host,
     time: Timekeeper,
     links: Links,
@@ -66,7 +68,10 @@ impl Node {
     pub fn new(config: Config, mut host: Host, cores: usize) -> (Self, Vec<Core>) {
         let (time, backups) = (Timekeeper::open(&host), Backups::open(&host));
         let (links, relay) = (Links::new(config.me), Relay::new(config.limits));
-        let snapshot = Arc::new(Snapshot::of(&host, None, &backups.coverage, &links));
+        let mut removals = Removals::default();
+        let briefing = minicbor::decode::<crate::Briefing>(host.briefing()).unwrap_or_default();
+        removals.learn(config.me, host.map(), &briefing.removed.unwrap_or_default());
+        let snapshot = Arc::new(Snapshot::of(&host, None, &backups.coverage, &links, &removals));
         let post = Arc::new(Post::new(cores, snapshot.clone()));
         let core = |index| Core::new(index, config.clone(), post.clone(), relay.common.clone());
         let cores = Vec::from_iter((0..cores).map(core));
@@ -83,6 +88,7 @@ impl Node {
             links,
             backups,
             naming: Naming::default(),
+            removals,
             host,
             time,
             detours: Detours::new(config.me),
@@ -149,8 +155,8 @@ impl Node {
     fn tend_detours(&mut self) {
         let now = self.time.now;
         let nodes = self.host.map().into_iter().flat_map(|map| map.nodes.values());
-        self.detours.members =
-            nodes.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id).collect();
+        let members = nodes.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id);
+        self.detours.members = members.filter(|id| !self.removals.lost.contains(id)).collect();
         self.detours.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
         for (peer, via) in self.host.needed_detours() {
             self.detours.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);
@@ -300,12 +306,12 @@ impl Node {
 
     /// The nodes whose certificates no longer count, once it has the map.
     pub fn retired(&self) -> Option<Retired> {
-        self.host.map().map(gateway::retired)
+        self.host.map().map(|map| self.removals.retired(map))
     }
 
     /// The cluster's nodes, as devices are told of them.
     pub fn node_list(&self) -> NodeList {
-        gateway::Addresses::of(self.host.map()).nodes
+        gateway::Addresses::of(self.host.map(), self.retired().unwrap_or_default()).nodes
     }
 
     /// Starts on an operator's inquiry. `reply` is dropped uncalled if the node knows no cluster.
@@ -338,6 +344,7 @@ impl Node {
     /// To be called on every node before [`Node::trust_disk`] on any.
     pub fn brief(&mut self, briefing: &crate::Briefing) {
         self.host.keep_briefing(minicbor::to_vec(briefing).expect("a vector takes any length"));
+        self.learn_removals(briefing.removed.as_deref().unwrap_or_default());
     }
 
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
@@ -423,7 +430,8 @@ impl Node {
         if std::mem::take(&mut self.is_snapshot_stale) || self.snapshot.is_behind(&self.host) {
             let map = self.snapshot.map.clone().filter(|map| Some(&**map) == self.host.map());
             self.snapshot =
-                Snapshot::of(&self.host, map, &self.backups.coverage, &self.links).into();
+                Snapshot::of(&self.host, map, &self.backups.coverage, &self.links, &self.removals)
+                    .into();
         }
     }
 
@@ -510,6 +518,7 @@ impl Node {
                 self.shards.link_up(peer);
                 self.backups(|it, cx| it.link_up(cx, peer));
                 self.naming(|it, cx| it.link_up(cx, peer));
+                self.tell_removals(peer);
                 self.time.link_up(peer, &mut self.links);
                 self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
                 self.cores.tell_all(move |_, cx| cx.links.up(peer));
@@ -677,6 +686,7 @@ impl Node {
                 self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.leave_lulls(cx, &accounts)))
             }
             PeerMessage::Ledger(word) => self.learn_ledger(word),
+            PeerMessage::Removed(nodes) => self.learn_removals(&nodes),
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
@@ -750,6 +760,7 @@ impl Node {
         self.shards(|set, cx| set.tell_all(cx, Shards::sweep));
         self.backups(Backups::sweep);
         self.naming(Naming::sweep);
+        self.mark_removals();
         let now_ms = self.now_ms();
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         let unix_ms = self.time.clocks.unix_ms(self.time.now);

@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use lanternpost_replica::{ClusterMap, Liveness, ShardId, Slow};
 use lanternpost_store::Times;
-use lanternpost_wire::{Failure, NodeId, Outage, Version};
+use lanternpost_wire::{Failure, NodeId, Outage, Retired, Version};
 
-use crate::{Host, backup::Coverage, links::Links, outage::unavailable, time::Moment};
+use crate::{
+    Host, backup::Coverage, links::Links, outage::unavailable, removals::Removals, time::Moment,
+};
 
 /// The part of the view that seldom changes.
 pub(crate) struct Snapshot {
     pub map: Option<Arc<ClusterMap>>,
+    retired: Retired,
     leaders: Vec<Option<NodeId>>,
     liveness: BTreeMap<NodeId, Liveness>,
     slow_nodes: Vec<Slow>,
@@ -30,11 +33,13 @@ impl Snapshot {
         map: Option<Arc<ClusterMap>>,
         backups: &Coverage,
         links: &Links,
+        removals: &Removals,
     ) -> Self {
         let map = map.or_else(|| host.map().cloned().map(Arc::new));
         let shards = map.as_ref().map_or(0, |map| map.placement.len() as ShardId);
         let nodes = map.iter().flat_map(|map| map.nodes.keys().copied()).chain(links.nodes());
         Self {
+            retired: host.map().map(|map| removals.retired(map)).unwrap_or_default(),
             leaders: (0..shards).map(|shard| host.leader(shard)).collect(),
             liveness: nodes.map(|node| (node, host.liveness(node))).collect(),
             slow_nodes: host.slow_nodes().collect(),
@@ -68,6 +73,11 @@ impl<'a> ClusterView<'a> {
 
     pub fn map(self) -> Option<&'a ClusterMap> {
         self.snapshot.map.as_deref()
+    }
+
+    /// The nodes whose certificates no longer count.
+    pub fn retired(self) -> Retired {
+        self.snapshot.retired.clone()
     }
 
     /// How many shards there are, once the node has the map.

@@ -43,7 +43,7 @@ impl Operator {
         if path.try_exists()? { files::read_json(&path) } else { Ok(Vec::new()) }
     }
 
-    /// Gives every decision to the nodes that answer, so that no shard serves in `era` without them.
+    /// Gives every decision and removal to the nodes that answer, so that no shard serves in `era` without them.
     pub(super) fn brief(
         &self,
         status: &ClusterStatus,
@@ -52,12 +52,19 @@ impl Operator {
         unfounded: &[u64],
     ) -> Result<()> {
         let all = self.closures()?;
+        let removed = Some(Vec::from_iter(self.roster()?.retired)).filter(|it| !it.is_empty());
         for node in status.nodes.iter().filter(|it| it.report.is_some()) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
                 let (closures, serving) = (some.into(), serving.into());
                 let unfounded = (!unfounded.is_empty()).then(|| unfounded.into());
-                let briefing = lanternpost_node::Briefing { era, closures, serving, unfounded };
+                let briefing = lanternpost_node::Briefing {
+                    era,
+                    closures,
+                    serving,
+                    unfounded,
+                    removed: removed.clone(),
+                };
                 line.ask(&Order::Brief(briefing))?;
             }
         }

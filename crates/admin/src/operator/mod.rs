@@ -285,11 +285,21 @@ impl Operator {
         })?;
         let status = self.status()?;
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Removed))?;
-        let _lock = lock(&self.dir)?;
-        let mut roster = self.roster()?;
-        roster.retired.extend(&ids);
-        roster.removed.extend(ids);
-        self.save(&roster)
+        {
+            let _lock = lock(&self.dir)?;
+            let mut roster = self.roster()?;
+            roster.retired.extend(&ids);
+            roster.removed.extend(&ids);
+            self.save(&roster)?;
+        }
+        // Nodes go on trying to tell a ledger that is down, and this folder has the removal meanwhile.
+        self.wait(timeout.max(ORDER_TIMEOUT), |status| {
+            let mut reports = status.nodes.iter().flat_map(|node| &node.report);
+            let is_marked =
+                reports.any(|it| ids.iter().all(|id| it.ledger.removed_nodes.contains(id)));
+            (status.ledger.live().is_some() && !status.ledger.has_failed() && !is_marked)
+                .then(|| "the nodes are removed, but the ledger does not say so yet".into())
+        })
     }
 
     fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {

@@ -94,8 +94,7 @@ impl Operator {
     pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
         self.begin_era(status, [status.node(name)?])?;
         if !self.closures()?.is_empty() || !self.readmitted(status)?.is_empty() {
-            let hint =
-                "Closed accounts and removed nodes may be back until this command has succeeded";
+            let hint = "Closed accounts may be back until this command has succeeded";
             self.wait(ELECTIONS, |status| {
                 (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
             })?;
@@ -127,7 +126,8 @@ impl Operator {
         }));
         ensure!(
             left.is_empty(),
-            "the disks are trusted, but had missed the removal of {}. Finish with `cluster remove`",
+            "the disks are trusted, but had missed the removal of {}. Its key is refused, but it is \
+             still listed. Finish with `cluster remove`",
             left.join(", ")
         );
         Ok(())
@@ -162,6 +162,11 @@ impl Operator {
         let spares_none = status.serving.is_empty() || status.doubts_all();
         let mut serving = if spares_none { Vec::new() } else { self.status()?.serving };
         serving.retain(|shard| status.serving.contains(shard));
+        // The briefing cuts a removed node off, unless its disk is all that there is.
+        let retired = self.roster()?.retired;
+        let (removed, members): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|node| retired.contains(&node.info.id));
+        let nodes = if members.is_empty() { removed } else { members };
         let lines = nodes.into_iter().map(|node| self.call(&node.info.addr, ORDER_TIMEOUT));
         let lines: Vec<_> = lines.collect::<Result<_>>()?;
         let _lock = lock(&self.dir)?;
@@ -171,7 +176,8 @@ impl Operator {
         let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
         self.save(&roster)?;
         self.brief(status, era, &serving, &unfounded)?;
-        let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
+        let gone = status.nodes.iter().filter(|it| is_gone(it) || retired.contains(&it.info.id));
+        let order = Order::TrustDisk(gone.map(|node| node.info.id).collect(), era);
         lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
     }
 }

@@ -43,7 +43,7 @@ pub(crate) use self::{
     calls::WAITING_BYTES,
     feed_lease::Began,
     follow::Heard,
-    notices::{Addresses, retired},
+    notices::Addresses,
     read_index_batches::Leaders,
     relay::{BatchWaiter, Common, Relay},
     router::asking_core,

@@ -1,10 +1,12 @@
 //! How a runtime and an operator name the ledger, and answer for it.
 
 use lanternpost_backup::{Choice, LedgerId};
+use lanternpost_wire::NodeId;
 
 use super::Node;
-use crate::ledger::{LedgerResult, LedgerStatus, LedgerTicket};
+use crate::ledger::{Asker, LedgerResult, LedgerStatus, LedgerTicket};
 use crate::shard::{self, Naming};
+use crate::{Output, gateway, message::PeerMessage};
 
 impl Node {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
@@ -53,12 +55,17 @@ impl Node {
 
     /// Takes the result of an [`crate::Output::Ledger`].
     pub fn ledger_done(&mut self, ticket: LedgerTicket, result: LedgerResult) {
-        let LedgerTicket { shard, number } = ticket;
-        match shard {
-            Some(shard) => {
+        let LedgerTicket { asker, number } = ticket;
+        match asker {
+            Asker::Shard(shard) => {
                 self.tell_shard(shard, move |it, cx| it.ledger_done(cx, shard, number, result))
             }
-            None => self.naming.done(number, &result),
+            Asker::Naming => self.naming.done(number, &result),
+            Asker::Removals => {
+                let era = self.host.map().map_or(0, |map| map.era);
+                let nodes = self.removals.done(era, number, &result);
+                self.learn_removals(&nodes);
+            }
         }
     }
 
@@ -74,7 +81,35 @@ impl Node {
         LedgerStatus {
             choice: self.naming.choice.clone(),
             has_marked_retirement: self.naming.has_marked_retirement(),
+            removed_nodes: (self.removals.marked(self.naming.choice.as_ref()).cloned())
+                .unwrap_or_default(),
             shards,
+        }
+    }
+
+    /// Refuses these nodes from now on, although the map may lack their removal.
+    pub(super) fn learn_removals(&mut self, nodes: &[NodeId]) {
+        if self.removals.learn(self.links.me, self.host.map(), nodes) {
+            tracing::warn!(nodes = ?self.removals.lost, "the map lacks removals, which still count");
+            self.links.send_to_peers(&PeerMessage::Removed(nodes.into()));
+            self.is_snapshot_stale = true;
+            self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::MapChanged));
+            self.outputs.push_back(Output::MapChanged);
+        }
+    }
+
+    pub(super) fn tell_removals(&mut self, peer: NodeId) {
+        if !self.removals.lost.is_empty() {
+            self.links
+                .send(peer, PeerMessage::Removed(self.removals.lost.iter().copied().collect()));
+        }
+    }
+
+    pub(super) fn mark_removals(&mut self) {
+        if let Some((map, choice)) = self.host.map().zip(self.naming.choice.as_ref())
+            && let Some(request) = self.removals.ask(map, choice, self.time.now.steady_ms)
+        {
+            self.outputs.push_back(Output::Ledger(request.into()));
         }
     }
 

@@ -35,6 +35,10 @@ pub struct Briefing {
     #[n(3)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfounded: Option<Vec<u64>>,
+    /// The nodes that have been removed, whatever the trusted disks say.
+    #[n(4)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removed: Option<Vec<lanternpost_wire::NodeId>>,
 }
 
 impl Briefing {

@@ -261,6 +261,7 @@ impl Driver {
 
     fn follow_map(&mut self) {
         self.links.refresh(&mut self.node);
+        self.shared.peer_check.note_removed(&self.node);
         if let Some(map) = self.node.host().map() {
             self.shared.files.wait().service.set_map(map);
         }

@@ -106,10 +106,14 @@ impl Links {
             let addrs = [addr].into_iter().chain(node.host().other_address(id).map(String::from));
             self.wanted.insert(id, Wanted::at(addrs.collect(), before.remove(&id), first));
         }
-        let members = node.host().map().into_iter().flat_map(|map| &map.nodes);
-        for (&id, _) in members.filter(|(_, member)| member.state == NodeState::Removed) {
+        for id in node.retired().unwrap_or_default().nodes {
+            let state = node.host().map().and_then(|map| Some(map.nodes.get(&id)?.state));
             self.banned.entry(id).or_insert_with(Instant::now);
             self.wanted.remove(&id);
+            // It left before this map was put back, so it has no calls to finish.
+            if state != Some(NodeState::Removed) {
+                self.drop_link(node, id, "it has left the cluster");
+            }
         }
     }
 

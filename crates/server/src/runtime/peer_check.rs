@@ -3,6 +3,7 @@
 //! One authority signs for a cluster and for all that are restored from it. So a node that shows a
 //! good certificate may still be from before a restore, or from after one that replaced this node.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::{Mutex, OnceLock, PoisonError};
@@ -34,12 +35,27 @@ pub(super) struct PeerCheck {
     outdated: OnceLock<String>,
     /// What a peer that looks is told. The core may be looking too, so it leaves this here.
     incarnation_table: Mutex<Vec<u8>>,
+    removed: Mutex<BTreeSet<NodeId>>,
 }
 
 impl PeerCheck {
     pub fn new(credentials: &Credentials, node: &Node) -> Self {
         let incarnation_table = node.host().incarnation_table().into();
-        Self { era: credentials.era(), outdated: OnceLock::new(), incarnation_table }
+        Self {
+            era: credentials.era(),
+            outdated: OnceLock::new(),
+            incarnation_table,
+            removed: Mutex::default(),
+        }
+    }
+
+    pub fn has_removed(&self, node: NodeId) -> bool {
+        self.removed.lock().unwrap_or_else(PoisonError::into_inner).contains(&node)
+    }
+
+    pub fn note_removed(&self, node: &Node) {
+        *self.removed.lock().unwrap_or_else(PoisonError::into_inner) =
+            node.retired().unwrap_or_default().nodes;
     }
 
     pub fn incarnation_table(&self) -> Vec<u8> {

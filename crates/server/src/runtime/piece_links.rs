@@ -114,7 +114,7 @@ pub(super) async fn serve(
         let length = timeout(IDLE, tls.read_u32()).await??;
         let exchange = async {
             until_heard(&shared, peer).await?;
-            ensure!(!service.has_removed(peer), "node {peer} has been removed");
+            ensure!(!shared.peer_check.has_removed(peer), "node {peer} has been removed");
             let _room = OPEN_CALLS.acquire().await?;
             let call = cbor::from_slice(&receive(&mut tls, length).await?)?;
             let reply = cbor::to_vec(&service.answer(call).await);

@@ -293,7 +293,7 @@ impl World {
             era,
             closures: self.closures.clone(),
             serving,
-            unfounded: None,
+            ..Default::default()
         };
         for id in self.node_ids() {
             let briefing = briefing.clone();

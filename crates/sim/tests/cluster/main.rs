@@ -22,6 +22,7 @@ mod link_order;
 mod overload;
 mod peak;
 mod push_leases;
+mod removed_nodes;
 mod renewal;
 mod requests;
 mod round_trips;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_replica::{ClusterMap, NodeState};
+use lanternpost_replica::ClusterMap;
 use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, Retired, encode, to_bytes};
 
 use crate::{
@@ -25,14 +25,14 @@ pub(crate) struct Addresses {
 }
 
 impl Addresses {
-    pub fn of(map: Option<&ClusterMap>) -> Self {
+    pub fn of(map: Option<&ClusterMap>, retired: Retired) -> Self {
         let members = map.into_iter().flat_map(|map| map.nodes.values());
         let (mut addresses, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let members = members.filter(|node| !retired.nodes.contains(&node.info.id));
         for node in members.filter(|node| node.state.is_in_cluster()) {
             addresses.push(NodeAddress { id: node.info.id, addr: node.info.addr.clone() });
             zones.entry(&node.info.zone).or_default().push(node.info.id);
         }
-        let retired = map.map(retired).unwrap_or_default();
         let nodes = NodeList { addresses, zones: zones.into_values().collect(), retired };
         let digest = Hash::of("lanternpost 2 node list", &[&to_bytes(&nodes)]);
         let version = u64::from_le_bytes(std::array::from_fn(|i| digest.0[i])) | 1;
@@ -41,7 +41,7 @@ impl Addresses {
     }
 
     pub(super) fn update(&mut self, cx: &mut Context, sessions: &Sessions) {
-        let addresses = Addresses::of(cx.cluster.map());
+        let addresses = Addresses::of(cx.cluster.map(), cx.cluster.retired());
         if addresses.version != self.version {
             let untold = sessions.matching(|session| session.user.is_some());
             *self = Addresses { untold, ..addresses };
@@ -56,14 +56,5 @@ impl Addresses {
                 cx.send(conn, notice.clone());
             }
         }
-    }
-}
-
-pub(crate) fn retired(map: &ClusterMap) -> Retired {
-    let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
-    Retired {
-        era: map.era,
-        below: map.nodes.keys().next().copied().unwrap_or(0),
-        nodes: removed.map(|(id, _)| *id).collect(),
     }
 }

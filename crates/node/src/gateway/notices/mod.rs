@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_wire::{NodeId, Notice, Version};
 
-pub(crate) use self::addresses::{Addresses, retired};
+pub(crate) use self::addresses::Addresses;
 use self::{avoid::Avoid, homes::Homes, silence::Silence};
 use crate::{
     ConnId,
@@ -31,7 +31,7 @@ impl Notices {
     /// `place` is its core's number, and how many there are.
     pub fn new(place: (usize, usize), cluster: ClusterView) -> Self {
         Self {
-            addresses: Addresses::of(cluster.map()),
+            addresses: Addresses::of(cluster.map(), cluster.retired()),
             avoid: Avoid::new(),
             homes: Homes::new(place),
             silence: Silence::default(),

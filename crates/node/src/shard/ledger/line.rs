@@ -4,7 +4,7 @@ use lanternpost_backup::{Choice, Op, Reply};
 use lanternpost_replica::ShardId;
 
 use crate::Output;
-use crate::ledger::{LedgerRequest, LedgerResult, LedgerTicket};
+use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
 use crate::shard::Context;
 
 /// A ledger that has left a request unanswered for this long is down.
@@ -34,7 +34,7 @@ impl Line {
         op: impl FnOnce() -> Op,
     ) -> Option<Reply> {
         if self.reply.is_none() && cx.now_ms >= self.ask_at_ms {
-            let ticket = LedgerTicket { shard: Some(shard), number: cx.host.draw() };
+            let ticket = LedgerTicket { asker: Asker::Shard(shard), number: cx.host.draw() };
             (self.ticket, self.ask_at_ms) = (Some(ticket.number), cx.now_ms + GIVE_UP_MS);
             self.since_ms.get_or_insert(cx.now_ms);
             let (ledger, place) = (choice.id, choice.place.clone());

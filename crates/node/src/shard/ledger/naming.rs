@@ -5,7 +5,7 @@
 use lanternpost_backup::{Choice, LEDGER_VERSION, LedgerId, Mark, Reply};
 use lanternpost_wire::NodeId;
 
-use crate::ledger::{LedgerRequest, LedgerResult, LedgerTicket};
+use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
 use crate::shard::Context;
 use crate::{Output, message::PeerMessage};
 
@@ -56,7 +56,7 @@ impl Naming {
         {
             self.mark_at_ms = cx.now_ms + MARK_PAUSE_MS;
             let (ticket, op) =
-                (LedgerTicket { shard: None, number: ledger }, Mark::Retired.put(ledger));
+                (LedgerTicket { asker: Asker::Naming, number: ledger }, Mark::Retired.put(ledger));
             let request = LedgerRequest { ticket, ledger, place: place.into(), op };
             cx.outputs.push_back(Output::Ledger(request.into()));
         }
