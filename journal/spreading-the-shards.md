@@ -69,3 +69,7 @@ That was chance. Leftovers go at the disk's next survey, which comes every 250 m
 The random story with shares passed 540 seeds. The whole simulator passed at least 400 seeds of each of 12 modes, and 1,000 of most; a third of its seeds spread. On real processes,
 `lanternpost-lab chaos --spread --scale 0.3 --hold-secs 3 --secs 240` passed on three nodes and on five. With the numbering of writes and the reading of mail before a fence taken out, three of the four tests in
 `host/share_tests.rs` fail. Halting has no scripted test, and the pause at each gathering was not timed.
+
+## Why it was deleted
+All of a node's links and its one log stayed on the hub, and every tick stopped every share. One node on eight cores saved only 2.6 times what it did on two. [Lanes](lanes.md) replace it.
+The last commit that has it is `26d698fd`.

@@ -130,9 +130,7 @@ pub enum Output {
         /// How soon, and whether later frames may pass it.
         priority: Priority,
     },
-    /// Have some thread give this share a [turn](crate::ShardShare::turn).
-    WakeShare(usize),
-    /// Run this on its lane, then call [`crate::Node::job_done`].
+    /// Run this on its queue, then call [`crate::Node::job_done`].
     Job(Job),
     /// Run this on any thread, then call [`crate::Node::read_done`].
     Read(ReadJob),

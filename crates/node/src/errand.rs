@@ -38,21 +38,6 @@ pub(crate) enum ErrandId {
     Expire(ShardId),
 }
 
-impl ErrandId {
-    /// The shard whose leader waits for its end.
-    pub fn sender(self) -> Option<ShardId> {
-        match self {
-            Self::Carry((shard, _))
-            | Self::Check(shard)
-            | Self::Renew(shard)
-            | Self::Assure(shard)
-            | Self::Tick(shard)
-            | Self::Expire(shard) => Some(shard),
-            Self::Wakeups => None,
-        }
-    }
-}
-
 impl Errand {
     pub fn id(&self) -> ErrandId {
         match *self {

@@ -55,5 +55,5 @@ pub use ledger::{
 };
 pub use node::Node;
 pub use read::{ReadDone, ReadJob, Urgency};
-pub use shard::{Briefing, ShardShare, Turn};
+pub use shard::Briefing;
 pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};

@@ -20,7 +20,7 @@ use crate::{
     message::{DetourPacket, PeerMessage},
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
     removals::Removals,
-    shard::{self, Backups, Naming, ShardSet, ShardShare, Shards},
+    shard::{self, Backups, Naming, Shards},
     time::{Moment, Timekeeper},
     view::{ClusterView, Snapshot},
     wakeup::{Addressee, WakeupFate, WakeupMessage},
@@ -43,7 +43,7 @@ pub struct Node {
     /// How many sweeps and reports of usage the cores have been asked for.
     sweeps: u64,
     usage_reports: u64,
-    shards: ShardSet,
+    shards: Shards,
     backups: Backups,
     naming: Naming,
     removals: Removals,
@@ -65,7 +65,7 @@ enum Input {
 
 impl Node {
     /// Wraps an opened host. Nothing that is stored or sent depends on the number of `cores`.
-    pub fn new(config: Config, mut host: Host, cores: usize) -> (Self, Vec<Core>) {
+    pub fn new(config: Config, host: Host, cores: usize) -> (Self, Vec<Core>) {
         let (time, backups) = (Timekeeper::open(&host), Backups::open(&host));
         let (links, relay) = (Links::new(config.me), Relay::new(config.limits));
         let mut removals = Removals::default();
@@ -84,7 +84,7 @@ impl Node {
             is_snapshot_stale: false,
             sweeps: 0,
             usage_reports: 0,
-            shards: ShardSet::new(config.me, config.limits, &mut host, cores.len()),
+            shards: Shards::new(config.limits),
             links,
             backups,
             naming: Naming::default(),
@@ -97,16 +97,6 @@ impl Node {
             sweep_at_ms: 0,
         };
         (node, cores)
-    }
-
-    /// The shares of its shards, one for each core. They are given out once.
-    pub fn take_shares(&mut self) -> Vec<ShardShare> {
-        std::mem::take(&mut self.shards.shares)
-    }
-
-    /// Says whether other threads are to run those. Otherwise the hub does, which takes less CPU.
-    pub fn set_spread(&mut self, should_spread: bool) {
-        self.shards.should_spread = should_spread;
     }
 
     /// Says whether its machine has processor time to spare, in which returning devices are served sooner.
@@ -206,10 +196,6 @@ impl Node {
             self.backups(Backups::resume);
         }
         self.follow_era();
-        if self.shards.must_recall() {
-            self.recall_shards();
-        }
-        self.shards(ShardSet::take_reports);
         if now.steady_ms >= self.sweep_at_ms {
             self.tend_detours();
         }
@@ -222,17 +208,16 @@ impl Node {
         self.settle(at_hand);
         // Events can lead to more work for the host, such as the next step of a plan.
         loop {
-            self.shards(ShardSet::advance_host);
+            self.shards(Shards::advance_host);
             self.take_events();
-            self.shards(ShardSet::answer_read_index_batches);
-            if !self.settle(at_hand) || self.shards.is_out() {
+            self.shards(Shards::answer_read_index_batches);
+            if !self.settle(at_hand) {
                 break;
             }
         }
         self.links.urgent_peers().for_each(|peer| self.host.time_link(peer));
         self.take_events();
         self.follow_era();
-        self.shards(ShardSet::end_turn);
         self.links.flush(&mut self.outputs);
         self.publish();
         let with_mail = self.cores.0.iter().enumerate().filter(|(_, mail)| !mail.is_empty());
@@ -264,8 +249,7 @@ impl Node {
 
     /// When [`Node::advance`] is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> u64 {
-        let due_ms = if self.shards.must_recall() { 0 } else { self.sweep_at_ms };
-        let due_ms = self.host.wake_at_ms().min(due_ms);
+        let due_ms = self.host.wake_at_ms().min(self.sweep_at_ms);
         self.relay.read_index_batches.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
     }
 
@@ -276,10 +260,8 @@ impl Node {
     }
 
     /// Whether it may owe wake-ups that no next leader has been told of.
-    pub fn holds_wakeups(&mut self) -> bool {
-        let mut holds = false;
-        self.shards(|set, cx| set.each(cx, |it, _| holds |= it.wakeups.holds_any()));
-        holds
+    pub fn holds_wakeups(&self) -> bool {
+        self.shards.wakeups.holds_any()
     }
 
     /// For how long the hub has run without some core doing so.
@@ -356,9 +338,7 @@ impl Node {
     /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard
     /// that this node leads has yet to jump.
     pub fn is_acting_on_trust(&mut self) -> bool {
-        let mut is_acting = self.host.is_acting_on_trust();
-        self.shards(|set, cx| set.each(cx, |it, cx| is_acting |= it.must_jump(cx)));
-        is_acting
+        self.host.is_acting_on_trust() || self.shards(Shards::must_jump)
     }
 
     /// Takes a follower's question.
@@ -404,14 +384,14 @@ impl Node {
 
     /// Has its logs skip no places, for tests of rollbacks that lose more than is skipped.
     pub fn reuse_places(&mut self) {
-        self.shards(|set, cx| set.tell_all(cx, |it, _| it.reuse_places()));
+        self.shards.reuse_places();
     }
 
     /// Adds to the running time, for tests of waits that are too long to play.
     #[doc(hidden)]
     pub fn skip(&mut self, ms: u64) {
         if let Ok(from) = self.time.running.times(self.host.map()) {
-            self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.skip(cx, from, ms)));
+            self.shards(|it, cx| it.skip(cx, from, ms));
         }
         self.time.running.count.ms += ms;
         self.time.clocks.skip(ms);
@@ -450,24 +430,7 @@ impl Node {
         mail.map(|mail| post::append(&self.post.cores[core].mail, mail)).is_some()
     }
 
-    /// Has the hub do the shards' work itself for the rest of this turn, beginning with what waits.
-    fn recall_shards(&mut self) {
-        if self.shards.is_out() {
-            self.host.gather();
-            self.take_events();
-            self.shards(ShardSet::read_mail);
-        }
-    }
-
-    fn tell_shard(
-        &mut self,
-        shard: ShardId,
-        act: impl FnOnce(&mut Shards, &mut shard::Context) + Send + 'static,
-    ) {
-        self.shards(|set, cx| set.tell(cx, shard, act));
-    }
-
-    fn shards<R>(&mut self, act: impl FnOnce(&mut ShardSet, &mut shard::Context) -> R) -> R {
+    fn shards<R>(&mut self, act: impl FnOnce(&mut Shards, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
         let Self { shards, host, time, links, outputs, .. } = self;
         act(
@@ -501,7 +464,7 @@ impl Node {
     }
 
     fn follow_era(&mut self) {
-        if let Some(word) = self.shards(ShardSet::follow_era) {
+        if let Some(word) = self.shards(Shards::follow_era) {
             self.time.running.begin_generation(word);
             self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::EraBegan));
         }
@@ -515,7 +478,6 @@ impl Node {
             Input::LinkUp(peer) => {
                 self.forget_link(peer);
                 self.links.up(peer);
-                self.shards.link_up(peer);
                 self.backups(|it, cx| it.link_up(cx, peer));
                 self.naming(|it, cx| it.link_up(cx, peer));
                 self.tell_removals(peer);
@@ -528,7 +490,6 @@ impl Node {
     }
 
     fn forget_link(&mut self, peer: NodeId) {
-        self.recall_shards();
         if self.links.reaches(peer) {
             self.links.down(peer);
             self.relay.link_down(peer);
@@ -613,11 +574,7 @@ impl Node {
                     &self.links,
                 ),
                 ToHub::ErrandEnded(errand, has_succeeded) => {
-                    if let Some(shard) = errand.sender() {
-                        self.tell_shard(shard, move |it, _| {
-                            it.errand_ended(errand, has_succeeded, now_ms)
-                        });
-                    }
+                    self.shards.errand_ended(errand, has_succeeded, now_ms);
                     self.start_errands();
                 }
             }
@@ -626,7 +583,7 @@ impl Node {
     }
 
     fn start_errands(&mut self) {
-        for errand in self.shards(ShardSet::take_errands) {
+        for errand in self.shards(Shards::take_errands) {
             self.cores.tell_first(|it, cx| it.handle(cx, gateway::Event::Errand(errand)));
         }
     }
@@ -636,16 +593,14 @@ impl Node {
             PeerMessage::Ask { ticket, shard, work } => {
                 self.shards(|it, cx| it.ask(cx, (from, ticket), shard, work))
             }
-            PeerMessage::Presence { prefix, online } => self.shards.presence(from, prefix, online),
+            PeerMessage::Presence { prefix, online } => {
+                self.shards.presence.set(from, prefix, online)
+            }
             PeerMessage::Follow { shard, id, since, index_jump, heard } => {
                 let since = since.map(|index| (index_jump, index));
-                self.tell_shard(shard, move |it, cx| {
-                    it.follow(cx, (from, id), shard, since, heard)
-                });
+                self.shards(|it, cx| it.follow(cx, (from, id), shard, since, heard));
             }
-            PeerMessage::Unfollow { shard } => {
-                self.tell_shard(shard, move |it, _| it.unfollow(from, shard))
-            }
+            PeerMessage::Unfollow { shard } => self.shards.unfollow(from, shard),
             PeerMessage::AskTerms { read_index_batch, haste } => {
                 self.shards.hear_read_index_batch(from, read_index_batch, haste)
             }
@@ -675,16 +630,11 @@ impl Node {
                         it.handle(cx, gateway::Event::WatchDevices(shard, from, is_on))
                     });
                 }
-                self.shards(|it, cx| it.hear_wakeup(cx, from, word));
+                self.shards(|it, cx| it.wakeups.hear(cx, from, &word));
             }
             PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
-            PeerMessage::Receipt(shard, receipt) => {
-                self.tell_shard(shard, move |it, _| it.keep_receipt(shard, receipt))
-            }
-            PeerMessage::Lulls(accounts) => {
-                let accounts = Arc::new(accounts);
-                self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.leave_lulls(cx, &accounts)))
-            }
+            PeerMessage::Receipt(shard, receipt) => self.shards.keep_receipt(shard, receipt),
+            PeerMessage::Lulls(accounts) => self.shards(|it, cx| it.leave_lulls(cx, &accounts)),
             PeerMessage::Ledger(word) => self.learn_ledger(word),
             PeerMessage::Removed(nodes) => self.learn_removals(&nodes),
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
@@ -716,12 +666,10 @@ impl Node {
                 });
             }
             Event::Job(job) => self.outputs.push_back(Output::Job(job)),
-            Event::Applied { shard, .. }
-            | Event::Readable { shard, .. }
-            | Event::Failed { shard, .. }
-            | Event::Reset { shard } => {
-                self.shards(|set, cx| set.at_once(cx, shard, |it, cx| it.handle(cx, event)))
-            }
+            Event::Applied { .. }
+            | Event::Readable { .. }
+            | Event::Failed { .. }
+            | Event::Reset { .. } => self.shards(|it, cx| it.handle(cx, event)),
             Event::Leader { shard, leader } => {
                 self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
                 self.cores.tell_all(move |it, cx| {
@@ -730,9 +678,7 @@ impl Node {
                 if let Some(leader) = leader {
                     self.time.running.note_leader(leader == self.links.me);
                 }
-                self.shards(|set, cx| {
-                    set.at_once(cx, shard, |it, cx| it.leader_changed(cx, shard, leader))
-                });
+                self.shards(|it, cx| it.leader_changed(cx, shard, leader));
             }
             Event::Peer { node, liveness } => {
                 self.relay.fitness.is_due = true;
@@ -757,7 +703,7 @@ impl Node {
 
     fn sweep(&mut self) {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
-        self.shards(|set, cx| set.tell_all(cx, Shards::sweep));
+        self.shards(Shards::sweep);
         self.backups(Backups::sweep);
         self.naming(Naming::sweep);
         self.mark_removals();
@@ -767,7 +713,7 @@ impl Node {
         self.relay.renew_leases(gateway::Began { steady_ms: now_ms, unix_ms }, &self.links);
         self.time.sweep_running(&mut self.host, &mut self.links);
         let date_ms = self.time.clocks.date(self.time.now).ok();
-        self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.review_all(cx, date_ms)));
+        self.shards(|it, cx| it.review_all(cx, date_ms));
         self.start_errands();
         self.time.sweep_clocks(&mut self.links);
         self.cores.send_all(|| ToCore::Sweep);

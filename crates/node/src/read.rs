@@ -14,8 +14,6 @@ pub struct ReadJob {
     pub(crate) read: Read,
     pub(crate) recipient: Recipient,
     pub(crate) urgency: Urgency,
-    /// The share that waits for it.
-    pub(crate) share: usize,
 }
 
 /// Who waits for a read.
@@ -34,7 +32,6 @@ pub enum Urgency {
 pub struct ReadDone {
     pub(crate) recipient: Recipient,
     pub(crate) result: Done,
-    pub(crate) share: usize,
 }
 
 #[derive(Debug)]
@@ -91,7 +88,7 @@ impl ReadJob {
                 }
             }),
         };
-        ReadDone { recipient: self.recipient, result, share: self.share }
+        ReadDone { recipient: self.recipient, result }
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use lanternpost_replica::{
-    Config, Disk, Event, Host, Kv, Lane, Machine, NodeId, NodeInfo, ShardId, Tuning,
+    Config, Disk, Event, Host, JobQueue, Kv, Machine, NodeId, NodeInfo, ShardId, Tuning,
 };
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +44,7 @@ impl Machine for Appender {
 struct Cluster {
     hosts: Vec<Host<Appender>>,
     now_ms: u64,
-    lane_us: BTreeMap<Lane, f64>,
+    lane_us: BTreeMap<JobQueue, f64>,
 }
 
 impl Cluster {
@@ -62,7 +62,7 @@ impl Cluster {
                             self.hosts[usize::from(to) - 1].receive(at as NodeId + 1, frame)
                         }
                         Event::Job(job) => {
-                            let (lane, start_us) = (job.lane(), cpu_us(ClockId::ThreadCPUTime));
+                            let (lane, start_us) = (job.queue(), cpu_us(ClockId::ThreadCPUTime));
                             self.hosts[at].job_done(job.run());
                             *self.lane_us.entry(lane).or_default() +=
                                 cpu_us(ClockId::ThreadCPUTime) - start_us;

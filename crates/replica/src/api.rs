@@ -130,7 +130,7 @@ pub enum Event<O> {
         /// How soon.
         priority: Priority,
     },
-    /// Run this on its lane, and pass the result to [`Host::job_done`](crate::Host::job_done).
+    /// Run this on its queue, and pass the result to [`Host::job_done`](crate::Host::job_done).
     Job(Job),
     /// A command is on a majority's disks and was applied here. Every replica reports it.
     Applied {

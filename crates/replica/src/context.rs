@@ -17,13 +17,11 @@ pub(crate) struct Context<'a, M: Machine> {
     pub now_ms: u64,
     pub control: &'a NodeControl,
     pub shared: &'a mut Shared<M>,
-    /// About how many more bytes of shards' entries may be run in this round, dry runs included.
-    pub apply_bytes: usize,
 }
 
 impl<'a, M: Machine> Context<'a, M> {
     pub fn new(control: &'a NodeControl, shared: &'a mut Shared<M>) -> Self {
-        Self { now_ms: control.now_ms, control, shared, apply_bytes: usize::MAX }
+        Self { now_ms: control.now_ms, control, shared }
     }
 
     pub fn send(&mut self, to: NodeId, item: &Item) {

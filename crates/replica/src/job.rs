@@ -16,10 +16,10 @@ use crate::stored::{self, Checkpoint, NO_CHECKPOINT};
 use crate::transfer::{Cursor, Part, Summary};
 use crate::{Counter, Disk, DiskError, History, NodeId, ShardId};
 
-/// Jobs of different lanes may run at once. A host has at most one job out per lane, but for
-/// [`Lane::Load`].
+/// Jobs of different queues may run at once. A host has at most one job out per queue, but for
+/// [`JobQueue::Load`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum JobQueue {
     /// The commit path: one write and one fsync for all groups.
     Log,
     /// Flushes, regrouping, received copies and tidying.
@@ -132,23 +132,23 @@ pub(crate) enum Outcome {
 
 impl Job {
     /// The thread that it belongs on.
-    pub fn lane(&self) -> Lane {
+    pub fn queue(&self) -> JobQueue {
         match self.work {
-            Work::Log(..) => Lane::Log,
-            Work::Load(..) | Work::Retry(_) | Work::OldLog(..) => Lane::Load,
+            Work::Log(..) => JobQueue::Log,
+            Work::Load(..) | Work::Retry(_) | Work::OldLog(..) => JobQueue::Load,
             Work::Answer { .. }
             | Work::Receive { .. }
             | Work::Supply { .. }
             | Work::Scrub(..)
-            | Work::Compact => Lane::Bulk,
-            _ => Lane::State,
+            | Work::Compact => JobQueue::Bulk,
+            _ => JobQueue::State,
         }
     }
 
     /// Whether it waits for the disk to take a write.
     pub fn writes(&self) -> bool {
-        match self.lane() {
-            Lane::Bulk | Lane::Load => matches!(self.work, Work::Compact),
+        match self.queue() {
+            JobQueue::Bulk | JobQueue::Load => matches!(self.work, Work::Compact),
             _ => !matches!(self.work, Work::Survey | Work::Free(..)),
         }
     }
@@ -251,7 +251,7 @@ fn receive(
 
 impl fmt::Debug for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Job").field(&self.lane()).finish()
+        f.debug_tuple("Job").field(&self.queue()).finish()
     }
 }
 

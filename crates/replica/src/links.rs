@@ -194,21 +194,6 @@ impl Outboxes {
         }
     }
 
-    /// Queues all of `later` behind what it has.
-    pub(crate) fn append(&mut self, later: Self) {
-        for (peer, later) in later.0 {
-            let outbox = self.of(peer);
-            outbox.urgent |= later.urgent;
-            outbox.bulk.extend(later.bulk);
-            for body in later.live {
-                match outbox.live.last_mut().filter(|open| open.len() + body.len() <= FRAME_BYTES) {
-                    Some(open) => open.extend_from_slice(&body),
-                    None => outbox.live.push(body),
-                }
-            }
-        }
-    }
-
     pub(crate) fn forget(&mut self, peer: NodeId) {
         self.0.get_mut(&peer).into_iter().for_each(Outbox::forget);
     }

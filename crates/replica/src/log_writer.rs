@@ -12,9 +12,6 @@ const RETRY_MS: u64 = 250;
 /// A write of this many appends, and no vote, shows heavy load. The gap after it is doubled.
 const MANY_APPENDS: usize = 24;
 
-/// In a share, the number of the next write until that is known.
-pub(crate) const UNNUMBERED: u64 = u64::MAX;
-
 pub(crate) struct LogWriter {
     /// The next write, and its number.
     pub ops: Vec<LogOp>,
@@ -48,11 +45,6 @@ impl LogWriter {
             write_at_ms: 0,
             append_at_ms: 0,
         }
-    }
-
-    /// One that only gathers operations.
-    pub fn for_share(&self) -> Self {
-        Self { next_write: UNNUMBERED, ..Self::new(self.mark, self.mark.run) }
     }
 
     /// Makes sure that the next write is not empty.

@@ -2,9 +2,7 @@
 //! to be sent, and the budgets.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
-use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::job::Work;
@@ -42,25 +40,21 @@ pub(crate) struct Shared<M: Machine> {
     pub must_ask: bool,
     pub failure: Option<DiskError>,
     last_token: u64,
-    /// Shares take turns at the numbers.
-    token_step: u64,
-    /// In a share: the node's unflushed and proposed bytes when it was spread. It counts on from those.
-    spread_at_bytes: (u64, u64),
 }
 
 /// What backups have said since this process began.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Witness {
     /// The followers that are waited for without limit, and those that have spoken.
-    pub followers: Arc<Followers>,
-    pub heard: Arc<BTreeSet<BackupFolder>>,
+    pub followers: Followers,
+    pub heard: BTreeSet<BackupFolder>,
     /// How long replicas wait for any other, and since when one has.
     pub patience_ms: u64,
     pub needed_since_ms: Option<u64>,
     /// The folders that have spoken. A first word covers all that this node can have forgotten.
     pub folders: BTreeSet<u64>,
     /// The last entry of each shard that any of them has.
-    pub saved: Arc<BTreeMap<ShardId, Position>>,
+    pub saved: BTreeMap<ShardId, Position>,
 }
 
 impl Witness {
@@ -92,47 +86,11 @@ impl<M: Machine> Shared<M> {
             must_ask: false,
             failure: None,
             last_token: 0,
-            token_step: 1,
-            spread_at_bytes: (0, 0),
         }
-    }
-
-    /// What share `index` of `count` begins with.
-    pub fn for_share(&mut self, index: usize, count: usize) -> Self {
-        let rng = ChaCha8Rng::from_rng(&mut self.rng);
-        Self {
-            witness: self.witness.clone(),
-            unflushed_bytes: self.unflushed_bytes,
-            proposed_bytes: self.proposed_bytes,
-            spread_at_bytes: (self.unflushed_bytes, self.proposed_bytes),
-            reserve_spent: self.reserve_spent,
-            last_token: self.last_token + index as u64,
-            token_step: count as u64,
-            news: false,
-            must_review: false,
-            ..Self::new(self.machines.clone(), self.disk.clone(), self.log.for_share(), rng)
-        }
-    }
-
-    /// Takes in what a share has counted. Its operations and messages have come with each round.
-    pub fn absorb(&mut self, share: Self) {
-        let (unflushed, proposed) = share.spread_at_bytes;
-        self.unflushed_bytes += share.unflushed_bytes - unflushed;
-        self.proposed_bytes = self.proposed_bytes + share.proposed_bytes - proposed;
-        self.last_token = self.last_token.max(share.last_token);
-        self.events.extend(share.events);
-        let since_ms = &mut self.witness.needed_since_ms;
-        *since_ms = since_ms.or(share.witness.needed_since_ms);
-        self.news |= share.news;
-        self.must_review |= share.must_review;
-        self.must_ask |= share.must_ask;
-        self.elections_won += share.elections_won;
-        self.reads.add(share.reads);
-        self.failure = self.failure.take().or(share.failure);
     }
 
     pub fn token(&mut self) -> Token {
-        self.last_token += self.token_step;
+        self.last_token += 1;
         Token(self.last_token)
     }
 

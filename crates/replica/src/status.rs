@@ -106,11 +106,3 @@ pub enum Role {
     /// It has restarted, and can't yet rule out that its disk is an old one.
     Waiting,
 }
-
-impl ReadCounts {
-    pub(crate) fn add(&mut self, Self { blocking, misses, waits }: Self) {
-        self.blocking += blocking;
-        self.misses += misses;
-        self.waits += waits;
-    }
-}

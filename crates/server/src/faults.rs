@@ -21,11 +21,7 @@ pub struct Faults {
     pub timer_offset_ms: u64,
     /// Whether it misses its own freezes, as a virtual machine does whose clocks are paused with it.
     pub clocks_miss_pauses: bool,
-    // It gains nothing, and costs half as much CPU again at light load. Turn it on to test those
-    // threads without the load that brings them. See journal/spreading-the-shards.md.
-    /// Runs every share of the shards on a thread of its own, as only a busy node would.
-    pub spreads_shards: bool,
-    // Likewise only for tests: at light load these threads cost CPU and gain nothing. See
+    // Only for tests: at light load these threads cost CPU and gain nothing. See
     // journal/a-hub-and-cores.md.
     /// Runs every gateway on a thread of its own, as only a busy node would.
     pub forces_gateway_threads: bool,

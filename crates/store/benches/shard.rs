@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Seal, Signature};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
-use lanternpost_replica::{Disk, Event, Host, Kv, Lane, Machine, NodeInfo, ShardId, Tuning};
+use lanternpost_replica::{Disk, Event, Host, JobQueue, Kv, Machine, NodeInfo, ShardId, Tuning};
 use lanternpost_store::{
     Applied, Command, Config, DeviceSet, Outcome, Placed, Query, Shard, ShardCursor,
 };
@@ -109,7 +109,7 @@ impl Bench {
             while let Some(event) = self.host.next_event() {
                 busy = true;
                 match event {
-                    Event::Job(job) if job.lane() == Lane::State => {
+                    Event::Job(job) if job.queue() == JobQueue::State => {
                         self.host.job_done(timed(&WRITING, || job.run()));
                     }
                     Event::Job(job) => self.host.job_done(job.run()),

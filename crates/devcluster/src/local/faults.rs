@@ -41,11 +41,6 @@ impl LocalCluster {
         self.set_faults(index, |faults| faults.clocks_miss_pauses = true)
     }
 
-    /// Has a node run its shards on other threads from now on, as only a busy one would.
-    pub fn spread_shards(&mut self, index: usize) -> Result<()> {
-        self.set_faults(index, |faults| faults.spreads_shards = true)
-    }
-
     /// Has a node run each gateway on a thread of its own from now on, as only a busy one would.
     pub fn force_gateway_threads(&mut self, index: usize) -> Result<()> {
         self.set_faults(index, |faults| faults.forces_gateway_threads = true)

@@ -32,13 +32,6 @@ fn killing_any_node_under_load_loses_nothing() {
 }
 
 #[test]
-fn killing_nodes_whose_shards_run_on_several_threads_loses_nothing() {
-    let mut cluster = Cluster::new(3);
-    (0..3).for_each(|node| cluster.spread_shards(node).unwrap());
-    to_each_node_of(cluster, |cluster, node| cluster.kill(node).unwrap());
-}
-
-#[test]
 fn gateways_that_move_between_threads_and_are_killed_there_lose_nothing() {
     let mut cluster = Cluster::with(3, |options| options.limits.socket_threads = 3);
     let mut people = People::sign_up(&cluster.cluster_file(), 8);
@@ -59,7 +52,6 @@ fn gateways_that_move_between_threads_and_are_killed_there_lose_nothing() {
         people.wait_for_saves(20);
         cluster.revive(node);
         wait_for_threads(&cluster, node);
-        cluster.spread_shards(node).unwrap();
     }
     people.wait_for_saves(20);
     people.stop();

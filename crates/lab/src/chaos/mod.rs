@@ -58,11 +58,6 @@ pub struct ChaosArgs {
     /// Add full-disk, which needs the right to mount (run under `unshare -rm`)
     #[arg(long)]
     mounts: bool,
-    // It tests the threads that only a heavy load brings, which has no figure. It is off because most
-    // nodes run without them. Turn it on after a change to shards. See journal/spreading-the-shards.md.
-    /// Has every node run its shards on several threads, as a busy one does.
-    #[arg(long)]
-    spread: bool,
     /// The longest that a fault is held
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..=3600))]
     hold_secs: u64,
@@ -131,10 +126,7 @@ impl ChaosArgs {
             ..options.tuning
         };
         let options = LocalOptions { zones: self.zones.into(), tuning, ..options };
-        let mut cluster = tokio::task::block_in_place(|| LocalCluster::start(options))?;
-        if self.spread {
-            (0..cluster.nodes().len()).try_for_each(|node| cluster.spread_shards(node))?;
-        }
+        let cluster = tokio::task::block_in_place(|| LocalCluster::start(options))?;
         let file = read_cluster_file(&cluster.cluster_file())?;
         let longest = Duration::from_secs(self.hold_secs);
         let shortest = self.min_hold_secs.map_or(longest / 4, Duration::from_secs).min(longest);

@@ -51,7 +51,7 @@ pub(crate) use self::{
 };
 use self::{
     admission::Spacing,
-    calls::{AfterReadIndexBatch, CatchUp, Journals, Lanes, Meter, Owner, Plans, Waiter},
+    calls::{AfterReadIndexBatch, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans, Waiter},
     delivery::Pushes,
     feed_lease::FeedLeases,
     notices::Notices,
@@ -127,7 +127,7 @@ pub(crate) struct Gateway {
     pub read_index_batches: Waiters<AfterReadIndexBatch>,
     pub plans: Plans,
     pub meter: Meter,
-    lanes: Lanes,
+    costly: CostlyCalls,
     spacing: Spacing,
     catch_up: CatchUp,
     journals: Journals,
@@ -145,7 +145,7 @@ impl Gateway {
             read_index_batches: Waiters::new(),
             plans: Plans::default(),
             meter: Meter::default(),
-            lanes: Lanes::default(),
+            costly: CostlyCalls::default(),
             spacing: Spacing::default(),
             catch_up: CatchUp::new(place.1),
             journals: Journals::default(),
@@ -166,7 +166,7 @@ impl Gateway {
     /// Returns what is left of the session.
     pub fn disconnected(&mut self, cx: &mut Context, conn: ConnId) -> Option<Session> {
         if let Some(user) = self.sessions.user(conn) {
-            self.lanes.forget(conn, user);
+            self.costly.forget(conn, user);
         }
         self.watchers.set_foreground(cx, &mut self.sessions, conn, false);
         self.router.scheduler.forget(conn);
@@ -260,7 +260,7 @@ impl Gateway {
     }
 
     pub fn load(&self) -> Load {
-        let (command_bytes, pieces) = (self.router.command_bytes(), self.lanes.pieces());
+        let (command_bytes, pieces) = (self.router.command_bytes(), self.costly.pieces());
         self.catch_up.load(Load { command_bytes, pieces, ..self.router.scheduler.load() })
     }
 

@@ -13,7 +13,7 @@ impl Node {
     /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
     pub fn learn_ledger(&mut self, word: Choice) {
         if self.naming(|it, cx| it.learn(cx, word.clone())) {
-            self.shards(|set, cx| set.tell_all(cx, move |it, _| it.learn_ledger(word)));
+            self.shards.learn_ledger(word);
         }
     }
 
@@ -57,9 +57,7 @@ impl Node {
     pub fn ledger_done(&mut self, ticket: LedgerTicket, result: LedgerResult) {
         let LedgerTicket { asker, number } = ticket;
         match asker {
-            Asker::Shard(shard) => {
-                self.tell_shard(shard, move |it, cx| it.ledger_done(cx, shard, number, result))
-            }
+            Asker::Shard(shard) => self.shards(|it, cx| it.ledger_done(cx, shard, number, result)),
             Asker::Naming => self.naming.done(number, &result),
             Asker::Removals => {
                 let era = self.host.map().map_or(0, |map| map.era);
@@ -76,8 +74,7 @@ impl Node {
 
     /// The ledger, and how the shards that this node leads stand with it.
     pub fn ledger_status(&mut self) -> LedgerStatus {
-        let mut shards = std::collections::BTreeMap::new();
-        self.shards(|set, cx| set.each(cx, |it, cx| shards.extend(it.ledger_status(cx))));
+        let shards = self.shards(|it, cx| it.ledger_status(cx)).into_iter().collect();
         LedgerStatus {
             choice: self.naming.choice.clone(),
             has_marked_retirement: self.naming.has_marked_retirement(),

@@ -273,8 +273,6 @@ impl Source {
                 if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
                     return;
                 }
-                // No share may commit between the note of its replicas and the marker's leaving.
-                cx.host.gather();
                 self.coverage.markers += 1;
                 let has_a_say = marker.has_a_say(cx.host);
                 for fork in marker.forks.iter().filter(|_| has_a_say) {

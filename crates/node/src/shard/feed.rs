@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Change, Commit, SavedEntry, Shard};
 use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
 
-use super::Common;
 use super::periods::{Periods, Told};
 use super::presence::Online;
+use super::presence::Presence;
 use crate::{
     Host,
     links::Links,
@@ -49,18 +49,16 @@ struct ShardFeed {
 
 #[derive(Debug, Default)]
 pub(super) struct Feed {
-    common: Arc<Common>,
+    presence: Arc<Presence>,
     shards: BTreeMap<ShardId, ShardFeed>,
     /// How far each local replica was last seen to have jumped.
     index_jumps: BTreeMap<ShardId, u64>,
     ring_bytes: usize,
-    /// How many of them are in the common count.
-    counted_bytes: usize,
 }
 
 impl Feed {
-    pub fn new(common: Arc<Common>) -> Self {
-        Self { common, ..Self::default() }
+    pub fn new(presence: Arc<Presence>) -> Self {
+        Self { presence, ..Self::default() }
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
@@ -109,7 +107,7 @@ impl Feed {
                 let missed =
                     feed.ring.range(feed.ring.partition_point(|kept| kept.index <= since)..);
                 for Kept { index, change, .. } in missed {
-                    let readers = readers_at(&self.common.presence.read(), node, change);
+                    let readers = readers_at(&self.presence.read(), node, change);
                     if let Some(readers) = readers {
                         say(News::Change {
                             index: *index,
@@ -145,7 +143,7 @@ impl Feed {
         let Some(change) = change else { return };
         feed.periods.note(&change);
         for (&node, subscriber) in &mut feed.subscribers {
-            let readers = readers_at(&self.common.presence.read(), node, &change);
+            let readers = readers_at(&self.presence.read(), node, &change);
             if let Some(readers) = readers {
                 subscriber.told_index = index;
                 let delivery = deliver(&change, readers, gateway == Some(node));
@@ -185,15 +183,12 @@ impl Feed {
 
     /// Moves followers' cursors on, and forgets the oldest changes.
     pub fn sweep(&mut self, now_ms: u64, patience: u64, most_bytes: usize, links: &mut Links) {
-        let counted = std::mem::replace(&mut self.counted_bytes, self.ring_bytes);
-        self.common.ring_bytes.fetch_add(self.ring_bytes, Relaxed);
-        let all_bytes = self.common.ring_bytes.fetch_sub(counted, Relaxed) - counted;
-        let keep_ms = if all_bytes <= most_bytes {
+        let keep_ms = if self.ring_bytes <= most_bytes {
             RING_MS * patience
         } else {
             let fronts = self.shards.values().filter_map(|feed| feed.ring.front());
             let span_ms = fronts.map(|kept| now_ms - kept.at_ms).max().unwrap_or(0);
-            span_ms * most_bytes as u64 / all_bytes as u64
+            span_ms * most_bytes as u64 / self.ring_bytes as u64
         };
         for (&shard, feed) in &mut self.shards {
             for (&node, subscriber) in &mut feed.subscribers {

@@ -3,8 +3,6 @@
 //! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `periods`), sees
 //! that accounts' device sets reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
-//!
-//! The shards are divided into shares, which can run on other threads (`set`, `share`, `read_index_batches`).
 
 mod backups;
 mod feed;
@@ -15,33 +13,28 @@ mod lulls;
 mod outbox;
 mod periods;
 mod presence;
-mod read_index_batches;
 mod reconcile;
 mod serve;
-mod set;
-mod share;
 mod signals;
 mod wakeups;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::Arc;
 
-use lanternpost_replica::{Event, Refusal, ShardId, Token, share_of};
+use lanternpost_replica::{Event, Refusal, ShardId, Token};
 use lanternpost_store::{Applied, Change, Command, Commit, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
 pub(crate) use self::ledger::Naming;
 pub use self::reconcile::Briefing;
-pub(crate) use self::set::ShardSet;
-pub use self::share::{ShardShare, Turn};
 use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconciling, serve::Server};
 use crate::{
-    Host, Limits, Output,
+    Host, Limits, Output, ReadDone,
     errand::{Errand, ErrandId},
     ledger::{LedgerResult, ShardLedger},
     links::Links,
-    message::{Ended, FollowId, KeptReceipt, Work},
+    message::{Ended, FollowId, Haste, KeptReceipt, PeerMessage, Work},
     time::RunningTime,
 };
 
@@ -68,20 +61,7 @@ impl Context<'_> {
     }
 }
 
-/// What all the shares of a node use together.
-#[derive(Debug, Default)]
-struct Common {
-    presence: Presence,
-    lookout: Arc<ledger::Lookout>,
-    open_reads: AtomicUsize,
-    /// As of each share's last sweep.
-    ring_bytes: AtomicUsize,
-}
-
-/// The shards of one share.
 pub(crate) struct Shards {
-    /// Its index, and the count of shares.
-    share: (usize, usize),
     limits: Limits,
     server: Server,
     feed: Feed,
@@ -89,20 +69,22 @@ pub(crate) struct Shards {
     pub wakeups: wakeups::Wakeups,
     reconciling: Reconciling,
     keepers: ledger::Keepers,
-    /// Each gateway's latest ReadIndex batch that waits for this share's part.
-    read_index_batches: BTreeMap<NodeId, u64>,
+    pub presence: Arc<Presence>,
+    /// Each gateway's latest open ReadIndex batch. Answering it answers all earlier ones.
+    read_index_batches: BTreeMap<NodeId, (u64, Haste)>,
     files: files::FileNews,
     errands: Vec<Errand>,
 }
 
 impl Shards {
-    fn new(limits: Limits, share: (usize, usize), common: Arc<Common>) -> Self {
+    pub fn new(limits: Limits) -> Self {
+        let presence = Arc::<Presence>::default();
         Self {
-            share,
             limits,
-            server: Server::new(limits.open_reads, share.0, common.clone()),
-            keepers: ledger::Keepers::new(common.lookout.clone()),
-            feed: Feed::new(common),
+            server: Server::new(limits.open_reads, presence.clone()),
+            keepers: ledger::Keepers::default(),
+            feed: Feed::new(presence.clone()),
+            presence,
             outbox: Outbox::default(),
             wakeups: Default::default(),
             reconciling: Reconciling::default(),
@@ -112,7 +94,13 @@ impl Shards {
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, (from, ticket): (NodeId, u64), shard: ShardId, work: Work) {
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        (from, ticket): (NodeId, u64),
+        shard: ShardId,
+        work: Work,
+    ) {
         self.reconciling.jump_first(cx, shard, &self.keepers);
         let asker = cx.links.asker(from, ticket, &work);
         if matches!(work, Work::Dated(_, at) if cx.running.has_outlived(at, cx.host.map())) {
@@ -153,13 +141,40 @@ impl Shards {
         self.feed.unfollow(from, shard);
     }
 
-    fn link_down(&mut self, peer: NodeId) {
+    pub fn read_done(&mut self, cx: &mut Context, done: ReadDone) {
+        self.server.read_done(done, cx);
+    }
+
+    pub fn advance_host(&mut self, cx: &mut Context) {
+        self.server.start_barriers();
+        cx.host.advance(cx.now_ms);
+    }
+
+    pub fn hear_read_index_batch(&mut self, from: NodeId, number: u64, haste: Haste) {
+        let open = self.read_index_batches.entry(from).or_insert((number, haste));
+        *open = (number, haste.max(open.1));
+    }
+
+    /// To be called once the host's events have been taken, so that it has applied what it can. Each
+    /// answer leaves behind all that the feeds have to say.
+    pub fn answer_read_index_batches(&mut self, cx: &mut Context) {
+        for (node, (read_index_batch, haste)) in std::mem::take(&mut self.read_index_batches) {
+            self.feed.summarise_for(node, cx.host, cx.links);
+            let terms = cx.host.terms();
+            cx.links.send(node, PeerMessage::Terms { read_index_batch, haste, terms });
+        }
+    }
+
+    /// A question on a link that has gone may be from a process that has gone too.
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.presence.forget(peer);
+        self.read_index_batches.remove(&peer);
         self.feed.link_down(peer);
         self.wakeups.link_down(peer);
         self.server.signals.link_down(peer);
     }
 
-    /// Takes one of the events that a share's host can have.
+    /// Takes an event of one of the host's replicas.
     pub fn handle(&mut self, cx: &mut Context, event: Event<Applied>) {
         match event {
             Event::Applied { shard, index, output, token } => {
@@ -174,9 +189,7 @@ impl Shards {
                 self.server.failed(token, fate, cx.links)
             }
             Event::Reset { shard } => self.reset(cx, shard),
-            Event::Job(job) => cx.outputs.push_back(Output::Job(job)),
-            Event::Fatal(error) => cx.outputs.push_back(Output::Fatal(error)),
-            _ => unreachable!("the rest come from the hub's control"),
+            _ => unreachable!("the rest come from the host's control"),
         }
     }
 
@@ -249,7 +262,7 @@ impl Shards {
     }
 
     /// Acts on an era that an operator has begun. Returns its word, once.
-    fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
+    pub fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
         self.reconciling.follow_era(cx)
     }
 
@@ -258,8 +271,7 @@ impl Shards {
     }
 
     fn own(&self, cx: &Context) -> impl Iterator<Item = ShardId> + use<> {
-        let (index, count) = self.share;
-        (0..cx.shards()).filter(move |shard| share_of(*shard, count) == index)
+        0..cx.shards()
     }
 
     /// Whether a shard that this node leads has yet to jump into the present era.
@@ -268,7 +280,7 @@ impl Shards {
     }
 
     /// What reviews have found, the device sets that are due to be carried, and the errands for wake-ups.
-    fn take_errands(&mut self, cx: &mut Context) -> Vec<Errand> {
+    pub fn take_errands(&mut self, cx: &mut Context) -> Vec<Errand> {
         let mut errands = std::mem::take(&mut self.errands);
         errands.extend(self.outbox.take(cx.links.me, cx.host));
         errands.append(&mut self.wakeups.errands);
@@ -290,7 +302,7 @@ impl Shards {
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();
         self.wakeups.sweep(cx);
-        self.server.signals.sweep(cx, self.limits.receipt_bytes / self.share.1);
+        self.server.signals.sweep(cx, self.limits.receipt_bytes);
     }
 
     /// `date_ms` is the Unix time, if that is sure.

@@ -1,4 +1,4 @@
-//! Which accounts are online at each node. The hub writes it, and all shares read it.
+//! Which accounts are online at each node.
 
 use std::collections::BTreeMap;
 use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -11,10 +11,10 @@ use lanternpost_wire::NodeId;
 pub(super) type Online = BTreeMap<NodeId, HashSet<[u8; 8]>>;
 
 #[derive(Debug, Default)]
-pub(super) struct Presence(RwLock<Online>);
+pub(crate) struct Presence(RwLock<Online>);
 
 impl Presence {
-    pub fn read(&self) -> RwLockReadGuard<'_, Online> {
+    pub(super) fn read(&self) -> RwLockReadGuard<'_, Online> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
 

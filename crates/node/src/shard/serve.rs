@@ -1,7 +1,7 @@
 //! Does the work that gateways bring to this node's replicas.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
@@ -11,7 +11,7 @@ use lanternpost_wire::{Answer, ChatId, NodeId, Stale};
 use super::held::HeldReplies;
 use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
-use super::{Common, Context};
+use super::{Context, presence::Presence};
 use crate::{
     Output,
     links::Links,
@@ -39,8 +39,8 @@ pub(super) struct Server {
     barriers: BTreeMap<Token, Vec<(Asker, Work)>>,
     /// Barriers that have been asked for but not yet started, which later queries may share.
     unstarted: BTreeMap<ShardId, Token>,
-    common: Arc<Common>,
-    share: usize,
+    presence: Arc<Presence>,
+    open_reads: usize,
     most_reads: usize,
     pub lulls: Lulls,
     pub held: HeldReplies,
@@ -48,8 +48,8 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub fn new(most_reads: usize, share: usize, common: Arc<Common>) -> Self {
-        Self { most_reads, share, common, ..Self::default() }
+    pub fn new(most_reads: usize, presence: Arc<Presence>) -> Self {
+        Self { most_reads, presence, ..Self::default() }
     }
 
     pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
@@ -219,7 +219,7 @@ impl Server {
     }
 
     pub fn read_done(&mut self, done: ReadDone, cx: &mut Context) {
-        self.common.open_reads.fetch_sub(1, Relaxed);
+        self.open_reads -= 1;
         match done.result {
             Done::Ended(ended) => cx.links.answer(done.recipient.asker, ended),
             Done::Keys(at, loaded) => {
@@ -239,7 +239,7 @@ impl Server {
 
     fn query(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
         let (query, call) = match work {
-            Work::Page { .. } if self.common.open_reads.load(Relaxed) >= self.most_reads => {
+            Work::Page { .. } if self.open_reads >= self.most_reads => {
                 return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
             }
             Work::Page { query, call, .. } => (query, Some(call)),
@@ -267,7 +267,7 @@ impl Server {
             Some(Ok(Ok(store::Work::Ready(Ok(Outcome::Listeners(them)))))) => match query {
                 // No one waits for an answer.
                 Query::Signal { signal, at_ms, .. } => {
-                    let online = self.common.presence.read();
+                    let online = self.presence.read();
                     self.signals.pass_on(cx, (shard, at_ms), signal, them, &online)
                 }
                 Query::Receipts { chat, .. } => {
@@ -288,8 +288,8 @@ impl Server {
     }
 
     fn start(&mut self, read: Read, recipient: Recipient, urgency: Urgency, cx: &mut Context) {
-        self.common.open_reads.fetch_add(1, Relaxed);
-        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, urgency, share: self.share }));
+        self.open_reads += 1;
+        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, urgency }));
     }
 
     fn answer(

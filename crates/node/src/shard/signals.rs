@@ -142,7 +142,7 @@ impl Signals {
         self.handing.extend(self.shards.keys().map(|&shard| ((shard, peer), Bound::Unbounded)));
     }
 
-    /// `most_bytes` is for all of this share's shards.
+    /// `most_bytes` is for all shards.
     pub fn sweep(&mut self, cx: &mut Context, most_bytes: usize) {
         self.counts = [self.counts[1], 0];
         let room = most_bytes / RECEIPT_BYTES / self.shards.len().max(1);

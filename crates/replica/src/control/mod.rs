@@ -26,7 +26,6 @@ use crate::speed::Speeds;
 use crate::stored::{self, CLUSTER_KEY, Charter, INCARNATIONS_KEY, NODE_SLOT, RESTORED_KEY};
 use crate::{ClusterMap, Config, Disk, Machine, NodeId, OpenError, Outside, ShardId};
 
-#[derive(Clone)]
 pub(crate) struct NodeControl {
     pub config: Config,
     /// The time that this node has been awake. Its own stalls are not blamed on its peers.
@@ -115,19 +114,6 @@ pub(crate) trait Replicas<M: Machine> {
     fn map_group(&self) -> MapGroup;
 }
 
-/// Stands in for the replicas in routine work, which goes on while they are spread.
-pub(crate) struct NoReplicas;
-
-impl<M: Machine> Replicas<M> for NoReplicas {
-    fn obey(&mut self, _: &NodeControl, _: &mut Shared<M>, _: Order) {
-        unreachable!("routine work gives no order")
-    }
-
-    fn map_group(&self) -> MapGroup {
-        unreachable!("routine work leaves the map alone")
-    }
-}
-
 /// What the control has of the rest of its node.
 pub(crate) struct Context<'a, M: Machine> {
     pub shared: &'a mut Shared<M>,
@@ -187,7 +173,7 @@ impl NodeControl {
         self.claim_disk(cx)?;
         self.load_era(cx)?;
         let note = &*self.identity.outside.followers;
-        cx.shared.witness.followers = crate::Followers::load(&cx.shared.disk, note)?.into();
+        cx.shared.witness.followers = crate::Followers::load(&cx.shared.disk, note)?;
         Count::recall(&*self.identity.outside.counter, self.incarnations.own, cx.shared.log.found)?;
         self.resume(cx)
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use super::{Context, NodeControl, Order};
 use crate::frame::{Claim, Header, Heartbeat, Item};
-use crate::stored::MAP_GROUP;
 use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
 /// By then, the leaders have said whether a peer that has come up is behind.
@@ -42,36 +41,6 @@ impl NodeControl {
 
     pub fn is_alone(&self) -> bool {
         self.peers().iter().all(|peer| self.liveness(peer.id) == Liveness::Down)
-    }
-
-    /// Whether a frame has only Raft's messages for shards, and changes nothing that a group reads.
-    pub fn is_routine(&self, from: NodeId, header: &Header, items: &[Item]) -> bool {
-        let Some(peer) = self.links.peers.get(&from) else { return false };
-        let Header {
-            version: _,
-            active,
-            cluster,
-            mark,
-            incarnation,
-            incarnation_table,
-            stamp: _,
-            is_bulk,
-        } = header;
-        let goes_on = peer.latest.is_some_and(|(known, before)| {
-            known == *incarnation && before.run == mark.run && before.writes <= mark.writes
-        });
-        goes_on
-            && peer.heard_ms.is_some()
-            && self.incarnations.others.get(&from) == Some(incarnation)
-            && *cluster == self.cluster_id()
-            && *active <= self.active_version
-            && incarnation_table.is_none()
-            && !is_bulk
-            && items.iter().all(|item| match item {
-                Item::Raft(shard, _) => *shard != MAP_GROUP,
-                Item::Heartbeat(heartbeat) => *heartbeat == peer.heartbeat,
-                _ => false,
-            })
     }
 
     /// Acts on the header of a frame, and returns those of its items that count.

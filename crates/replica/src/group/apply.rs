@@ -20,7 +20,7 @@ use crate::backup::commands;
 use crate::context::Context;
 use crate::job::Work;
 use crate::kv::{Loaded, Read};
-use crate::stored::{self, MAP_GROUP, Position};
+use crate::stored::{self, Position};
 use crate::{Event, Fate, Job, Machine};
 
 /// About the most that one replica applies in a round, so that no round is long.
@@ -88,12 +88,10 @@ impl<M: Machine> Group<M> {
         }
         let mut bytes = 0;
         while bytes < ROUND_BYTES
-            && (cx.apply_bytes > 0 || self.replica.shard() == MAP_GROUP)
             && self.backlog.is_ready()
             && !self.kv.is_lost()
             && let Some(entry) = self.backlog.entries.pop_front()
         {
-            cx.apply_bytes = cx.apply_bytes.saturating_sub(entry.data.len());
             if !self.apply(cx, &entry) {
                 self.backlog.entries.push_front(entry);
                 break;
@@ -248,11 +246,9 @@ impl<M: Machine> Group<M> {
         for index in done + 1..=applied + AHEAD_ENTRIES {
             let entry = self.replica.raft.store().cached(index);
             let Backlog { loading, loaded, .. } = &self.backlog;
-            let has_room =
-                cx.apply_bytes > 0 && loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
+            let has_room = loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
             let Some(entry) = entry.filter(|_| has_room) else { break };
             self.backlog.dry_run_index = index;
-            cx.apply_bytes = cx.apply_bytes.saturating_sub(entry.data.len());
             if entry.entry_type == EntryType::EntryNormal {
                 let missed = self.dry_run(commands(&entry.data.clone()));
                 self.load(cx, missed);

@@ -10,7 +10,6 @@ use super::log::{Keep, Log};
 use crate::context::Context;
 use crate::disk::Slot;
 use crate::frame::{Item, RaftMessage};
-use crate::log_writer::UNNUMBERED;
 use crate::old_entries::OldEntries;
 use crate::stored::{
     Checkpoint, Members, ORIGIN, Position, ReplicaId, ReplicaRecord, Swap, node_of,
@@ -136,14 +135,6 @@ impl Replica {
         {
             self.raft.raft.on_persist_entries(committed, term);
         }
-    }
-
-    /// Names the write that takes what it has queued in a share.
-    pub(crate) fn number_write(&mut self, write: u64) {
-        let is_new = |it: &&mut u64| **it == UNNUMBERED;
-        let rounds = self.unsynced.iter_mut().rev().map(|it| &mut it.write).take_while(is_new);
-        let appends = self.appends.iter_mut().rev().map(|it| &mut it.0).take_while(is_new);
-        rounds.chain(appends).for_each(|it| *it = write);
     }
 
     /// The log's writes up to this one are durable.

@@ -1,7 +1,6 @@
 //! The questions and requests that a host passes on to one of its parts.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -43,7 +42,7 @@ impl<M: Machine> Host<M> {
         lanternpost_cbor::to_vec(&Briefing {
             cluster: self.control.cluster_id(),
             incarnation_table: self.control.incarnations.others.clone(),
-            lists: self.whole(|it| it.members_since_term_bumps().collect()),
+            lists: self.rafts.members_since_term_bumps().collect(),
             era: self.control.era,
             active: self.control.active_version,
         })
@@ -80,7 +79,7 @@ impl<M: Machine> Host<M> {
         let date = date_of_recovery(self.control.era);
         let gone: BTreeSet<_> =
             gone.iter().copied().filter(|node| !self.control.is_up(*node)).collect();
-        let overruled = self.whole(|it| it.overruled_with(&gone));
+        let overruled = self.rafts.overruled_with(&gone);
         // Should they come back after all, they must neither serve nor be a majority of their own.
         for node in &gone {
             let known = self.control.incarnations.others.get(node).copied().unwrap_or_default();
@@ -95,20 +94,18 @@ impl<M: Machine> Host<M> {
 
     /// Has replicas that no peer replica can vouch for wait `patience_ms` for followers that are not listed.
     pub fn expect_backup(&mut self, patience_ms: u64) {
-        self.gather();
         self.shared.witness.patience_ms = patience_ms;
     }
 
     /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
     /// shard's voters are recovering, and none has that entry, they wait for an operator.
     pub fn hear_backup(&mut self, folder: u64, name: Option<&BackupFolder>, saved: &[Position]) {
-        self.gather();
         let witness = &mut self.shared.witness;
         let name = name.filter(|name| !witness.heard.contains(name));
         if !saved.is_empty() && (witness.folders.insert(folder) || name.is_some()) {
-            Arc::make_mut(&mut witness.heard).extend(name.cloned());
+            witness.heard.extend(name.cloned());
             for (shard, at) in (0..).zip(saved) {
-                let known = Arc::make_mut(&mut self.shared.witness.saved).entry(shard).or_default();
+                let known = self.shared.witness.saved.entry(shard).or_default();
                 *known = *at.max(known);
             }
             self.control(NodeControl::ask_anew);
@@ -122,8 +119,7 @@ impl<M: Machine> Host<M> {
 
     /// Stores what `word` adds to those, and says whether it adds anything.
     pub fn learn_followers(&mut self, word: &Followers) -> bool {
-        self.gather();
-        let has_news = Arc::make_mut(&mut self.shared.witness.followers).merge(word);
+        let has_news = self.shared.witness.followers.merge(word);
         if has_news {
             let value = stored::encode(self.followers());
             self.shared.log.ops.push(LogOp::Put(NODE_SLOT, FOLLOWERS_KEY, value));
@@ -195,13 +191,13 @@ impl<M: Machine> Host<M> {
 
     /// How many commands the local replica has applied, if [`Host::read`] would answer.
     pub fn applied(&self, shard: ShardId) -> Option<u64> {
-        self.whole(|it| it.applied(shard))
+        self.rafts.applied(shard)
     }
 
     /// The latest term after which the shard went on with too few to vouch for its disks, or zero. That
     /// was a power cut, or a rollback that looks like one.
     pub fn unvouched_term(&self, shard: ShardId) -> u64 {
-        self.whole(|it| it.unvouched_term(shard))
+        self.rafts.unvouched_term(shard)
     }
 
     /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
@@ -211,12 +207,12 @@ impl<M: Machine> Host<M> {
 
     /// How many groups this node leads, or has yet to hear a successor for.
     pub fn leading(&self) -> usize {
-        self.whole(|it| it.leading(&self.control))
+        self.rafts.leading(&self.control)
     }
 
     /// Why this node takes no work for a shard that it does not serve.
     pub fn why_not(&self, shard: ShardId) -> Refusal {
-        self.whole(|it| it.why_not(&self.control, shard))
+        self.rafts.why_not(&self.control, shard)
     }
 
     /// The cluster's active version, as far as this node has heard.
@@ -350,7 +346,7 @@ impl<M: Machine> Host<M> {
     /// Says that other traffic leaves for `peer` at once, which a stamp can ride with. Heartbeats
     /// alone are too far apart to meet a short stall.
     pub fn time_link(&mut self, peer: NodeId) {
-        self.routine(|it, cx| it.time_link(cx, peer))
+        self.control(|it, cx| it.time_link(cx, peer))
     }
 
     /// Saves what the operator has said ahead of a [`Host::trust_disk`], so that no restart loses it.
@@ -371,7 +367,7 @@ impl<M: Machine> Host<M> {
     /// Whether a restart could still undo some of what [`Host::trust_disk`] has begun. After that,
     /// the rest is in the next write to the log.
     pub fn is_acting_on_trust(&self) -> bool {
-        self.whole(|it| it.is_acting_on_trust(&self.control))
+        self.rafts.is_acting_on_trust(&self.control)
     }
 
     /// Pins the local replica as it is now, if [`Host::read`] would answer.
@@ -382,13 +378,13 @@ impl<M: Machine> Host<M> {
     /// Where each replica stands for which [`Host::read`] would answer. `hash` is given a machine,
     /// and the committed commands that it has yet to apply.
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {
-        self.whole(|it| it.commits(hash))
+        self.rafts.commits(hash)
     }
 
     /// The committed entries behind `after`, up to the index `until`, if the local log has them.
     /// Whether it is the log that `after` came from is for the caller to check, by its hash.
     pub fn read_log(&self, shard: ShardId, after: Position, until: u64) -> Option<LogRead> {
-        self.whole(|it| it.read_log(shard, after, until))
+        self.rafts.read_log(shard, after, until)
     }
 
     /// Keeps each shard's entries behind the index that `after` gives, as for a replica that is
@@ -410,11 +406,11 @@ impl<M: Machine> Host<M> {
 
     /// Metrics and health.
     pub fn status(&self) -> Status {
-        self.whole(|it| it.status(&self.control, &self.shared))
+        self.rafts.status(&self.control, &self.shared)
     }
 
     /// What this node answers when it is asked for its terms.
     pub fn terms(&self) -> Terms {
-        self.whole(|it| it.terms(&self.control, &self.shared))
+        self.rafts.terms(&self.control, &self.shared)
     }
 }

@@ -45,7 +45,7 @@ pub fn check_peers(input: &[u8]) -> bool {
             Item::Cluster(_) => {}
             Item::ChunkAnswer(_, answer) => {
                 if let ChunkAnswer::Wants(summary) = *answer {
-                    let state = hosts[0].rafts.get_mut().group(0).kv.pin();
+                    let state = hosts[0].rafts.group(0).kv.pin();
                     summary.answer(&state).expect("the disk is sound");
                 }
             }
@@ -59,7 +59,7 @@ pub fn check_peers(input: &[u8]) -> bool {
 /// A whole copy, a repair, and the other items that have parts.
 pub fn peers_seeds() -> Vec<Vec<u8>> {
     let mut hosts = serving();
-    let (checkpoint, state) = hosts[0].rafts.get_mut().group(0).pin();
+    let (checkpoint, state) = hosts[0].rafts.group(0).pin();
     let part = Part::whole(&state, Cursor::START).expect("the disk is sound");
     let summary = Summary::of(&state, Cursor::START).expect("the disk is sound");
     let chunk =

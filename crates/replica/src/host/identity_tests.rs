@@ -113,13 +113,13 @@ fn a_new_incarnation_gives_no_vote_again_and_sends_nothing_that_the_last_one_owe
     let mut host = run(1, MemoryDisk::new().disk()).unwrap();
     host.link_up(2);
     host.shared.outboxes.of(2).live.push(vec![0]);
-    let group = host.rafts.get_mut().group(0);
+    let group = host.rafts.group(0);
     group.owe_vote(stored::replica_id(2, 1));
     host.control(|it, cx| {
         it.take_incarnation_table(cx, [(1, Incarnation::default().next(0, 0).next(0, 0))].into())
     });
     assert!(host.shared.outboxes.of(2).live.is_empty());
-    let group = host.rafts.get_mut().group(0);
+    let group = host.rafts.group(0);
     assert!(!group.owes_messages());
     group.weigh_recovery(&mut Context::new(&host.control, &mut host.shared));
     assert_eq!(group.replica.promises().1, group.replica.record.id);
@@ -158,9 +158,9 @@ fn two_incarnations_from_copies_of_one_disk_end_each_other() {
 fn answers_from_before_a_change_of_incarnations_are_dropped() {
     let mut host = run(1, MemoryDisk::new().disk()).unwrap();
     let round = host.control.round;
-    host.rafts.get_mut().group(0).take_answer(3, Answer::Absent);
+    host.rafts.group(0).take_answer(3, Answer::Absent);
     host.control(|it, cx| it.learn(cx, 2, Incarnation::default().next(5, 6)));
-    assert!(host.control.round != round && !host.rafts.get_mut().group(0).recovery.has_answers());
+    assert!(host.control.round != round && !host.rafts.group(0).recovery.has_answers());
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn trimmed_entries_that_come_back_do_not_make_the_disk_an_old_one() {
             work(&mut host);
         }
         (0..30).for_each(|_| work(&mut host));
-        let slot = host.rafts.get_mut().group(0).kv.slot();
+        let slot = host.rafts.group(0).kv.slot();
         assert_eq!(disk.log.span(slot), None);
         let entry = |index| raft::eraftpb::Entry { index, term, ..Default::default() };
         disk.log.write(&[LogOp::Append(slot, indexes.map(entry).collect())]).unwrap();

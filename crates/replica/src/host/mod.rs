@@ -6,23 +6,16 @@ pub(crate) mod fuzzing;
 #[cfg(test)]
 mod identity_tests;
 #[cfg(test)]
-mod share_tests;
-mod shares;
-#[cfg(test)]
 mod version_tests;
-
-use std::cell::RefCell;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::api::DiskProbe;
-use self::shares::{Control, Hub, Shares};
-pub use self::shares::{SHARE_PATIENCE_MS, Share};
 use crate::context::Context;
 use crate::control;
-use crate::control::{NoReplicas, NodeControl};
+use crate::control::NodeControl;
 use crate::frame::{self, Item};
 use crate::job::{Job, Work};
 use crate::log_writer::{LogWriter, STALL_MS};
@@ -35,13 +28,9 @@ use crate::{Config, Disk, Done, Event, Machine, NodeId, OpenError, Outside};
 ///
 /// After any batch of inputs, call [`Host::advance`] once and then drain [`Host::next_event`].
 pub struct Host<M: Machine> {
-    control: Control,
-    /// It lacks the groups while they are spread. [`Host::rafts`] and [`Host::whole`] fetch them.
-    rafts: RefCell<RaftHost<M>>,
+    control: NodeControl,
+    rafts: RaftHost<M>,
     shared: Shared<M>,
-    shares: Shares<M>,
-    /// Set in a share's own host.
-    hub: Option<Hub>,
 }
 
 impl<M: Machine> Host<M> {
@@ -70,13 +59,7 @@ impl<M: Machine> Host<M> {
         let control = NodeControl::load(config, &disk, outside, rng.random(), now_ms)?;
         let log = LogWriter::new(found, rng.random());
         let rafts = RaftHost::new(&disk);
-        let mut host = Self {
-            control: Control(control.into()),
-            rafts: rafts.into(),
-            shared: Shared::new(machines, disk, log, rng),
-            shares: Shares::default(),
-            hub: None,
-        };
+        let mut host = Self { control, rafts, shared: Shared::new(machines, disk, log, rng) };
         host.control(NodeControl::start)?;
         host.rafts(RaftHost::load)?;
         Ok(host)
@@ -90,9 +73,8 @@ impl<M: Machine> Host<M> {
 
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
-        let Some(done) = self.post_done(done) else { return };
         self.rafts(|it, cx| it.take_outcome(cx, done));
-        let is_full = self.rafts.get_mut().lacks_space() || self.shared.log.is_stuck;
+        let is_full = self.rafts.lacks_space() || self.shared.log.is_stuck;
         if std::mem::replace(&mut self.control.disk_full, is_full) != is_full {
             tracing::warn!(is_full, "the disk's state has changed");
             self.shared.news = true;
@@ -106,9 +88,9 @@ impl<M: Machine> Host<M> {
 
     /// When [`Host::advance`] is due if nothing else happens. It may be due already.
     pub fn wake_at_ms(&self) -> u64 {
-        let (log, rafts) = (&self.shared.log, self.rafts.borrow());
+        let (log, rafts) = (&self.shared.log, &self.rafts);
         let write_ms = log.next_write_ms().filter(|_| !log.ops.is_empty() || rafts.has_batches());
-        let due_ms = if self.needs_groups() || self.uses_mail() && !self.is_spread() {
+        let due_ms = if self.shared.must_review || self.shared.news {
             0
         } else {
             write_ms.into_iter().chain(rafts.due_ms()).fold(self.control.next_tick_ms, u64::min)
@@ -118,28 +100,17 @@ impl<M: Machine> Host<M> {
 
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now_ms: u64) {
-        if self.hub.is_some() {
-            return self.advance_share();
-        }
-        self.shares.pass_time(now_ms.saturating_sub(self.control.clock_ms));
-        self.routine(|it, cx| it.advance_clock(cx, now_ms));
+        self.control(|it, cx| it.advance_clock(cx, now_ms));
         let is_tick = self.control.now_ms >= self.control.next_tick_ms;
-        if is_tick || !self.advance_spread() {
-            self.gather_for_round();
-            if self.shared.has_failed() {
-                return;
-            }
-            self.advance_whole(is_tick);
+        if self.shared.has_failed() {
+            return;
         }
+        self.advance_groups(is_tick);
         self.control.speeds.note_write(self.shared.log.under_way());
-        self.routine(|it, cx| it.send_frames(cx, is_tick));
+        self.control(|it, cx| it.send_frames(cx, is_tick));
     }
 
-    fn needs_groups(&self) -> bool {
-        self.shared.must_review || self.shared.news
-    }
-
-    fn advance_whole(&mut self, is_tick: bool) {
+    fn advance_groups(&mut self, is_tick: bool) {
         if is_tick {
             self.tick();
             self.control.tick_by_next_silence();
@@ -147,13 +118,9 @@ impl<M: Machine> Host<M> {
         if is_tick || self.shared.must_review {
             self.review();
         }
-        let apply_bytes = self.shares.hubs_apply_bytes();
-        self.rafts(|it, cx| {
-            cx.apply_bytes = apply_bytes;
-            it.advance_groups(cx)
-        });
+        self.rafts(RaftHost::advance_groups);
         if let Some(map) = self.shared.applied_map.take() {
-            self.on_timer(|it, cx| it.adopt_map(cx, map));
+            self.control(|it, cx| it.adopt_map(cx, map));
         }
         self.publish_news();
         if !self.shared.has_failed() {
@@ -164,8 +131,8 @@ impl<M: Machine> Host<M> {
 
     fn publish_news(&mut self) {
         if self.shared.news {
-            let replicas = self.rafts.get_mut().describe(&self.control);
-            self.on_timer(|it, cx| it.publish(cx, replicas));
+            let replicas = self.rafts.describe(&self.control);
+            self.control(|it, cx| it.publish(cx, replicas));
         }
     }
 
@@ -181,33 +148,32 @@ impl<M: Machine> Host<M> {
     }
 
     fn tick(&mut self) {
-        self.on_timer(NodeControl::begin_tick);
+        self.control(NodeControl::begin_tick);
         self.rafts(RaftHost::tick_retired);
-        self.rafts.get_mut().retry_reads();
-        let is_voting_damaged = self.rafts.get_mut().is_voting_damaged();
+        self.rafts.retry_reads();
+        let is_voting_damaged = self.rafts.is_voting_damaged();
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.control.silence_ms() - self.control.config.tuning.silence_ms;
         let then_ms = self.control.now_ms.saturating_sub(grace_ms);
         let is_stalled = self.watch_reads(then_ms)
             || self.shared.log.is_stalled(then_ms)
-            || self.rafts.get_mut().is_hung(then_ms);
+            || self.rafts.is_hung(then_ms);
         if std::mem::replace(&mut self.control.disk_hung, is_stalled) != is_stalled {
             tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
             self.shared.news = true;
         }
         self.weigh_reserve();
         self.shared.news |= self.control.ticks.is_multiple_of(4)
-            && (self.control.heartbeat.degraded
-                != self.rafts.get_mut().knows_of_degraded(&self.control)
-                || self.control.heartbeat.behind != self.rafts.get_mut().laggards());
-        let is_cut = self.on_timer(NodeControl::weigh_reach);
+            && (self.control.heartbeat.degraded != self.rafts.knows_of_degraded(&self.control)
+                || self.control.heartbeat.behind != self.rafts.laggards());
+        let is_cut = self.control(NodeControl::weigh_reach);
         let is_failing =
             self.control.stopping || is_voting_damaged || self.control.disk_full || is_stalled;
         let unfit = is_failing || is_cut;
         (self.control.unfit, self.control.is_only_cut) = (unfit, is_cut && !is_failing);
         self.shared.news |= self.control.heartbeat.unfit != self.avoids_leadership();
         self.rafts(RaftHost::tick_groups);
-        self.on_timer(NodeControl::tick_cluster);
+        self.control(NodeControl::tick_cluster);
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);
@@ -234,14 +200,14 @@ impl<M: Machine> Host<M> {
 
     /// A node that is behind keeps what it leads, but would stall any shard that it was handed.
     fn avoids_leadership(&self) -> bool {
-        self.control.unfit || self.rafts.borrow().is_behind()
+        self.control.unfit || self.rafts.is_behind()
     }
 
     /// Has every group look at liveness and the directory again.
     fn review(&mut self) {
         if std::mem::take(&mut self.shared.must_review) {
-            self.on_timer(NodeControl::count_votes);
-            self.on_timer(NodeControl::rebuild_directory);
+            self.control(NodeControl::count_votes);
+            self.control(NodeControl::rebuild_directory);
         }
         self.rafts(RaftHost::review_groups);
     }
@@ -249,16 +215,8 @@ impl<M: Machine> Host<M> {
     /// Takes a frame from a peer. One that is malformed, or of another cluster, is dropped whole.
     pub fn receive(&mut self, from: NodeId, frame: Bytes) {
         let parsed = frame::parse(&frame);
-        let is_routine =
-            |(header, items): &(_, Vec<_>)| self.control.is_routine(from, header, items);
-        if self.uses_mail() && parsed.as_ref().is_ok_and(is_routine) {
-            for item in self.routine(|it, cx| it.open_frame(cx, from, parsed)) {
-                self.post_item(from, item);
-            }
-        } else {
-            for item in self.control(|it, cx| it.open_frame(cx, from, parsed)) {
-                self.take_item(from, item);
-            }
+        for item in self.control(|it, cx| it.open_frame(cx, from, parsed)) {
+            self.take_item(from, item);
         }
     }
 
@@ -286,31 +244,11 @@ impl<M: Machine> Host<M> {
         &mut self,
         act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
     ) -> R {
-        self.recall();
-        self.on_timer(act)
-    }
-
-    /// For work of the control that no word from outside has caused, and that may pass the mail.
-    fn on_timer<R>(
-        &mut self,
-        act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
-    ) -> R {
-        self.gather();
-        let Self { control, rafts, shared, .. } = self;
-        act(control, &mut control::Context { shared, replicas: rafts.get_mut() })
-    }
-
-    /// For work of the control that leaves the groups alone, and all that they read.
-    fn routine<R>(
-        &mut self,
-        act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
-    ) -> R {
-        let Self { control, shared, .. } = self;
-        act(control, &mut control::Context { shared, replicas: &mut NoReplicas })
+        let Self { control, rafts, shared } = self;
+        act(control, &mut control::Context { shared, replicas: rafts })
     }
 
     fn rafts<R>(&mut self, act: impl FnOnce(&mut RaftHost<M>, &mut Context<M>) -> R) -> R {
-        self.gather();
-        act(self.rafts.get_mut(), &mut Context::new(&self.control, &mut self.shared))
+        act(&mut self.rafts, &mut Context::new(&self.control, &mut self.shared))
     }
 }

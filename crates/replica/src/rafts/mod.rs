@@ -7,7 +7,6 @@ mod peers;
 mod repair;
 mod report;
 mod scrub;
-mod shares;
 mod storage;
 mod terms;
 
@@ -41,16 +40,10 @@ pub(crate) struct RaftHost<M: Machine> {
     scrub: scrub::Scrub,
     /// Peer replicas' questions that wait for a write to the log.
     questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
-    /// Set in a share, which can't close a group: those that wait for the hub to do so.
-    ended: Option<Vec<(ShardId, Box<Group<M>>)>>,
 }
 
 impl<M: Machine> RaftHost<M> {
     pub fn new(disk: &Disk) -> Self {
-        Self { scrub: scrub::Scrub::load(disk), ..Self::empty() }
-    }
-
-    fn empty() -> Self {
         Self {
             groups: BTreeMap::new(),
             queue: Vec::new(),
@@ -62,9 +55,8 @@ impl<M: Machine> RaftHost<M> {
             copies: Copies::default(),
             partials: Default::default(),
             repairs: Default::default(),
-            scrub: scrub::Scrub::new(None),
+            scrub: scrub::Scrub::load(disk),
             questions: BTreeMap::new(),
-            ended: None,
         }
     }
 

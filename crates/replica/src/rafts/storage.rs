@@ -59,12 +59,12 @@ pub(super) struct Storage {
     flush_after_write: u64,
     /// How many of the unflushed bytes the flush under way covers.
     flushing_bytes: u64,
-    /// Work for the state lane, and when the work that is out began.
+    /// Work for the state queue, and when the work that is out began.
     pub chores: VecDeque<Work>,
     state_since_ms: Option<u64>,
     /// How many of the chores go before the next flush.
     chores_due: usize,
-    /// When the bulk lane's work began, if any is out.
+    /// When the bulk queue's work began, if any is out.
     bulk_since_ms: Option<u64>,
     /// Until then, copies go before compaction.
     copies_first_until_ms: u64,
@@ -120,32 +120,6 @@ enum Flush {
 impl Storage {
     pub(super) fn is_sealing(&self) -> bool {
         matches!(self.flush, Flush::Sealing(..))
-    }
-
-    /// The shards that are yet to be sealed, while a flush seals.
-    pub(super) fn unsealed(&mut self) -> Option<&mut Vec<ShardId>> {
-        if let Flush::Sealing(shards, _) = &mut self.flush { Some(shards) } else { None }
-    }
-
-    /// What a share needs, to seal its shards and to read their old log.
-    pub(super) fn split(&mut self, owns: impl Fn(&ShardId) -> bool) -> Self {
-        let own = |all: &mut Vec<_>| Vec::from_iter(all.extract_if(.., |shard| owns(shard)));
-        let unsealed = self.unsealed().map(own).filter(|shards| !shards.is_empty());
-        Self {
-            flush: unsealed.map_or(Flush::Idle, |shards| Flush::Sealing(shards, Vec::new())),
-            reading_old_log: own(&mut self.reading_old_log),
-            ..Self::default()
-        }
-    }
-
-    pub(super) fn absorb(&mut self, part: Self) {
-        self.reading_old_log.extend(part.reading_old_log);
-        if let Flush::Sealing(shards, writes) = &mut self.flush
-            && let Flush::Sealing(unsealed, sealed) = part.flush
-        {
-            shards.extend(unsealed);
-            writes.extend(sealed);
-        }
     }
 
     pub(super) fn is_hung(&self, now_ms: u64) -> bool {
@@ -299,9 +273,6 @@ impl<M: Machine> RaftHost<M> {
 
     /// Ends a replica that was removed, or is damaged.
     pub fn close_group(&mut self, cx: &mut Context<M>, shard: ShardId) {
-        if let Some(ended) = &mut self.ended {
-            return ended.extend(self.groups.remove_entry(&shard));
-        }
         let Some(mut group) = self.groups.remove(&shard) else { return };
         group.abandon(cx);
         if let Some(error) = group.kv.failure() {
@@ -471,7 +442,7 @@ impl<M: Machine> RaftHost<M> {
         }
     }
 
-    pub(super) fn read_old_log(&mut self, cx: &mut Context<M>) {
+    fn read_old_log(&mut self, cx: &mut Context<M>) {
         while self.storage.reading_old_log.is_empty()
             && let Some(shard) = self.starved.pop_front()
         {
@@ -484,7 +455,7 @@ impl<M: Machine> RaftHost<M> {
         }
     }
 
-    /// Under heavy writes compaction is never done. So copies get the lane for as long as its last step had it.
+    /// Under heavy writes compaction is never done. So copies get the queue for as long as its last step had it.
     fn next_bulk_work(&mut self, cx: &mut Context<M>) -> Option<Work> {
         let is_copying = self.copies.is_active() || self.partials.is_active();
         let yields = is_copying && cx.now_ms < self.storage.copies_first_until_ms;
@@ -518,7 +489,7 @@ impl<M: Machine> RaftHost<M> {
     }
 
     /// False if no shard was left to seal.
-    pub(super) fn seal_next(&mut self, cx: &mut Context<M>) -> bool {
+    fn seal_next(&mut self, cx: &mut Context<M>) -> bool {
         let Flush::Sealing(shards, writes) = &mut self.storage.flush else { return false };
         let mut rest = std::iter::from_fn(|| shards.pop());
         let write = rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx));

@@ -80,20 +80,6 @@ impl<M: Machine> RaftHost<M> {
 }
 
 impl Terms {
-    /// One node's terms, from those of its shares. A part that was given under other incarnations than
-    /// the first is left out, and so confirms nothing.
-    pub fn join<'a>(mut parts: impl Iterator<Item = &'a Self>) -> Self {
-        let mut all = parts.next().cloned().unwrap_or_default();
-        for part in parts.filter(|it| {
-            it.incarnation == all.incarnation && it.incarnation_table == all.incarnation_table
-        }) {
-            all.replicas.extend(&part.replicas);
-            all.leads.extend_from_slice(&part.leads);
-        }
-        all.replicas.sort_unstable();
-        all
-    }
-
     /// The shards whose leaders `answers` confirm. Each must have been given after the question.
     pub fn confirm(answers: &BTreeMap<NodeId, &Self>) -> BTreeMap<ShardId, Confirmed> {
         let mut confirmed = BTreeMap::new();
@@ -161,15 +147,6 @@ mod tests {
         assert_eq!(with_second(|it| it.replicas[0].1 = replica_id(2, 9)), None);
         let [_, second, third] = agreed();
         assert!(Terms::confirm(&[(2, &second), (3, &third)].into()).is_empty());
-    }
-
-    #[test]
-    fn parts_are_joined_only_under_the_same_incarnations() {
-        let [part, ..] = agreed();
-        let empty = Terms { replicas: Vec::new(), leads: Vec::new(), ..part.clone() };
-        assert_eq!(Terms::join([&empty, &part].into_iter()), part);
-        let fenced = Terms { incarnation_table: Vec::new(), ..empty };
-        assert_eq!(Terms::join([&fenced, &part].into_iter()), fenced);
     }
 
     #[test]

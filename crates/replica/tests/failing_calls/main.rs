@@ -8,8 +8,6 @@ mod calls;
 #[allow(dead_code)]
 #[path = "../sim/checker.rs"]
 mod checker;
-#[path = "../sim/crew.rs"]
-mod crew;
 #[path = "../sim/toy.rs"]
 mod toy;
 #[allow(dead_code)]
@@ -22,7 +20,7 @@ use std::path::Path;
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use lanternpost_replica::{Disk, Lane};
+use lanternpost_replica::{Disk, JobQueue};
 use tempfile::TempDir;
 
 use crate::calls::Kind;
@@ -150,7 +148,7 @@ fn a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data() {
     // So much that the compaction writes while it merges. Its last write is under a lock that flushes need.
     (world.command_bytes, world.load) = (toy::COLD_COMMAND_BYTES, 0.5);
     world.run(2_000);
-    let (_, compaction) = world.node(1).jobs.remove(&Lane::Bulk).unwrap();
+    let (_, compaction) = world.node(1).jobs.remove(&JobQueue::Bulk).unwrap();
     let ((has_begun, begun), (go_on, told)) = (mpsc::channel(), mpsc::channel::<()>());
     // The compaction stops at its first write, until `go_on` is dropped.
     let pause = move |_: &Path| {

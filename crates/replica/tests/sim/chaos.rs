@@ -147,17 +147,12 @@ fn lose_data(world: &mut World, victim: NodeId) -> impl FnOnce(&mut World) + use
 }
 
 fn run(seed: u64, also: fn(&mut World)) -> World {
-    run_with(seed, |_| (), also)
-}
-
-fn run_with(seed: u64, prepare: fn(&mut World), also: fn(&mut World)) -> World {
     let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)][seed as usize % 5];
     // The first round's faults strike while the cluster is being founded.
     let mut world = World::new(seed, nodes, 4, replicas);
     // Damage must be found within its round, or the next round's lost disk would be a second one.
     world.config.tuning.scrub_every_ms = 4_000;
     world.miss_rate = [0.0, 0.1, 1.0][seed as usize % 3];
-    prepare(&mut world);
     (1..=nodes).for_each(|id| world.start(id));
     for round in 0..3 {
         let reboots = world.rng.random_bool(0.4);
@@ -210,15 +205,6 @@ fn random_faults_lose_nothing_and_heal() {
 #[test]
 fn random_faults_beside_failing_reads_and_low_space_lose_nothing_and_heal() {
     for_each_seed(|seed| assert!(run(seed, trouble_disk).checker.saved > 500));
-}
-
-#[test]
-fn random_faults_lose_nothing_and_heal_while_groups_are_spread() {
-    for_each_seed(|seed| {
-        let also = if seed % 2 == 0 { trouble_disk } else { |_: &mut World| () };
-        let world = run_with(seed, |world| world.spreads = true, also);
-        assert!(world.checker.saved > 500 && world.share_events > 500);
-    });
 }
 
 #[test]

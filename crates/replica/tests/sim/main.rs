@@ -5,7 +5,6 @@ mod chaos;
 mod checker;
 mod cold;
 mod copies;
-mod crew;
 mod damage;
 mod errors;
 mod failover;

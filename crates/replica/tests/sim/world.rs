@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternpost_replica::{
-    Config, Disk, Event, Host, Job, Lane, Liveness, MemoryDisk, NodeId, NodeInfo, OpenError,
+    Config, Disk, Event, Host, Job, JobQueue, Liveness, MemoryDisk, NodeId, NodeInfo, OpenError,
     Outside, Priority, Refusal, Role, ShardId, Tuning,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::{Checker, Open};
-use crate::crew::Crew;
 use crate::toy::{LOGS, Toy, number};
 
 /// A frame, with when it arrives.
@@ -37,10 +36,6 @@ pub struct World {
     pub disk_ms: u64,
     /// The chance that a read misses the cache, on nodes that start from now on.
     pub miss_rate: f64,
-    /// Whether nodes that start from now on spread their groups. `SPREAD=1` sets it in every story.
-    pub spreads: bool,
-    /// How many events have come from shares.
-    pub share_events: usize,
     /// How many zones there are, how many of them are far from the rest, and how far one way.
     zones: (NodeId, NodeId, u64),
     /// Whether any host has ever found a node slow.
@@ -57,7 +52,6 @@ pub struct World {
 #[derive(Default)]
 pub struct Node {
     pub host: Option<Host<Toy>>,
-    crew: Option<Crew>,
     pub disk: MemoryDisk,
     pub outside: Outside,
     pub paused: bool,
@@ -68,7 +62,7 @@ pub struct Node {
     pub holds_loads: bool,
     /// The same for compaction.
     pub holds_compaction: bool,
-    pub jobs: BTreeMap<Lane, (u64, Job)>,
+    pub jobs: BTreeMap<JobQueue, (u64, Job)>,
     loads: Vec<(u64, Job)>,
     has_input: bool,
 }
@@ -118,8 +112,6 @@ impl World {
             command_bytes: 8,
             disk_ms: 3,
             miss_rate: 0.0,
-            spreads: std::env::var_os("SPREAD").is_some(),
-            share_events: 0,
             zones: (1, 0, 0),
             has_demoted: false,
             trace: crc32fast::Hasher::new(),
@@ -178,9 +170,7 @@ impl World {
         let me = founder.cloned().unwrap_or_else(|| info(id % TWIN));
         let config = Config { me, seed: self.rng.random(), ..self.config.clone() };
         let outside = self.node(id).outside.clone();
-        let seed = config.seed;
-        let mut host = Host::open_with(config, (), disk, outside, self.now_ms)?;
-        self.node(id).crew = self.spreads.then(|| Crew::new(&mut host, seed));
+        let host = Host::open_with(config, (), disk, outside, self.now_ms)?;
         self.node(id).host = Some(host);
         Ok(())
     }
@@ -236,7 +226,7 @@ impl World {
     /// Ends a node at once. Each of its writes that is under way is either kept or lost.
     pub fn kill(&mut self, id: NodeId) {
         let node = self.node(id);
-        (node.host, node.crew, node.paused, node.loads) = (None, None, false, Vec::new());
+        (node.host, node.paused, node.loads) = (None, false, Vec::new());
         for (_, job) in std::mem::take(&mut node.jobs).into_values() {
             self.rng.random_bool(0.5).then(|| job.run());
         }
@@ -264,23 +254,18 @@ impl World {
         node.host.as_mut().map(give);
     }
 
-    fn ask<R>(&mut self, id: NodeId, shard: ShardId, ask: impl Fn(&mut Host<Toy>) -> R) -> R {
-        let answer = self.node(id).crew.as_mut().and_then(|crew| crew.ask(shard, &ask));
-        answer.unwrap_or_else(|| ask(self.host(id)))
-    }
-
     pub fn propose(&mut self, id: NodeId, shard: ShardId) -> Result<(), Refusal> {
         self.last_command += 1;
         let mut command = self.last_command.to_be_bytes().to_vec();
         command.resize(self.command_bytes, 7);
-        let token = self.ask(id, shard, |host| host.propose(shard, command.clone().into()))?;
+        let token = self.host(id).propose(shard, command.clone().into())?;
         self.checker.open.insert((id, token), Open::Proposal(self.last_command));
         self.node(id).has_input = true;
         Ok(())
     }
 
     pub fn barrier(&mut self, id: NodeId, shard: ShardId) -> Result<(), Refusal> {
-        let token = self.ask(id, shard, |host| host.read_barrier(shard))?;
+        let token = self.host(id).read_barrier(shard)?;
         self.checker.open.insert((id, token), Open::Barrier(self.checker.length(shard)));
         Ok(())
     }
@@ -466,39 +451,31 @@ impl World {
             // Counting is a read too.
             *total += count() - before - 1;
         };
-        let mut offer_turns = || node.crew.iter_mut().for_each(Crew::offer_turns);
         for (&(from, _), frames) in
             self.links.iter_mut().filter(|(pair, _)| pair.1 == id && !self.cuts.contains(pair))
         {
             while let Some((.., frame)) = frames.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
-                offer_turns();
                 counted(&mut || host.receive(from % TWIN, frame.clone()));
                 node.has_input = true;
             }
         }
         let (is_hung, holds_log) = (node.disk.is_hung(), node.holds_log);
         let holds_compaction = node.holds_compaction;
-        let is_done = |lane: &Lane, (at_ms, job): &mut (u64, Job)| {
-            let is_held = is_hung || holds_compaction && *lane == Lane::Bulk;
-            *at_ms <= now_ms && !(is_held && job.writes() || holds_log && *lane == Lane::Log)
+        let is_done = |queue: &JobQueue, (at_ms, job): &mut (u64, Job)| {
+            let is_held = is_hung || holds_compaction && *queue == JobQueue::Bulk;
+            *at_ms <= now_ms && !(is_held && job.writes() || holds_log && *queue == JobQueue::Log)
         };
         let loads = node.loads.extract_if(.., |(at_ms, _)| *at_ms <= now_ms && !node.holds_loads);
         for (_, job) in node.jobs.extract_if(.., is_done).map(|(_, job)| job).chain(loads) {
             host.job_done(job.run());
             node.has_input = true;
         }
-        offer_turns();
-        node.has_input |=
-            node.crew.as_mut().is_some_and(|it| std::mem::take(&mut it.has_woken_hub));
         if !std::mem::take(&mut node.has_input) && now_ms < host.wake_at_ms() {
             return;
         }
         counted(&mut || host.advance(now_ms));
         self.has_demoted |= host.slow_nodes().next().is_some();
-        let mut events = Vec::from_iter(node.crew.iter_mut().flat_map(|it| it.events.drain(..)));
-        self.share_events += events.len();
-        events.extend(std::iter::from_fn(|| host.next_event()));
-        node.crew.iter_mut().for_each(|crew| crew.end_hub_turn(host));
+        let events = Vec::from_iter(std::iter::from_fn(|| host.next_event()));
         for event in events {
             match event {
                 Event::Send { to, frame, priority } => {
@@ -532,16 +509,16 @@ impl World {
                         frames.extend(passed);
                     });
                 }
-                Event::Job(job) if job.lane() == Lane::Load => {
+                Event::Job(job) if job.queue() == JobQueue::Load => {
                     node.loads.push((now_ms + self.rng.random_range(0..=self.disk_ms.min(3)), job));
                 }
                 Event::Job(job) => {
-                    let slowness = if job.lane() == Lane::Log { 1 } else { 10 };
+                    let slowness = if job.queue() == JobQueue::Log { 1 } else { 10 };
                     let at_ms = now_ms + self.rng.random_range(0..=self.disk_ms * slowness);
                     let at_ms = at_ms + if job.writes() { node.drag.disk_ms } else { 0 };
                     assert!(
-                        node.jobs.insert(job.lane(), (at_ms, job)).is_none(),
-                        "two jobs in one lane"
+                        node.jobs.insert(job.queue(), (at_ms, job)).is_none(),
+                        "two jobs in one queue"
                     );
                 }
                 Event::Applied { shard, index, output, token } => {

@@ -20,7 +20,6 @@ use super::input::Input;
 use super::links::Links;
 use super::pace::Pace;
 use super::peer_check::Presence;
-use super::shard_threads::ShardThreads;
 use super::shift::Shift;
 use super::staffing::Staffing;
 use super::workers::Workers;
@@ -43,7 +42,6 @@ pub(super) struct Driver {
     workers: Workers,
     links: Links,
     shift: Shift,
-    shard_threads: ShardThreads,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
     faults: Faults,
     bad_link: BadLink,
@@ -56,14 +54,13 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         shared: Arc<Shared>,
-        mut node: Node,
+        node: Node,
         poll: Poll,
         workers: Workers,
         dialler: Dialler,
-    ) -> Result<Self> {
+    ) -> Self {
         let settings = &shared.settings;
-        Ok(Self {
-            shard_threads: ShardThreads::start(&shared, &mut node)?,
+        Self {
             links: Links::new(settings.node.id, dialler, settings.limits.link_bytes()),
             shift: Shift::new(shared.clone(), HUB),
             changes: BTreeMap::new(),
@@ -76,7 +73,7 @@ impl Driver {
             node,
             poll,
             workers,
-        })
+        }
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -117,10 +114,6 @@ impl Driver {
                     );
                 }
                 let worked = self.shared.crew.take_work();
-                // The cores leave the hub's thread first, since a message crosses to them less often.
-                let by_hub =
-                    if self.shared.crew.hands() > 0 { worked[HUB] } else { Duration::ZERO };
-                self.shard_threads.staff(&mut self.node, by_hub, now);
                 let needed = staffing.hands(&worked, now);
                 let is_forced = self.faults.forces_gateway_threads;
                 self.shared.set_hands(if is_forced { self.shared.crew.cores() } else { needed });
@@ -129,12 +122,9 @@ impl Driver {
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
                 headroom.note(now, process_cpu(), worked.iter().copied().max().unwrap_or_default());
-                let is_busy = headroom.is_used_up()
-                    || pace.is_saturated()
-                    || self.shard_threads.are_saturated();
+                let is_busy = headroom.is_used_up() || pace.is_saturated();
                 self.node.host_mut().set_busy(is_busy);
-                let is_strained = is_busy || self.shard_threads.are_strained();
-                self.node.set_headroom(!is_strained && headroom.is_ample());
+                self.node.set_headroom(!is_busy && headroom.is_ample());
                 self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
@@ -200,7 +190,6 @@ impl Driver {
                 self.shared.offsets.follow(&self.faults);
                 self.links.deaf_to.clone_from(&self.faults.deaf_to);
                 self.presence.is_blind = self.faults.clocks_miss_pauses;
-                self.shard_threads.is_forced = self.faults.spreads_shards;
                 self.bad_link.faults = self.faults.link;
             }
             Input::Stop => {
@@ -234,7 +223,6 @@ impl Driver {
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.links.send(to, channel, frame, priority)
                 }
-                Output::WakeShare(share) => self.shard_threads.wake(share),
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),
                 Output::FileLogEnd(shard, end) => {

@@ -46,7 +46,6 @@ mod pings;
 mod process;
 mod queue;
 mod seats;
-mod shard_threads;
 mod shift;
 mod sources;
 mod staffing;
@@ -222,7 +221,7 @@ fn serve(dir: &Path) -> Result<()> {
     let me = &shared.settings.node;
     tracing::info!("node {} ({}) has room for {seats} devices", me.id, me.name);
 
-    let driver = Driver::new(shared.clone(), node, hub_poll, workers, dialler)?;
+    let driver = Driver::new(shared.clone(), node, hub_poll, workers, dialler);
     let hub = std::thread::Builder::new().name("hub".into()).spawn(|| driver.run())?;
     let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
     drop(_entered);

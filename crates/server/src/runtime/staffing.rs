@@ -15,8 +15,6 @@ const CALM: Duration = Duration::from_millis(500);
 pub(super) struct Staffing {
     cores: usize,
     hands: usize,
-    /// Whether the hub and these threads wait for each other. They then never look strained themselves.
-    holds_up_hub: bool,
     /// How many times in a row a thread with cores has been strained.
     spells: u32,
     counted_at: Instant,
@@ -30,23 +28,11 @@ impl Staffing {
         Self {
             cores,
             hands: 0,
-            holds_up_hub: false,
             spells: 0,
             counted_at: now,
             passed: Duration::ZERO,
             worked: Duration::ZERO,
         }
-    }
-
-    /// For threads that run shards. They stand still while the hub has gathered, and the hub waits for
-    /// them at each gathering, so they also get help when the hub is strained. See `journal/full-size.md`.
-    pub fn for_shards(threads: usize, now: Instant) -> Self {
-        Self { holds_up_hub: true, ..Self::new(threads, now) }
-    }
-
-    /// Whether strain has outlasted the first help.
-    pub fn is_strained(&self) -> bool {
-        self.spells > SPELLS_FOR_FIRST
     }
 
     /// Takes how long each thread has `worked` since the last call, the hub's first. Waiting for a
@@ -57,7 +43,7 @@ impl Staffing {
         let fewer = self.hands.next_power_of_two() / 2;
         self.passed += passed;
         self.worked += with_cores(fewer).sum::<Duration>();
-        let mut watched = with_cores(if self.holds_up_hub { 0 } else { self.hands });
+        let mut watched = with_cores(self.hands);
         let is_strained = watched.any(|worked| *worked > passed.mul_f64(STRAINED));
         self.spells = if is_strained { self.spells.saturating_add(1) } else { 0 };
         if is_strained && (self.hands > 0 || self.spells >= SPELLS_FOR_FIRST) {
@@ -101,16 +87,6 @@ mod tests {
         assert_eq!(hands_under(0.5, 1.0), [6, 4, 2]);
         assert_eq!(hands_under(0.3, 0.4), [2, 1]);
         assert_eq!(hands_under(0.2, 0.3), [1, 0]);
-    }
-
-    #[test]
-    fn a_shard_thread_that_takes_turns_with_the_hub_gets_help() {
-        let start = Instant::now();
-        let mut staffing = Staffing::for_shards(3, start);
-        let worked = [50, 25].map(Duration::from_millis);
-        let hands = (1..=4).map(|nth| staffing.hands(&worked, start + nth * worked[0]));
-        assert_eq!(Vec::from_iter(hands), [0, 1, 2, 3]);
-        assert!(staffing.is_strained());
     }
 
     #[test]

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanternpost_node::{ReadJob, Urgency};
-use lanternpost_replica::{Done, Job, Lane};
+use lanternpost_replica::{Done, Job, JobQueue};
 
 use super::queue::Queue;
 use super::{Input, Shared, process};
 
-/// The node bounds these queues: one job a lane, the reads that its replicas are yet to apply,
+/// The node bounds these queues: one job a queue, the reads that its replicas are yet to apply,
 /// and its limit on open reads.
 pub(super) struct Workers {
     log: Arc<Queue<Job>>,
@@ -43,13 +43,13 @@ impl Workers {
     }
 
     pub fn run(&self, job: Job) {
-        let lane = match job.lane() {
-            Lane::Log => &self.log,
-            Lane::State => &self.state,
-            Lane::Bulk => &self.bulk,
-            Lane::Load => &self.loads,
+        let queue = match job.queue() {
+            JobQueue::Log => &self.log,
+            JobQueue::State => &self.state,
+            JobQueue::Bulk => &self.bulk,
+            JobQueue::Load => &self.loads,
         };
-        lane.push(job);
+        queue.push(job);
     }
 
     pub fn read(&self, job: ReadJob) {

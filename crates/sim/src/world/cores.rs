@@ -1,7 +1,7 @@
 //! A node's cores. Each runs within its hub's turn, or by itself as if on another thread, or not at
-//! all for a while. So do the hub and the shares of its shards.
+//! all for a while. So does the hub.
 
-use lanternpost_node::{ConnId, Core, Departure, Node, Output, ShardShare, Time};
+use lanternpost_node::{ConnId, Core, Departure, Node, Output, Time};
 use lanternpost_wire::NodeId;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -11,14 +11,10 @@ use super::World;
 
 /// The chance that a thread loses its processor before a turn, and the longest that it then waits.
 const STALLS: [(f64, u64); 2] = [(0.002, 40), (0.1, 2)];
-/// The chance that a hub decides anew before a turn whether to spread its shards.
-const SPREADING_CHANGES: f64 = 0.01;
 
 pub(super) struct Cores {
     pub all: Vec<Core>,
-    /// Each with whether it has been woken.
-    shares: Vec<(ShardShare, bool)>,
-    /// Until when each core does not run, then the hub, and then each share.
+    /// Until when each core does not run, and then the hub.
     stalled_until_ms: Vec<u64>,
     /// Decides who runs when, if they are apart.
     scheduler: Option<ChaCha8Rng>,
@@ -34,11 +30,9 @@ pub(super) struct Turn {
 }
 
 impl Cores {
-    pub fn new(node: &mut Node, all: Vec<Core>, seed: Option<u64>) -> Self {
+    pub fn new(all: Vec<Core>, seed: Option<u64>) -> Self {
         let scheduler = seed.map(ChaCha8Rng::seed_from_u64);
-        node.set_spread(scheduler.is_some());
-        let shares = node.take_shares().into_iter().map(|share| (share, false)).collect();
-        Self { stalled_until_ms: vec![0; 2 * all.len() + 1], all, shares, scheduler }
+        Self { stalled_until_ms: vec![0; all.len() + 1], all, scheduler }
     }
 
     /// On one thread, a connection that moves loses no time by that.
@@ -60,12 +54,6 @@ impl Cores {
     fn run_each(&mut self, node: &mut Node, now: Time) -> (Vec<(usize, Output)>, u64) {
         let (hub, now_ms) = (self.all.len(), now.steady_ms);
         self.draw_stalls(now_ms);
-        if let Some(rng) = &mut self.scheduler
-            && rng.random_bool(SPREADING_CHANGES)
-        {
-            node.set_spread(rng.random_bool(0.8));
-        }
-        self.run_shares(now_ms);
         let runs = |part: usize| self.stalled_until_ms[part] <= now_ms;
         let mut cores = Vec::from_iter(self.all.iter_mut().filter(|core| runs(core.index())));
         let mut cuts = [0, cores.len()];
@@ -88,29 +76,11 @@ impl Cores {
         for (_, output) in &outputs {
             match output {
                 Output::WakeCore(core) => self.all[*core].wake(),
-                Output::WakeShare(share) => self.shares[*share].1 = true,
                 Output::WakeHub => wake_ms = 0,
                 _ => {}
             }
         }
-        if self.shares.iter().any(|(_, is_woken)| *is_woken) {
-            wake_ms = 0;
-        }
-        self.run_shares(now_ms);
         (outputs, self.all.iter().filter_map(Core::wake_at_ms).fold(wake_ms, u64::min))
-    }
-
-    /// They are offered turns both before and after the hub's inputs, and take most.
-    fn run_shares(&mut self, now_ms: u64) {
-        let Some(rng) = &mut self.scheduler else { return };
-        let stalls = &self.stalled_until_ms[self.all.len() + 1..];
-        let mut shares = Vec::from_iter(self.shares.iter_mut().zip(stalls));
-        shares.shuffle(rng);
-        for ((share, is_woken), stalled_until_ms) in shares {
-            if *is_woken && *stalled_until_ms <= now_ms && rng.random_bool(0.7) {
-                *is_woken = share.turn().has_work_left;
-            }
-        }
     }
 
     fn draw_stalls(&mut self, now_ms: u64) {

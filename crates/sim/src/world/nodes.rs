@@ -224,7 +224,7 @@ impl World {
         let (run, files) = (self.next_number(), self.start_files(id));
         let steady_skew_ms = steady_ms as i64 - self.now_ms as i64;
         self.slot(id).process = Some(Process {
-            cores: Cores::new(&mut node, cores, schedule),
+            cores: Cores::new(cores, schedule),
             node,
             load_shedder: Default::default(),
             files,
@@ -527,10 +527,7 @@ impl World {
                 Output::MapChanged => self.give_files_the_map(id),
                 Output::Ledger(request) => self.ask_ledger(id, run, *request),
                 Output::NoteLedger(choice) => self.slot(id).ledger_note = Some(choice),
-                Output::AdminDone { .. }
-                | Output::WakeCore(_)
-                | Output::WakeHub
-                | Output::WakeShare(_) => {}
+                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeHub => {}
                 Output::Wakeup(job) => self.post_wakeup(id, run, *job),
             }
         }

@@ -20,7 +20,7 @@ use crate::gateway::{
 const KEEP_MS: u64 = 500;
 /// About 3 KB each.
 const MAX_KEPT_FACTS: usize = 4096;
-/// A kept page is answered at once, so no lane bounds how many copies of it a burst of calls makes.
+/// A kept page is answered at once, so no queue bounds how many copies of it a burst of calls makes.
 const MAX_KEPT_PAGE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]

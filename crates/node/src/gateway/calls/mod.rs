@@ -1,9 +1,9 @@
 //! A call's way through its gateway: admitted, checked against its session, started, answered.
 
 mod catch_up;
+mod costly;
 mod finish;
 mod journals;
-mod lanes;
 mod limits;
 mod meter;
 mod plans;
@@ -19,8 +19,8 @@ use lanternpost_wire::{
 
 pub(crate) use self::{
     catch_up::CatchUp,
+    costly::CostlyCalls,
     journals::Journals,
-    lanes::Lanes,
     meter::Meter,
     plans::{AfterReadIndexBatch, Plans},
 };
@@ -40,7 +40,7 @@ pub(crate) struct Caller {
     conn: ConnId,
     id: u64,
     bill: Option<meter::Bill>,
-    cost: Option<lanes::Cost>,
+    cost: Option<costly::Cost>,
     turn: Option<Turn>,
 }
 
@@ -167,7 +167,7 @@ impl Gateway {
         let verdict = if ready && matches!(call.request, Ok(Request::ChangesSince { .. })) {
             self.catch_up.enter(cx, sessions, others, conn, call)
         } else if ready {
-            self.lanes.enter(cx, (conn, sessions.user(conn).as_deref()), others.pieces, call)
+            self.costly.enter(cx, (conn, sessions.user(conn).as_deref()), others.pieces, call)
         } else {
             if let Some(session) = sessions.get_mut(conn) {
                 session.waiting.push_back(call);
@@ -185,10 +185,10 @@ impl Gateway {
     fn offer_next(&mut self, cx: &mut Context) -> bool {
         while let Some((_, waiter)) = self.router.scheduler.next_abandoned() {
             if let Waiter::Call(Caller { cost: Some(cost), .. }) = waiter {
-                self.lanes.end(cost);
+                self.costly.end(cost);
             }
         }
-        match self.lanes.next(cx.now_ms) {
+        match self.costly.next(cx.now_ms) {
             Some((conn, call, None)) => self.offer(cx, conn, call),
             Some((conn, call, Some(why))) => {
                 self.answer(cx, Caller::of(conn, &call), Err(unavailable(why)))
@@ -263,7 +263,7 @@ impl Gateway {
         frame: bytes::Bytes,
     ) {
         if let Some(cost) = cost {
-            self.lanes.end(cost);
+            self.costly.end(cost);
         }
         if let Some(turn) = turn {
             self.catch_up.end(turn, cx.now_ms);

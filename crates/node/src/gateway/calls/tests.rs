@@ -384,7 +384,7 @@ fn calls_that_end_with_their_connection_give_their_room_back() {
             gateway.disconnected(cx, 1);
         });
         run_for_half_a_second(node);
-        node.gateway(|gateway, _| assert!(gateway.lanes.is_empty(), "{request:?}"));
+        node.gateway(|gateway, _| assert!(gateway.costly.is_empty(), "{request:?}"));
     }
 }
 

@@ -31,7 +31,7 @@ const ITEM_BYTES: usize = 128 << 10;
 /// A page ends with the item that fills it.
 const FULL_PAGE_BYTES: usize = PAGE_BYTES + ITEM_BYTES;
 
-/// Calls in one lane never wait for those in another, which may be asking a shard that is down.
+/// Calls in one queue never wait for those in another, which may be asking a shard that is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     /// Asks the account's own shard for what may fill a frame.
@@ -85,14 +85,14 @@ impl Kind {
     }
 }
 
-/// Whose lane it is, by the start of their key, and which.
+/// Whose queue it is, by the start of their key, and which.
 type LaneId = ([u8; 16], Kind);
 
 /// What a running call takes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cost {
-    lane: LaneId,
-    /// Its part of the lane's width.
+    queue: LaneId,
+    /// Its part of the queue's width.
     size: u16,
     answer_bytes: u32,
 }
@@ -169,7 +169,7 @@ impl Cost {
             Request::Read(read) => asked_bytes(read).min(kind.answer_bytes() as u64),
             _ => kind.answer_bytes() as u64,
         };
-        Some(Self { lane: (owner(user), kind), size, answer_bytes: answer_bytes as u32 })
+        Some(Self { queue: (owner(user), kind), size, answer_bytes: answer_bytes as u32 })
     }
 }
 
@@ -188,7 +188,7 @@ fn owner(user: &User) -> [u8; 16] {
 }
 
 #[derive(Debug)]
-struct Lane {
+struct Queue {
     account: AccountId,
     running: usize,
     /// Each with when it came.
@@ -196,15 +196,15 @@ struct Lane {
     line_bytes: usize,
 }
 
-/// What an account's lanes of one kind hold together.
+/// What an account's queues of one kind hold together.
 #[derive(Debug, Default)]
 struct Total {
-    lanes: usize,
+    queues: usize,
     answer_bytes: usize,
     line_bytes: usize,
 }
 
-impl Lane {
+impl Queue {
     fn has_room(&self, kind: Kind, total: &Total) -> bool {
         self.running == 0 || self.running < kind.width() && total.answer_bytes < ACCOUNT_BYTES
     }
@@ -215,54 +215,54 @@ impl Lane {
     }
 }
 
-/// The lanes that are in use.
+/// The queues that are in use.
 #[derive(Debug, Default)]
-pub(crate) struct Lanes {
-    all: BTreeMap<LaneId, Lane>,
+pub(crate) struct CostlyCalls {
+    all: BTreeMap<LaneId, Queue>,
     totals: BTreeMap<(AccountId, Kind), Total>,
     /// Those in which a call has ended.
     freed: BTreeSet<LaneId>,
     pieces: usize,
 }
 
-impl Lanes {
+impl CostlyCalls {
     #[cfg(test)]
     pub(super) fn is_empty(&self) -> bool {
         self.all.is_empty() && self.totals.is_empty()
     }
 
-    fn open(&mut self, id: LaneId, account: AccountId) -> (&mut Lane, &mut Total) {
-        let lane = self.all.entry(id).or_insert_with(|| {
-            self.totals.entry((account, id.1)).or_default().lanes += 1;
-            Lane { account, running: 0, line: VecDeque::new(), line_bytes: 0 }
+    fn open(&mut self, id: LaneId, account: AccountId) -> (&mut Queue, &mut Total) {
+        let queue = self.all.entry(id).or_insert_with(|| {
+            self.totals.entry((account, id.1)).or_default().queues += 1;
+            Queue { account, running: 0, line: VecDeque::new(), line_bytes: 0 }
         });
-        let total = self.totals.entry((lane.account, id.1)).or_default();
-        (lane, total)
+        let total = self.totals.entry((queue.account, id.1)).or_default();
+        (queue, total)
     }
 
-    fn get(&mut self, id: LaneId) -> Option<(&mut Lane, &mut Total)> {
-        let lane = self.all.get_mut(&id)?;
-        let total = self.totals.get_mut(&(lane.account, id.1))?;
-        Some((lane, total))
+    fn get(&mut self, id: LaneId) -> Option<(&mut Queue, &mut Total)> {
+        let queue = self.all.get_mut(&id)?;
+        let total = self.totals.get_mut(&(queue.account, id.1))?;
+        Some((queue, total))
     }
 
     pub(super) fn end(&mut self, cost: Cost) {
-        if let Some((lane, total)) = self.get(cost.lane) {
-            lane.running -= usize::from(cost.size);
+        if let Some((queue, total)) = self.get(cost.queue) {
+            queue.running -= usize::from(cost.size);
             total.answer_bytes -= cost.answer_bytes as usize;
         }
-        self.pieces -= usize::from(cost.lane.1 == Kind::Piece);
-        self.freed.insert(cost.lane);
+        self.pieces -= usize::from(cost.queue.1 == Kind::Piece);
+        self.freed.insert(cost.queue);
     }
 
     /// Drops the calls that a closed connection has in line.
     pub(crate) fn forget(&mut self, conn: ConnId, user: &User) {
-        let lanes = self.all.range_mut((owner(user), Kind::Own)..=(owner(user), Kind::Register));
-        for (&(_, kind), lane) in lanes {
-            let own = lane.line.iter().filter(|(_, from, _)| *from == conn);
+        let queues = self.all.range_mut((owner(user), Kind::Own)..=(owner(user), Kind::Register));
+        for (&(_, kind), queue) in queues {
+            let own = queue.line.iter().filter(|(_, from, _)| *from == conn);
             let bytes = own.map(|(.., call)| call.bytes).sum();
-            lane.line.retain(|(_, from, _)| *from != conn);
-            lane.note_left_line(self.totals.entry((lane.account, kind)).or_default(), bytes);
+            queue.line.retain(|(_, from, _)| *from != conn);
+            queue.note_left_line(self.totals.entry((queue.account, kind)).or_default(), bytes);
         }
     }
 
@@ -282,18 +282,18 @@ impl Lanes {
 
     fn take_first(&mut self) -> Option<(u64, ConnId, Checked)> {
         while let Some(id @ (_, kind)) = self.freed.pop_first() {
-            let Some((lane, total)) = self.get(id) else { continue };
-            if lane.has_room(kind, total)
-                && let Some(first) = lane.line.pop_front()
+            let Some((queue, total)) = self.get(id) else { continue };
+            if queue.has_room(kind, total)
+                && let Some(first) = queue.line.pop_front()
             {
-                lane.note_left_line(total, first.2.bytes);
+                queue.note_left_line(total, first.2.bytes);
                 self.freed.insert(id);
                 return Some(first);
             }
-            if lane.running == 0 {
-                let account = lane.account;
-                total.lanes -= 1;
-                if total.lanes == 0 {
+            if queue.running == 0 {
+                let account = queue.account;
+                total.queues -= 1;
+                if total.queues == 0 {
                     self.totals.remove(&(account, kind));
                 }
                 self.all.remove(&id);
@@ -315,20 +315,20 @@ impl Lanes {
         let cost = asked.and_then(|(request, user)| Some((Cost::of(request, user)?, user.account)));
         let Some((cost, account)) = cost else { return Verdict::Start(caller, call) };
         let pieces = self.pieces + pieces_elsewhere;
-        let (kind, (lane, total)) = (cost.lane.1, self.open(cost.lane, account));
-        let has_room = lane.has_room(kind, total);
+        let (kind, (queue, total)) = (cost.queue.1, self.open(cost.queue, account));
+        let has_room = queue.has_room(kind, total);
         if kind == Kind::Piece && (!has_room || pieces >= cx.config.limits.open_pieces) {
-            self.freed.insert(cost.lane);
+            self.freed.insert(cost.queue);
             Verdict::Refuse(caller, Outage::Overloaded)
         } else if has_room {
-            lane.running += usize::from(cost.size);
+            queue.running += usize::from(cost.size);
             total.answer_bytes += cost.answer_bytes as usize;
             self.pieces += usize::from(kind == Kind::Piece);
             Verdict::Start(Caller { cost: Some(cost), ..caller }, call)
-        } else if lane.line_bytes < KEY_LINE_BYTES || total.line_bytes < ACCOUNT_BYTES {
-            lane.line_bytes += call.bytes as usize;
+        } else if queue.line_bytes < KEY_LINE_BYTES || total.line_bytes < ACCOUNT_BYTES {
+            queue.line_bytes += call.bytes as usize;
             total.line_bytes += call.bytes as usize;
-            lane.line.push_back((cx.now_ms, conn, call));
+            queue.line.push_back((cx.now_ms, conn, call));
             Verdict::Wait
         } else {
             Verdict::Refuse(caller, Outage::RateLimited)
