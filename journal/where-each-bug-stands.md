@@ -543,7 +543,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
 | [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
 | [`trust-disk` put every shard in quarantine](bug-0.4-trust-disk-holds-every-shard.md) | partly fixed | A shard whose rollback skipped no places is spared while another waits, or in a repeat of the command: *not reached*. |
-| [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
+| [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | fixed | A whole machine that is put back takes the key until the ledger or the operator has told it. |
 | [Others kept seeing the thief's name](bug-0.4-undo-leaves-the-thiefs-name.md) | fixed |  |
 | [A thief's setting outlasted the undoing after a restore](bug-0.4-undo-misses-settings-given-back.md) | fixed | A copy [keeps its author](undoing-a-theft.md). |
 | [What `--undo-hours` still misses](bug-0.4-undo-misses-settings.md) | fixed | Every device [skips it](undoing-a-theft.md), whenever it comes. |
