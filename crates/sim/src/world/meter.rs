@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_node::{Channel, Output, Priority};
-use lanternpost_replica::Lane;
+use lanternpost_replica::JobQueue;
 use minicbor::{Decoder, decode::Error};
 
 use super::World;
@@ -54,8 +54,8 @@ impl Meter {
                 self.add("bytes between nodes", frame.len());
                 self.note_messages(*channel, frame).expect("a node sends whole messages");
             }
-            Output::Job(job) if job.lane() == Lane::Log => self.add("syncs", 1),
-            Output::Job(job) => self.add(format!("jobs: {:?}", job.lane()), 1),
+            Output::Job(job) if job.queue() == JobQueue::Log => self.add("syncs", 1),
+            Output::Job(job) => self.add(format!("jobs: {:?}", job.queue()), 1),
             Output::Read(_) => self.add("reads", 1),
             _ => {}
         }
