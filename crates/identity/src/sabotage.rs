@@ -35,6 +35,8 @@ pub enum Rule {
     D11,
     /// A shard applies a change before its ledger has it.
     L1,
+    /// A restore without a ledger takes accounts and names from no later moment than messages.
+    L13,
 }
 
 #[cfg(feature = "sabotage")]

@@ -348,7 +348,8 @@ impl Node {
 
     /// How far a following backup is behind. `None` if none has ever followed this cluster.
     pub fn backup_lag(&self) -> Option<Lag> {
-        self.backups.lag(&self.host, self.now_ms())
+        let has_ledger = self.naming.choice.as_ref().is_some_and(|it| !it.is_retired);
+        self.backups.lag(&self.host, has_ledger, self.now_ms())
     }
 
     /// How far the slowest of the running followers is behind.

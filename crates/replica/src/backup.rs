@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{LogOp, LogStore, Slot, StateWrite};
+use crate::disk::{Keys, LogOp, LogStore, Slot, StateWrite};
 use crate::frame::Restored;
 use crate::kv::Pinned;
 use crate::legacy::v2_map;
@@ -147,6 +147,10 @@ pub fn visit_rows(
     Ok(())
 }
 
+fn unreadable(shard: ShardId) -> DiskError {
+    DiskError::Damaged(format!("shard {shard} can't be read back"))
+}
+
 /// The slot that a restore puts a shard in.
 pub(crate) fn restored_slot(shard: ShardId) -> Slot {
     Slot::from(shard) + 1
@@ -172,6 +176,7 @@ impl Disk {
 /// they found a cluster that has the data.
 pub struct Restore<M: Machine> {
     disk: Disk,
+    machines: M::Config,
     restored: Restored,
     active_version: Version,
     flush_after_bytes: u64,
@@ -236,6 +241,7 @@ impl<M: Machine> Restore<M> {
         }
         Ok(Self {
             disk,
+            machines: machines.clone(),
             restored: Restored { era, shards: config.shards },
             active_version,
             flush_after_bytes: config.tuning.flush_after_bytes,
@@ -249,13 +255,36 @@ impl<M: Machine> Restore<M> {
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
         replica.commands += 1;
         replica.kv.change(|kv| replica.machine.apply(replica.commands, command, kv));
-        self.unflushed_bytes += command.len() as u64;
+        self.unflushed_bytes += command.len().max(1) as u64;
         if self.unflushed_bytes >= self.flush_after_bytes { self.flush() } else { Ok(()) }
     }
 
     /// As [`Restore::apply`], for a command that no log has held.
     pub fn apply_new(&mut self, shard: ShardId, command: Bytes) -> Result<(), DiskError> {
         self.apply(shard, &M::stamp(command, self.active_version))
+    }
+
+    /// Shows `look` what these next commands of the shard would write, and leaves it as it is.
+    pub fn rehearse<R>(
+        &mut self,
+        shard: ShardId,
+        commands: &[Bytes],
+        look: impl FnOnce(&[(Bytes, Option<Bytes>)], &Kv) -> Option<R>,
+    ) -> Result<Option<R>, DiskError> {
+        let replica = self.replicas.get(&shard).filter(|_| !commands.is_empty());
+        let Some(applied) = replica.map(|it| it.commands) else { return Ok(None) };
+        if self.unflushed_bytes > 0 {
+            self.flush()?;
+        }
+        let mut kv = Kv::new(&self.disk, restored_slot(shard));
+        let mut machine = M::open(&self.machines, shard, applied, &kv);
+        for (index, command) in (applied + 1..).zip(commands) {
+            kv.change(|kv| machine.apply(index, command, kv));
+        }
+        machine.flush(&mut kv);
+        let writes = Vec::from_iter(Keys::clone(&kv.seal().0));
+        let seen = look(&writes, &kv);
+        if kv.is_lost() { Err(unreadable(shard)) } else { Ok(seen) }
     }
 
     /// The shard as it stands, if this founder is to hold it.
@@ -288,7 +317,7 @@ impl<M: Machine> Restore<M> {
         for (shard, Replica { machine, kv, .. }) in &mut self.replicas {
             machine.flush(kv);
             if kv.is_lost() {
-                return Err(DiskError::Damaged(format!("shard {shard} can't be read back")));
+                return Err(unreadable(*shard));
             }
             let (keys, records) = kv.seal();
             writes.push(StateWrite { slot: kv.slot(), checkpoint: None, keys, records });

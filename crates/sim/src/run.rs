@@ -53,6 +53,8 @@ pub enum Mode {
     Restores,
     /// A backup follows while people act and nodes fail, and then the cluster is restored from it.
     Follows,
+    /// The same, and then it and several copies of it are restored without a ledger.
+    Cold,
     /// The cluster is rolled back unannounced, and homes are rewound and cloned.
     Rollbacks,
     /// A thief with one device tries to take the account, over days and across restores.
@@ -114,6 +116,7 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
         Mode::Returns => returns::play(seed),
         Mode::Disasters => disasters::play(seed),
         Mode::Follows => follows::play(seed),
+        Mode::Cold => follows::play_cold(seed),
         _ => Run::new(mode, seed).play(),
     };
     std::panic::catch_unwind(play).unwrap_or_else(|panic| {

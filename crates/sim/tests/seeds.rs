@@ -115,6 +115,16 @@ fn a_restore_from_a_following_backup_loses_no_confirmed_removal() {
 }
 
 #[test]
+fn shards_that_were_backed_up_one_by_one_fit_together_without_a_ledger() {
+    all_pass(Mode::Cold, 30, &["a copy was restored", "a shard was left behind"]);
+}
+
+#[test]
+fn taking_accounts_no_later_than_messages_is_noticed() {
+    is_noticed(Rule::L13, Mode::Cold, &["P12", "P6"]);
+}
+
+#[test]
 fn every_promise_holds_with_an_unreliable_ledger() {
     all_pass(Mode::Ledger, 40, &["a removal was confirmed", "every node lost power"]);
 }

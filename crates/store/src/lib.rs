@@ -65,7 +65,7 @@ pub use reconcile::{DEVICE_SETS_PAGE, HeldDeviceSet, IndexJump};
 pub use renewal::{Renewal, Unchecked};
 pub use sent_files::SentFiles;
 pub use served::Watch;
-pub use shard::{Config, Recorded, Shard};
+pub use shard::{Config, Recorded, Shard, Tier};
 pub use strangers::{GroupRequest, Verdict};
 pub use uploads::{Clearance, FileCommand, FileEvent, FileLog, FileStage, Hold, Upload};
 pub use wakeups::{Cause, Subscriber, WakeupChange, WakeupList};

@@ -9,6 +9,7 @@ mod preparing;
 mod queue;
 mod recorded;
 mod replaying;
+mod tiers;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
 
 pub use self::recorded::Recorded;
+pub use self::tiers::Tier;
 use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed, Stage};
 use crate::files::{File, Files};

@@ -290,6 +290,7 @@ impl Driver<'_> {
             }
             Action::Save { catalog, is_current } => {
                 let (shards, of) = (catalog.copied(), catalog.heads.len());
+                let is_whole = is_current && catalog.cut.iter().all(|it| it.behind.is_empty());
                 let has_more = shards > self.writer.catalog().copied();
                 if let Some(pieces) = &self.pieces {
                     pieces.seek_lost();
@@ -303,7 +304,7 @@ impl Driver<'_> {
                 self.writer.cover(self.coverage()?);
                 self.writer.note_addresses(self.follower.addresses().cloned().collect())?;
                 self.writer.save(catalog, is_current)?;
-                if is_current && self.follower.leaderless().is_empty() {
+                if is_whole {
                     if self.cut.elapsed() >= LATE {
                         self.resumed = Some(Instant::now());
                     }

@@ -1,7 +1,8 @@
-//! What a following backup holds, as far as this node has heard. Removals wait for that.
+//! What a following backup holds, as far as this node has heard.
 //!
-//! A cut holds all that a node had heard of before that round's marker reached it. So a gateway that
-//! has seen a removal finished need only wait for a saved cut whose marker it saw later.
+//! A cut by markers holds all that a node had heard of before that round's marker reached it. So at
+//! version 5, a gateway that has seen a removal finished need only wait for a saved cut whose marker it
+//! saw later. A file waits for its followers' own word, and takes a cut only as a sign that they run.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,8 @@ pub(crate) struct Coverage {
     saved: BTreeMap<ShardId, (u64, u64)>,
     /// For each shard: when the last saved cut began that this node answered in time for.
     dated_ms: BTreeMap<ShardId, u64>,
+    /// How much older than that the last cut's messages are without a ledger.
+    pub tiers_ms: u64,
     /// By run.
     followers: BTreeMap<u64, Heard>,
     /// When the backup has stopped for the shards that have had no cut.
@@ -131,10 +134,11 @@ impl Coverage {
         running.map(|heard| now_ms.saturating_sub(heard.whole_ms)).max().unwrap_or(0)
     }
 
-    pub fn lag(&self, shards: ShardId, now_ms: u64) -> Lag {
+    pub fn lag(&self, shards: ShardId, has_ledger: bool, now_ms: u64) -> Lag {
+        let more_ms = if has_ledger { 0 } else { self.tiers_ms };
         let began_ms = (0..shards).map(|shard| self.dated_ms.get(&shard)).min();
         Lag {
-            age_ms: began_ms.flatten().map(|began_ms| now_ms - began_ms),
+            age_ms: began_ms.flatten().map(|began_ms| now_ms - began_ms + more_ms),
             stopped_shards: (0..shards).filter(|shard| self.has_stopped(shard, now_ms)).count(),
         }
     }

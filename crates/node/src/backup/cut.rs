@@ -1,8 +1,11 @@
 //! A cut through a backup's logs, and the replay of those logs up to it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use lanternpost_identity::sabotage::{self, Rule};
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Closure, Command, Mend, Moment, Placed, ROLL_CALL_VERSION, Shard};
+use lanternpost_store::{Closure, Command, Mend, Moment, Placed, ROLL_CALL_VERSION, Shard, Tier};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +25,7 @@ pub struct Stretch {
     pub entries: Entries,
 }
 
-/// A state of the whole cluster that can be restored.
+/// A state of the whole cluster that can be restored. Its shards need not be of one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsistentCut {
     /// One for each shard.
@@ -44,7 +47,7 @@ pub struct Point {
     pub from: Position,
     /// The last entry to apply.
     pub until: u64,
-    /// The same in the latest cut in which no shard was behind.
+    /// Where the messages ended in the latest cut in which no shard was behind.
     pub whole_until: u64,
     /// Where the shard stood at `until`, unless its copy is from before shards had trails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -52,9 +55,51 @@ pub struct Point {
     /// The term of the entry `until`, unless the cut is from before cuts had terms.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub term: Option<u64>,
+    /// How much of the log fits the other shards without a ledger. All of it does in a cut by markers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tiers: Option<Tiers>,
+}
+
+/// Two earlier ends of a shard's log. Every shard's `messages` was noted before any shard's
+/// `accounts`, and every `accounts` before any [`Point::until`], where the names end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tiers {
+    /// The last entry that counts whole. Groups end here too, since their messages are in their shards.
+    pub messages: u64,
+    /// The last whose changes to accounts count.
+    pub accounts: u64,
+}
+
+/// The commands of a shard that come after its messages' end.
+#[derive(Default)]
+struct Ahead {
+    commands: Vec<Bytes>,
+    /// How many of them count for accounts.
+    accounts: usize,
+}
+
+impl Ahead {
+    /// What they change of accounts and names, as the records of a ledger.
+    fn records(
+        &self,
+        restore: &mut Restore<Shard>,
+        shard: ShardId,
+    ) -> Result<Vec<Bytes>, DiskError> {
+        let tiers = [(Tier::Accounts, self.accounts), (Tier::Names, self.commands.len())];
+        let mut record = |(tier, count): (Tier, usize)| {
+            restore.rehearse(shard, &self.commands[..count], |writes, kv| tier.record(writes, kv))
+        };
+        tiers.into_iter().filter_map(|tier| record(tier).transpose()).collect()
+    }
 }
 
 impl Point {
+    /// Where each tier ends in a restore. A whole ledger is ahead of all the log.
+    fn ends(&self, has_whole_ledger: bool) -> Tiers {
+        let tiers = self.tiers.filter(|_| !has_whole_ledger && !sabotage::broken(Rule::L13));
+        tiers.unwrap_or(Tiers { messages: self.until, accounts: self.until })
+    }
+
     /// Its last entry. The term may be too early, but not too late.
     pub(super) fn end(&self) -> Position {
         Position { term: self.term.unwrap_or(self.from.term), index: self.until }
@@ -72,28 +117,34 @@ impl ConsistentCut {
         mut ledger: Option<LedgerReplay>,
     ) -> Result<(), DiskError> {
         let shards = self.points.len() as u16;
+        let is_whole = ledger.as_ref().is_some_and(|it| it.sealed.is_whole);
         let mut causes: Vec<(ShardId, Bytes)> = Vec::new();
+        let mut ahead = BTreeMap::from_iter(restore.shards().map(|it| (it, Ahead::default())));
         self.walk(log, |Stretch { shard, entries, .. }, point| {
+            let (index, ends) = (entries.last.index, point.ends(is_whole));
+            let is_in_doubt = !self.behind.is_empty() && index > point.whole_until;
             for command in entries.commands {
-                if entries.last.index > point.whole_until {
-                    let mend = Mend::of(&command, &self.behind);
-                    let lost =
-                        mend.causes.iter().filter(|it| self.behind.contains(&it.shard(shards)));
-                    causes.extend(lost.map(|cause| (cause.shard(shards), cause.encode())));
-                    if mend.is_dropped {
-                        // An empty command is denied, and takes up the index.
-                        restore.apply(shard, &Bytes::new())?;
-                        continue;
-                    }
+                let mend = match is_in_doubt && index <= ends.accounts {
+                    true => Mend::of(&command, &self.behind),
+                    false => Mend::default(),
+                };
+                let lost = mend.causes.iter().filter(|it| self.behind.contains(&it.shard(shards)));
+                causes.extend(lost.map(|cause| (cause.shard(shards), cause.encode())));
+                if index <= ends.messages {
+                    // An empty command is denied, and takes up the index.
+                    restore.apply(shard, &if mend.is_dropped { Bytes::new() } else { command })?;
+                } else if let Some(ahead) = ahead.get_mut(&shard) {
+                    ahead.commands.push(command);
+                    ahead.accounts += usize::from(index <= ends.accounts);
                 }
-                restore.apply(shard, &command)?;
             }
             Ok(())
         })?;
-        for shard in 0..shards {
-            ledger_replay::replay(&mut restore, (shard, era), ledger.as_mut())?;
+        let mut rehearse = |(shard, it): (_, Ahead)| Ok((shard, it.records(&mut restore, shard)?));
+        let rows: Result<Vec<_>, DiskError> = ahead.into_iter().map(&mut rehearse).collect();
+        for (shard, records) in rows? {
+            ledger_replay::replay(&mut restore, (shard, era), &records, ledger.as_mut())?;
         }
-        let is_whole = ledger.is_some_and(|it| it.sealed.is_whole);
         // A whole ledger has every claim, and shards renew their registrations as they open.
         causes.retain(|_| !is_whole);
         causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;

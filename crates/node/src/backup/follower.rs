@@ -5,6 +5,8 @@
 //! an operator has given part of it up, or if the log has outgrown its limit. A shard that has lost
 //! entries without an operator's word is told to stop.
 
+mod cutting;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_replica::{BackupFolder, NodeId, ShardId};
@@ -12,9 +14,10 @@ use lanternpost_store::Copier;
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
+use self::cutting::Stand;
 use super::{
-    Answer, Ask, Catalog, Commit, ConsistentCut, Fetch, Fetched, Fork, Head, LogLimit, Marker,
-    Note, Pin, Point, Reader, Saved, Stretch, Want,
+    Answer, Ask, Catalog, Commit, Fetch, Fetched, Fork, Head, LogLimit, Marker, Note, Pin, Point,
+    Reader, Saved, Stretch, Want,
 };
 
 /// The gap between the starts of two rounds.
@@ -26,8 +29,6 @@ const MOST_PATIENCE_MS: u64 = 2_000;
 const LATE_PATIENCE_MS: (u64, u64) = (5_000, 25_000);
 /// How long a shard's log must be out of reach before the shard is copied again.
 const STRANDED_MS: u64 = 1_000;
-/// How long cuts wait for a shard to find a leader, before they go on without it.
-const FAILOVER_MS: u64 = 700;
 /// A copy that only shortens the log reads all of its shard, and all shards fall due together. So only one
 /// node in this many sends such a copy at a time. See `journal/full-size.md`.
 const NODES_PER_FRESH_COPY: usize = 24;
@@ -121,6 +122,8 @@ pub struct Follower {
     /// Where each shard's latest whole copy of this run began. The next one builds on that copy.
     bases: BTreeMap<ShardId, u64>,
     round: Round,
+    /// The latest rounds that a cut can be made of, oldest first.
+    stands: VecDeque<Stand>,
     saved: Option<Saved>,
     /// When the last round began that found a leader for every shard.
     whole_ms: Option<u64>,
@@ -142,7 +145,7 @@ struct Round {
     asked: usize,
     awaited: BTreeSet<NodeId>,
     notes: BTreeMap<NodeId, Vec<Commit>>,
-    /// The nodes that still had their notes once all notes were in.
+    /// The nodes that still had their notes once all notes were in, which a cut by markers needs.
     steady: BTreeSet<NodeId>,
     /// Copies pinned since it began, which may be past its cut.
     pinned: BTreeSet<u64>,
@@ -192,6 +195,7 @@ impl Follower {
             stopped: BTreeSet::new(),
             bases: BTreeMap::new(),
             round: Round::default(),
+            stands: VecDeque::new(),
             saved: None,
             whole_ms: None,
             leaderless: Vec::new(),
@@ -591,11 +595,14 @@ impl Follower {
         }
         // Nodes hear of a cut with the next marker, and never count the first round that they see.
         let nodes_know = self.saved.as_ref().is_some_and(|it| it.round > 1 && it.behind.is_empty());
-        let cut = self.cut(&shards, &ends, now_ms);
-        let is_cut = cut.is_some();
+        let has_stood = self.stand(&shards, &ends, now_ms);
+        let cut = has_stood.then(|| self.cut()).flatten();
+        let (is_cut, is_whole) =
+            (cut.is_some(), cut.as_ref().is_some_and(|it| it.behind.is_empty()));
         if let Some(cut) = cut {
             let (behind, punctual) = (cut.behind.clone(), notes.keys().copied().collect());
-            self.saved = Some(Saved { round: self.round.number, behind, punctual });
+            self.saved =
+                Some(Saved { round: self.round.number, behind, punctual, age: self.age() });
             self.catalog.set_cut(cut);
         }
         if is_cut || self.catalog != self.on_disk {
@@ -603,7 +610,6 @@ impl Follower {
             self.actions
                 .push_back(Action::Save { catalog: self.catalog.clone(), is_current: is_cut });
         }
-        let is_whole = is_cut && self.leaderless.is_empty();
         let is_ready = is_whole && (self.goal == Goal::Once || self.round.follows && nodes_know);
         if is_ready && !std::mem::replace(&mut self.is_ready, true) {
             self.actions.push_back(Action::Ready);
@@ -614,46 +620,10 @@ impl Follower {
         let mut heads = self.catalog.heads.iter().zip(ends);
         let is_short =
             heads.any(|(heads, end)| heads.iter().any(|head| Some(head.last.index) < end));
-        let round = &mut self.round;
-        let gap_ms = if is_short && round.has_grown { 0 } else { ROUND_MS };
+        let hurries = is_short && self.round.has_grown || has_stood && self.has_stale_tiers();
+        let (round, gap_ms) = (&mut self.round, if hurries { 0 } else { ROUND_MS });
         (round.phase, round.deadline_ms) = (Phase::Resting, round.began_ms + gap_ms);
         round.awaited.clear();
-    }
-
-    /// The cut of this round, if the backup holds it. `ends` are the leaders' notes.
-    fn cut(&self, shards: &[Replicas], ends: &[Option<u64>], now_ms: u64) -> Option<ConsistentCut> {
-        let behind = self.leaderless.clone();
-        let may_go_on = self.goal == Goal::Follow
-            && behind.len() < ends.len()
-            && self.whole_ms.is_some_and(|whole_ms| now_ms >= whole_ms + FAILOVER_MS);
-        if !(behind.is_empty() || may_go_on) {
-            return None;
-        }
-        let point =
-            |shard: usize, &Head { copy, bytes, from, last, checked, moments, .. }: &Head| {
-                let is_reached = match ends[shard] {
-                    Some(end) => checked == end,
-                    None => shards[shard].iter().all(|(_, commit)| commit.index <= last.index),
-                };
-                // What rests on a shard that is behind can be mended in a log, but not inside a copy.
-                let before = self.catalog.cut.as_ref().map(|cut| cut.points[shard]);
-                let whole_until = match behind.is_empty() {
-                    true => checked,
-                    false => before.filter(|before| before.copy == copy)?.whole_until,
-                };
-                let term = if checked == last.index {
-                    Some(last.term)
-                } else {
-                    before.filter(|it| it.copy == copy).and_then(|it| it.term)
-                };
-                let moment = moments.map(|(_, checked)| checked);
-                (bytes.is_some() && is_reached && !self.round.pinned.contains(&copy))
-                    .then_some(Point { copy, from, until: checked, whole_until, moment, term })
-            };
-        let heads = self.catalog.heads.iter().enumerate();
-        let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));
-        let points = newest.collect::<Option<_>>()?;
-        Some(ConsistentCut { points, behind, is_followed: false })
     }
 
     fn by_shard<'a>(
@@ -674,7 +644,7 @@ impl Follower {
 }
 
 /// The note of the shard's leader. It counts only if a majority of the voters were in its term,
-/// since then no later leader can have come before the marker.
+/// since then no later leader can have come before the round.
 fn leader<'a>(replicas: &Replicas<'a>) -> Option<(NodeId, &'a Commit)> {
     let is_backed = |leader: &Commit| {
         let Some(voters) = &leader.leads else { return false };

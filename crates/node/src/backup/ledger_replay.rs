@@ -1,5 +1,6 @@
 //! Brings a restored shard up to the history that the restore has sealed.
 
+use bytes::Bytes;
 use lanternpost_backup::{Chain, Choice, Claim, Halt, Op, Place, Reply, Sealed};
 use lanternpost_replica::{DiskError, Restore, ShardId};
 use lanternpost_store::ledger::{GateStep, LedgerStep, OpeningDate, replay_steps};
@@ -15,16 +16,18 @@ pub struct LedgerReplay<'a> {
     pub get: &'a mut dyn FnMut(&Op) -> Result<Reply, String>,
 }
 
-/// Without a `ledger`, the shard only drops what it had prepared, and forgets the one that it had.
+/// Installs the backup's own `later` records, and then the `ledger`'s. Without one, the shard drops
+/// what it had prepared, and forgets the ledger that it had.
 pub(super) fn replay(
     restore: &mut Restore<Shard>,
     (shard, era): (ShardId, u64),
+    later: &[Bytes],
     mut ledger: Option<&mut LedgerReplay>,
 ) -> Result<(), DiskError> {
     let look =
         |restore: &Restore<Shard>| restore.machine(shard).map(Shard::ledger).unwrap_or_default();
     let Some(machine) = restore.machine(shard) else { return Ok(()) };
-    if ledger.is_none() && machine.gate().choice.is_none() {
+    if ledger.is_none() && later.is_empty() && machine.gate().choice.is_none() {
         return Ok(());
     }
     // It is above every claim of the old cluster, and below every one of the new.
@@ -33,12 +36,17 @@ pub(super) fn replay(
     let take = |restore: &mut Restore<Shard>, step| {
         restore.apply_new(shard, Command::Ledger { shard, step }.encode())
     };
+    let remedy = "use a whole copy, or repeat `cluster restore` with --without-ledger";
+    let damaged = || DiskError::Damaged(format!("for shard {shard}, {}; {remedy}", Halt::Damaged));
+    let install = |restore: &mut Restore<Shard>, record: &[u8]| {
+        let steps = replay_steps(claim, date, record).map_err(|_| damaged())?;
+        steps.into_iter().try_for_each(|step| take(restore, step))
+    };
+    let (followed, holding) = (machine.gate().ledger(), machine.holding());
+    later.iter().try_for_each(|record| install(restore, record))?;
     if let Some(LedgerReplay { sealed, get, .. }) = &mut ledger {
         let chain = Chain { ledger: sealed.ledger, shard };
-        let holding = machine.holding().filter(|_| machine.gate().ledger() == Some(sealed.ledger));
-        let remedy = "use a whole copy, or repeat `cluster restore` with --without-ledger";
-        let damaged =
-            || DiskError::Damaged(format!("for shard {shard}, {}; {remedy}", Halt::Damaged));
+        let holding = holding.filter(|_| followed == Some(sealed.ledger));
         let history = sealed.histories.get(usize::from(shard)).ok_or_else(damaged)?;
         let first = holding.map(|it| it.next);
         if first.is_some_and(|next| !history.reaches(next)) {
@@ -46,10 +54,7 @@ pub(super) fn replay(
         }
         for place in history.places(first) {
             let reply = get(&place.get(chain)).map_err(DiskError::Failed)?;
-            let record = place.content(chain, reply).map_err(|_| damaged())?;
-            for step in replay_steps(claim, date, &record).map_err(|_| damaged())? {
-                take(restore, step)?;
-            }
+            install(restore, &place.content(chain, reply).map_err(|_| damaged())?)?;
         }
     }
     let is_whole = ledger.as_ref().is_some_and(|it| it.sealed.is_whole);

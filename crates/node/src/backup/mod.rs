@@ -1,11 +1,14 @@
 //! Backups: a copy of each shard, the shards' logs from there on, and a *cut* through those logs
-//! that holds no effect without its cause.
+//! from which a restore makes a state that holds no effect without its cause.
 //!
-//! Cuts are found with markers, as in Chandy and Lamport's snapshots, so no node stands still. In
-//! each round the [`Follower`] sends every node a [`Marker`]. A node that first sees it, from the
-//! follower or from a peer, notes how far its replicas have committed, and passes it to all peers
-//! ahead of anything else. So nothing that a node did after its note can be a cause of something
-//! that another node noted. The follower then fetches each log up to its leader's note.
+//! In each round the [`Follower`] sends every node a [`Marker`], is told how far each shard has
+//! committed, and fetches the logs up to there. No shard waits for another, and nothing has to reach
+//! two shards in any order. A cut is three rounds: it takes messages from the first, accounts from the
+//! second and names from the third ([`Tiers`]). With a whole ledger, a restore takes all of the third.
+//!
+//! Before [`TIERS_VERSION`] a cut is one round, as in Chandy and Lamport's snapshots. A node that first
+//! sees the marker, from the follower or from a peer, makes its note at once, and passes the marker to
+//! all peers ahead of anything else.
 
 mod answering;
 mod catalog;
@@ -19,7 +22,7 @@ use bytes::Bytes;
 pub use catalog::{Catalog, Head, LogLimit};
 pub(crate) use coverage::{Coverage, Wait};
 pub use coverage::{Lag, STOPPED_MS};
-pub use cut::{ConsistentCut, Point, Stretch};
+pub use cut::{ConsistentCut, Point, Stretch, Tiers};
 pub use follower::{Action, Follower, Goal, answer_limit_ms};
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{BackupFolder, Followers, NodeId, Position, ShardId};
@@ -28,6 +31,9 @@ use lanternpost_wire::{LogHash, Version};
 pub use ledger_replay::LedgerReplay;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+/// The first version in which cuts need no order between shards.
+pub const TIERS_VERSION: Version = 6;
 
 pub(crate) type Commit = lanternpost_replica::Commit<LogHash>;
 
@@ -87,7 +93,8 @@ pub struct Marker {
     pub(crate) era: u64,
 }
 
-/// What nodes tell each other of backups. It is acted on ahead of whatever follows it on the link.
+/// What nodes tell each other of backups. Before [`TIERS_VERSION`], it must be acted on ahead of whatever
+/// follows it on the link.
 #[derive(Debug, Encode, Decode)]
 pub(crate) enum BackupMessage {
     #[n(0)]
@@ -135,6 +142,20 @@ pub(crate) struct Saved {
     /// sent, and so can't tell how old the cut is.
     #[n(2)]
     pub(crate) punctual: Vec<NodeId>,
+    /// `None` for a cut by markers, which has all that a node knew of when it saw the round.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) age: Option<CutAge>,
+}
+
+/// How old a cut was when the last punctual note came in.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Encode, Decode)]
+pub(crate) struct CutAge {
+    #[n(0)]
+    pub(crate) with_ledger_ms: u64,
+    /// How much older its messages are without one.
+    #[n(1)]
+    pub(crate) tiers_ms: u64,
 }
 
 /// Names a backup's folder to the nodes, which keep their logs for it.

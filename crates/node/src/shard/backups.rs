@@ -1,4 +1,4 @@
-//! A node's part in backups: it passes markers on, hands out its logs, and keeps them until then.
+//! A node's part in backups: it says how far its shards are, hands out their logs, and keeps them until then.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,8 +7,8 @@ use lanternpost_wire::{NodeId, Version};
 
 use super::Context;
 use crate::backup::{
-    Answer, Answering, Ask, BackupMessage, Cluster, Commit, Coverage, Fetch, Fetched, Goal, Lag,
-    Marker, Note, Pin, Point, Reader, STOPPED_MS, Want, hash_commands,
+    Answer, Answering, Ask, BackupMessage, Cluster, Commit, Coverage, CutAge, Fetch, Fetched, Goal,
+    Lag, Marker, Note, Pin, Point, Reader, STOPPED_MS, TIERS_VERSION, Want, hash_commands,
 };
 use crate::{Host, message::PeerMessage};
 
@@ -20,6 +20,9 @@ const KEEP_MS: u64 = 3_600_000;
 const UNLISTED_MS: u64 = 1_000;
 /// How many of a follower's rounds are remembered until it says which it has saved.
 const ROUNDS: usize = 16;
+/// How often peers are told of a follower's rounds, in case it does not reach them.
+const PASS_ON_MS: u64 = 1_000;
+
 #[derive(Default)]
 pub(crate) struct Source {
     pub coverage: Coverage,
@@ -33,10 +36,12 @@ pub(crate) struct Source {
 
 struct Run {
     marker: Marker,
-    commits: Vec<Commit>,
-    /// Whether the follower was given `commits`.
+    /// Where the replicas stood when the marker came, for a cut by markers.
+    commits: Option<Vec<Commit>>,
+    /// Whether the follower was given a note.
     is_reported: bool,
     seen_ms: u64,
+    passed_on_ms: u64,
     /// Its latest rounds, each with the count of markers and the time at which it began here.
     rounds: VecDeque<(u64, u64, u64)>,
 }
@@ -83,6 +88,10 @@ impl Marker {
     }
 }
 
+fn commits(host: &Host) -> Vec<Commit> {
+    host.commits(|shard, rest| hash_commands(shard.log_hash(), rest))
+}
+
 /// How long a cluster that has been followed waits for a follower that is not listed.
 fn patience_ms(host: &Host) -> u64 {
     if *host.followers() == Default::default() { STOPPED_MS } else { UNLISTED_MS }
@@ -120,9 +129,9 @@ impl Source {
     }
 
     /// How far a following backup is behind. `None` if none has ever followed this cluster.
-    pub fn lag(&self, host: &Host, now_ms: u64) -> Option<Lag> {
+    pub fn lag(&self, host: &Host, has_ledger: bool, now_ms: u64) -> Option<Lag> {
         let shards = host.map().filter(|_| self.coverage.is_followed)?.placement.len();
-        Some(self.coverage.lag(shards as ShardId, now_ms))
+        Some(self.coverage.lag(shards as ShardId, has_ledger, now_ms))
     }
 
     pub fn slowest_ms(&self, now_ms: u64) -> u64 {
@@ -203,8 +212,8 @@ impl Source {
                 active_version: cx.host.active_version(),
             }
         });
-        let (round, commits) = (run.marker.round, run.commits.clone());
-        Note { node: cx.links.me, round, commits, cluster }
+        let commits = run.commits.clone().unwrap_or_else(|| commits(cx.host));
+        Note { node: cx.links.me, round: run.marker.round, commits, cluster }
     }
 
     fn fetch(
@@ -273,6 +282,13 @@ impl Source {
                 if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
                     return;
                 }
+                let is_ordered = cx.host.active_version() < TIERS_VERSION;
+                let last_passed_ms = before.as_ref().map(|run| run.passed_on_ms).filter(|at_ms| {
+                    !is_ordered
+                        && !is_news
+                        && marker.forks.is_empty()
+                        && now_ms < at_ms + PASS_ON_MS
+                });
                 self.coverage.markers += 1;
                 let has_a_say = marker.has_a_say(cx.host);
                 for fork in marker.forks.iter().filter(|_| has_a_say) {
@@ -301,17 +317,27 @@ impl Source {
                     let shards =
                         (0..map.placement.len() as ShardId).filter(|it| !saved.behind.contains(it));
                     if saved.punctual.contains(&cx.links.me) {
-                        self.coverage.date(shards.clone(), began_ms);
+                        let CutAge { with_ledger_ms, tiers_ms } = saved.age.unwrap_or_default();
+                        self.coverage.date(shards.clone(), began_ms.saturating_sub(with_ledger_ms));
+                        self.coverage.tiers_ms = tiers_ms;
                     }
                     if saved.behind.is_empty() {
                         self.coverage.saved_all(marker.run, began_ms);
                     }
                     self.coverage.saved(marker.run, shards, markers, began_ms);
                 }
-                let commits = cx.host.commits(|shard, rest| hash_commands(shard.log_hash(), rest));
-                let marker = marker.clone();
-                let run = Run { marker, commits, is_reported: false, seen_ms: now_ms, rounds };
-                self.runs.insert(run.marker.run, run);
+                let run = Run {
+                    marker: marker.clone(),
+                    commits: is_ordered.then(|| commits(cx.host)),
+                    is_reported: false,
+                    seen_ms: now_ms,
+                    passed_on_ms: last_passed_ms.unwrap_or(now_ms),
+                    rounds,
+                };
+                self.runs.insert(marker.run, run);
+                if last_passed_ms.is_some() {
+                    return;
+                }
             }
         }
         cx.links.send_to_peers(&PeerMessage::Backup(word));

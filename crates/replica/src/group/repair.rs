@@ -91,6 +91,9 @@ impl<M: Machine> Group<M> {
                 self.voting_damaged,
             );
         }
+        if cx.now_ms < self.recovery.deaf_until_ms && cx.control.trust.is_none() {
+            return;
+        }
         let lists = self.recovery.possible_members(&self.replica);
         // A learner couldn't be elected to hand its entries out, and nor could one that does not
         // know of its promotion. No majority has needed such a log: see `must_pause`.

@@ -9,6 +9,10 @@ use crate::context::Context;
 use crate::stored::node_of;
 use crate::{Machine, NodeId, Position};
 
+/// How long a replica that is told of a fork gives its peers to hear of it. Until they have, they
+/// would vouch for it, and it then for them.
+const WORD_SPREADS_MS: u64 = 1_000;
+
 impl<M: Machine> Group<M> {
     /// Whether the shard may go on from `best`, the best log that its voters have.
     ///
@@ -49,6 +53,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn hear_of_fork(&mut self, cx: &mut Context<M>, leader: NodeId, term: u64) {
         if (node_of(self.replica.raft.raft.leader_id), self.replica.term()) == (leader, term) {
             self.stop_as_forked(cx);
+            self.recovery.deaf_until_ms = cx.now_ms + WORD_SPREADS_MS;
         }
     }
 

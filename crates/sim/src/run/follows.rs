@@ -7,7 +7,7 @@ use lanternpost_client::{
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Caller, Claim, Outcome, Placed, Query};
-use lanternpost_wire::{Answer, ChatId, ChatState, Role};
+use lanternpost_wire::{Answer, Body, ChatId, ChatState, End, Filter, Read, Role};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -17,6 +17,8 @@ use crate::{Backup, Setup, Ticket, Weather, Who, World};
 const NAMES: [&str; 5] = ["ada", "bob", "cyd", "dee", "eve"];
 /// The most that a restore may lose while the backup keeps up.
 const LOSS_MS: u64 = 2_000;
+/// How many copies of the folder are restored without a ledger.
+const COPIES: usize = 8;
 
 struct User {
     name: String,
@@ -57,9 +59,15 @@ struct Story {
     /// At most one node fails at a time, and the follower is left alone. So it must keep up.
     is_mild: bool,
     has_ledger: bool,
+    /// Whether the restore does without a ledger, at a version that has no markers.
+    is_cold: bool,
+    /// The folder as it was at earlier moments.
+    copies: Vec<Backup>,
     calm_at_ms: u64,
     users: Vec<User>,
     devices: Vec<Who>,
+    /// Each group, with its founder.
+    groups: Vec<(ChatId, AccountId)>,
     seats: Vec<Seat>,
     pending: Vec<(Ticket, Intent)>,
     saved: Vec<Saved>,
@@ -74,20 +82,8 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     if seed % 4 == 3 {
         return super::sleepers::play(seed);
     }
-    let mut story = Story::new(seed);
-    story.world.check_current(true);
-    for number in 0..story.world.rng.random_range(20..70) {
-        match story.world.rng.random_range(0..6) {
-            0 => story.fault(),
-            _ => story.act(number),
-        }
-        let most_ms = *[3, 30, 30, 700].choose(&mut story.world.rng).unwrap_or(&1);
-        let pause_ms = story.world.rng.random_range(0..most_ms);
-        // The worst moment to lose the cluster is that at which a removal is confirmed.
-        if story.wait(pause_ms) && story.world.chance(0.2) {
-            break;
-        }
-    }
+    let mut story = Story::new(seed, false);
+    story.churn();
     let (backup, lost_ms) = story.restore()?;
     story.check_removals()?;
     story.check_messages(&backup, lost_ms)?;
@@ -96,8 +92,46 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }
 
+/// The same story, but the restore has no ledger, and is repeated from copies of the folder.
+pub(super) fn play_cold(seed: u64) -> Checked<Passed> {
+    let mut story = Story::new(seed, true);
+    story.churn();
+    let (backup, lost_ms) = story.restore()?;
+    story.check_messages(&backup, lost_ms)?;
+    story.check_references(&backup)?;
+    let copies = std::mem::take(&mut story.copies);
+    for copy in Vec::from_iter(copies.sample(&mut story.world.rng, COPIES)) {
+        story.world.restore_with(copy, None);
+        story.world.run_for(3_000);
+        story.check_references(copy)?;
+        story.mark("a copy was restored");
+    }
+    Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
+}
+
 impl Story {
-    fn new(seed: u64) -> Self {
+    fn churn(&mut self) {
+        self.world.check_current(true);
+        for number in 0..self.world.rng.random_range(20..70) {
+            match self.world.rng.random_range(0..6) {
+                0 => self.fault(),
+                _ => self.act(number),
+            }
+            let most_ms = *[3, 30, 30, 700].choose(&mut self.world.rng).unwrap_or(&1);
+            let pause_ms = self.world.rng.random_range(0..most_ms);
+            // The worst moment to lose the cluster is that at which a removal is confirmed.
+            if self.wait(pause_ms) && self.world.chance(0.2) {
+                break;
+            }
+            if self.is_cold && self.folder.is_none() {
+                let now = self.world.backup_so_far();
+                let is_new = self.copies.last().is_none_or(|it| it.entries() != now.entries());
+                self.copies.extend(is_new.then_some(now));
+            }
+        }
+    }
+
+    fn new(seed: u64, is_cold: bool) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let (is_mild, shards) = (rng.random_bool(0.4), rng.random_range(2..=8));
         let mut setup = Setup { nodes: rng.random_range(3..=5), shards, ..Setup::default() };
@@ -109,7 +143,7 @@ impl Story {
         }
         // Before there were ledgers, the replies to changes waited for the follower.
         let has_ledger = seed % 8 < 4;
-        let version = if has_ledger { lanternpost_wire::VERSION } else { 5 };
+        let version = if has_ledger || is_cold { lanternpost_wire::VERSION } else { 5 };
         let mut world = World::founded_by(version, rng.random(), setup);
         let mut devices = Vec::new();
         let users = NAMES.map(|name| {
@@ -139,9 +173,12 @@ impl Story {
             shards,
             is_mild,
             has_ledger,
+            is_cold,
+            copies: Vec::new(),
             calm_at_ms: 0,
             users: users.into(),
             devices,
+            groups: Vec::new(),
             seats,
             pending,
             saved,
@@ -269,6 +306,7 @@ impl Story {
                 self.users.push(User::new(&mut self.world, &name, who))
             }
             (Intent::Found(admin, members), Reply::Chat(ChatReply::Chat(chat))) => {
+                self.groups.push((chat, self.users[admin].caller.account));
                 self.seats.extend(members.into_iter().map(|member| Seat { chat, admin, member }));
             }
             (Intent::RemoveMember(seat), _) => {
@@ -302,7 +340,7 @@ impl Story {
         self.world.run_for(12_000);
         let mut nodes = self.world.node_ids().into_iter().filter_map(|id| self.world.node(id));
         let has_stopped = nodes.any(|node| !node.host().status().forked.is_empty());
-        self.world.restore_with(&backup, Some(&backup.place()));
+        self.world.restore_with(&backup, Some(&*backup.place()).filter(|_| !self.is_cold));
         self.world.run_for(3_000);
         self.marks.insert("a shard was left behind", backup.behind().len() as u64);
         if has_stopped || backup.before_fork().is_some() {
@@ -336,8 +374,9 @@ impl Story {
     }
 
     fn check_messages(&mut self, backup: &Backup, lost_ms: u64) -> Checked {
+        let cut_ms = if self.is_cold { backup.cut_ms() } else { backup.round_ms() };
         for Saved { chat, by, seq, at_ms } in std::mem::take(&mut self.saved) {
-            let is_cut = at_ms < backup.cut_ms() && !self.is_behind(backup, &chat);
+            let is_cut = at_ms < cut_ms && !self.is_behind(backup, &chat);
             let is_owed = is_cut || self.is_mild && at_ms + LOSS_MS < lost_ms;
             if self.open(chat, by).is_some_and(|state| state.head >= seq) {
                 self.mark("a message was restored");
@@ -377,6 +416,35 @@ impl Story {
                 let differs = *first.get_or_insert(epoch) != epoch;
                 if !is_behind && (differs || !matches!(known, Some(Ok(_)))) {
                     return Err(format!("P6: shard {shard} has another epoch than user {user}"));
+                }
+            }
+        }
+        self.check_epochs(backup)
+    }
+
+    /// Every epoch that a conversation's entries name is in its account's shard.
+    fn check_epochs(&mut self, backup: &Backup) -> Checked {
+        let accounts = Vec::from_iter(self.users.iter().map(|it| it.caller.account));
+        let direct = |one| accounts.iter().map(move |other| (ChatId::direct(&one, other), one));
+        let chats = accounts.iter().copied().flat_map(direct).chain(self.groups.clone());
+        for (chat, account) in Vec::from_iter(chats) {
+            let (from, filter, until) = (End::Oldest, Filter::All, u64::MAX);
+            let read = Read { chat, after: 0, until, from, filter, limit: 100, bytes: None };
+            let read = Query::Read { asker: Default::default(), account, read };
+            let Some(Ok(Outcome::Answer(Answer::Page(page)))) = self.world.query(&read) else {
+                continue;
+            };
+            for entry in page.entries.iter().map(|it| &it.entry) {
+                let seats = if let Body::Key(it) = &entry.body { &it.roster[..] } else { &[] };
+                let named = seats.iter().map(|it| (it.account, it.epoch));
+                for (account, epoch) in named.chain([(entry.account, entry.epoch)]) {
+                    if !accounts.contains(&account) || self.is_behind(backup, &account) {
+                        continue;
+                    }
+                    let held = self.world.query(&Query::HeldFacts { account, ids: vec![epoch] });
+                    if held != Some(Ok(Outcome::HeldFacts(1))) {
+                        return Err(format!("P12: an entry of {chat:?} outlives its epoch"));
+                    }
                 }
             }
         }

@@ -33,13 +33,19 @@ pub struct Backup {
     pieces: BTreeMap<PieceName, Bytes>,
     file_logs: BTreeMap<ShardId, u64>,
     cut_ms: u64,
+    round_ms: u64,
     before_fork: Option<Box<Self>>,
 }
 
 impl Backup {
-    /// When the round began that made its cut.
+    /// The time before which any restore has all that was saved.
     pub fn cut_ms(&self) -> u64 {
         self.cut_ms
+    }
+
+    /// When the round began that made its cut. A restore with a whole ledger has all from before then.
+    pub fn round_ms(&self) -> u64 {
+        self.round_ms
     }
 
     /// The shards that its cut leaves behind.
@@ -403,6 +409,7 @@ impl World {
             pieces: BTreeMap::new(),
             file_logs: BTreeMap::new(),
             cut_ms: 0,
+            round_ms: 0,
             before_fork: None,
         });
         // As a real folder does, it forgets the copies whose numbers were never saved, and will be used again.
@@ -446,7 +453,8 @@ impl World {
                     process.folder.log.append(&mut process.unsaved);
                     process.folder.catalog = catalog;
                     if is_current {
-                        process.folder.cut_ms = process.round_ms;
+                        process.folder.round_ms = process.round_ms;
+                        process.folder.cut_ms = process.follower.cut_began_ms().unwrap_or(0);
                     }
                 }
                 Some(Action::Forked(_)) => {

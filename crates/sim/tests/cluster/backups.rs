@@ -311,7 +311,8 @@ fn fresh_copies_keep_the_log_short_and_hold_up_no_cut() {
     for text in &texts {
         world.say(ada, "@bob", text);
         world.run_for(50);
-        assert!(world.now_ms() - world.backup_so_far().cut_ms() < 400);
+        assert!(world.now_ms() - world.backup_so_far().round_ms() < 400);
+        assert!(world.now_ms() - world.backup_so_far().cut_ms() < 800);
     }
     world.run_for(2_000);
     let backup = lose(&mut world, &[ada, bob]);

@@ -83,6 +83,19 @@ fn disks_that_are_known_to_be_old_say_that_the_backup_has_more() {
 }
 
 #[test]
+fn replicas_that_hear_of_a_fork_one_by_one_do_not_vouch_for_each_other() {
+    let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
+    world.sign_up("ada");
+    let leader = world.leader(0).unwrap();
+    let term = world.node(leader).unwrap().host().status().shards[0].term;
+    for node in world.node_ids().into_iter().filter(|it| *it != leader).chain([leader]) {
+        world.operate(node, move |it| it.host_mut().hear_of_fork(0, leader, term));
+        world.run_for(300);
+    }
+    assert!(!world.run_until(30_000, |world| world.is_serving()));
+}
+
+#[test]
 fn a_fork_outlasts_its_follower_and_a_power_cut_until_the_disks_are_trusted() {
     let Story { mut world, ada, disks, .. } = story(1, Setup::default(), true);
     world.roll_back(disks);

@@ -1,7 +1,8 @@
 use lanternpost_replica::{Entries, Position};
 use lanternpost_wire::LogHash;
 
-use super::super::Cluster;
+use super::super::{Cluster, ConsistentCut, Tiers};
+use super::cutting::FAILOVER_MS;
 use super::*;
 
 fn commit(term: u64, leads: bool) -> Commit {
@@ -34,6 +35,27 @@ fn leaving_one_behind(mut catalog: Catalog) -> Follower {
     let mut follower = Follower::new(1, Goal::Follow, catalog, BTreeMap::new());
     (follower.leaderless, follower.whole_ms) = (vec![0], Some(0));
     follower
+}
+
+/// The cut of rounds that all find the same.
+fn cut_of(
+    follower: &mut Follower,
+    shards: &[Replicas],
+    ends: &[Option<u64>],
+) -> Option<ConsistentCut> {
+    (0..3).all(|_| follower.stand(shards, ends, FAILOVER_MS)).then(|| follower.cut())?
+}
+
+#[test]
+fn a_cut_takes_messages_accounts_and_names_from_three_rounds_in_that_order() {
+    let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
+    let cuts = [10, 11, 12, 13].map(|end| {
+        follower.catalog.heads[0][0].checked = end;
+        assert!(follower.stand(&[Vec::new()], &[Some(end)], 0));
+        follower.cut().map(|it| (it.points[0].tiers, it.points[0].until))
+    });
+    let cut = |messages, accounts, names| Some((Some(Tiers { messages, accounts }), names));
+    assert_eq!(cuts, [None, None, cut(10, 11, 12), cut(11, 12, 13)]);
 }
 
 #[test]
@@ -84,7 +106,7 @@ fn round_of(
         match action {
             Action::Ask(node, Ask::Mark(Marker { round, .. })) => {
                 let cluster = Some(Cluster {
-                    active_version: VERSION,
+                    active_version: follower.catalog.active_version.unwrap(),
                     era,
                     present_era: era,
                     version: 0,
@@ -118,7 +140,15 @@ fn the_note_of_a_node_that_restarted_in_the_round_does_not_count() {
 #[test]
 fn a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one() {
     let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
-    let catalog = leaving_one_behind(catalog(&[1, 2])).catalog;
+    let mut catalog = leaving_one_behind(catalog(&[1, 2])).catalog;
+    let mut follower = Follower::new(2, Goal::Follow, catalog.clone(), nodes.clone());
+    let is_ready = [(0, 1), (1, 1), (2, 1), (3, 2), (4, 2)].map(|(nth, shards)| {
+        let actions = round_of(&mut follower, nth * FAILOVER_MS, shards, 7, true);
+        actions.iter().any(|it| matches!(it, Action::Ready))
+    });
+    assert_eq!(is_ready, [false, false, false, false, true]);
+
+    catalog.active_version = Some(5);
     let mut follower = Follower::new(2, Goal::Follow, catalog, nodes);
     round_of(&mut follower, 0, 1, 7, true);
     let actions = round_of(&mut follower, FAILOVER_MS, 1, 7, true);
@@ -138,8 +168,8 @@ fn a_cluster_of_another_era_is_not_followed() {
 #[test]
 fn a_shard_is_not_left_behind_once_another_has_been_copied_again() {
     let cut_with = |copy: u64| {
-        let follower = leaving_one_behind(catalog(&[1, copy]));
-        follower.cut(&[Vec::new(), Vec::new()], &[None, Some(9)], FAILOVER_MS)
+        let mut follower = leaving_one_behind(catalog(&[1, copy]));
+        cut_of(&mut follower, &[Vec::new(), Vec::new()], &[None, Some(9)])
     };
     assert_eq!(cut_with(2).unwrap().behind, [0]);
     assert_eq!(cut_with(3), None);
@@ -156,7 +186,7 @@ fn a_shard_is_left_behind_at_the_last_entry_whose_hash_a_replica_had() {
         let replica = Commit { index: 10, hash: Some(hash), ..commit(5, false) };
         let shards = [vec![(1, &replica)], Vec::new()];
         follower.check(0, &shards[0]);
-        let cut = follower.cut(&shards, &[None, Some(9)], FAILOVER_MS).unwrap();
+        let cut = cut_of(&mut follower, &shards, &[None, Some(9)]).unwrap();
         assert_eq!(cut.points[0].until, until);
     }
 }

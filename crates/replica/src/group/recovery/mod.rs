@@ -30,6 +30,8 @@ pub(crate) struct Recovery {
     whole_in: Incarnation,
     /// Whether a backup has shown that the shard has lost entries.
     pub is_forked: bool,
+    /// Until when no answer counts.
+    pub deaf_until_ms: u64,
     /// The latest term after which the shard went on with too few to vouch for its disks, or zero.
     pub unvouched_term: u64,
 }
@@ -45,7 +47,14 @@ pub(super) enum State {
 impl Recovery {
     pub(super) fn new(whole_in: Incarnation, is_cleared: bool) -> Self {
         let state = if is_cleared { State::Cleared } else { State::Waiting };
-        Self { state, answers: BTreeMap::new(), whole_in, is_forked: false, unvouched_term: 0 }
+        Self {
+            state,
+            answers: BTreeMap::new(),
+            whole_in,
+            is_forked: false,
+            deaf_until_ms: 0,
+            unvouched_term: 0,
+        }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
