@@ -110,6 +110,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Old programs go, and old data stays](old-programs-and-old-data.md)
 - [A backup that shows one instant](backups.md)
 - [A backup that follows](following-backup.md)
+- [Cuts without markers](cuts-without-markers.md)
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)

@@ -91,8 +91,4 @@ day. Each page now says which keys it spans, and a replay clears that span first
 
 ## What was not built
 
-**Backups still use markers.** With a whole ledger they need no common cut, as `disasters` shows. A cluster without one, or a copy that is restored without it, still does: a message must not name an epoch that its account's
-shard lacks. Copying messages first, then groups, accounts and names would give that without markers. But all four are in one log for each shard, and a group's change is an entry among its messages, so
-the follower would have to replay parts of a stretch. A backup that stores rows apart from messages would make it simple. The waits for files, and the follower's lag, count markers too.
-
 **Nothing is deleted from a ledger,** and a leader replays one record at a time. Disks from before the ledger therefore replay all of it.
