@@ -21,7 +21,7 @@ A cut is now three of the follower's rounds. No round begins before the last one
 Groups need no round of their own, since all that rests on a group is in its shard.
 
 The follower's format gained two numbers for each shard. With a whole ledger, a restore ignores them, and loses what it lost before. Without one it loses two more rounds, or 400 ms, and `status` counts those.
-After a gap, the follower makes its rounds without a rest until all three are fresh.
+Two rounds that find every shard unchanged are one moment, and count as all three. After a gap, the follower makes its rounds without a rest until all three are fresh.
 
 ## What else had leaned on the markers' order
 

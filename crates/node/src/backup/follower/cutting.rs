@@ -11,6 +11,7 @@ use crate::backup::{ConsistentCut, CutAge, Head, Point, TIERS_VERSION, Tiers};
 pub(super) const FAILOVER_MS: u64 = 700;
 
 /// A round after which the backup had all that was committed before that round began.
+#[derive(Clone)]
 pub(super) struct Stand {
     began_ms: u64,
     /// The shards for which that is not known, since they had no leader.
@@ -52,8 +53,13 @@ impl Follower {
             return false;
         }
         let ends = reached.iter().flatten().map(|head| (head.copy, head.checked)).collect();
-        self.stands.push_back(Stand { began_ms: self.round.began_ms, behind, ends });
-        self.stands.drain(..self.stands.len().saturating_sub(self.rounds_per_cut()));
+        let (stand, rounds) =
+            (Stand { began_ms: self.round.began_ms, behind, ends }, self.rounds_per_cut());
+        // If no shard has moved since the last one, all of them stood so at one moment.
+        let is_still = |last: &Stand| (&last.ends, &last.behind) == (&stand.ends, &stand.behind);
+        let count = if self.stands.back().is_some_and(is_still) { rounds } else { 1 };
+        self.stands.extend(std::iter::repeat_n(stand, count));
+        self.stands.drain(..self.stands.len().saturating_sub(rounds));
         true
     }
 

@@ -49,13 +49,13 @@ fn cut_of(
 #[test]
 fn a_cut_takes_messages_accounts_and_names_from_three_rounds_in_that_order() {
     let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
-    let cuts = [10, 11, 12, 13].map(|end| {
+    let cuts = [10, 11, 12, 13, 13].map(|end| {
         follower.catalog.heads[0][0].checked = end;
         assert!(follower.stand(&[Vec::new()], &[Some(end)], 0));
         follower.cut().map(|it| (it.points[0].tiers, it.points[0].until))
     });
     let cut = |messages, accounts, names| Some((Some(Tiers { messages, accounts }), names));
-    assert_eq!(cuts, [None, None, cut(10, 11, 12), cut(11, 12, 13)]);
+    assert_eq!(cuts, [None, None, cut(10, 11, 12), cut(11, 12, 13), cut(13, 13, 13)]);
 }
 
 #[test]
