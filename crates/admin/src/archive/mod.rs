@@ -41,7 +41,7 @@ use self::chunks::{ChunkFile, unreadable};
 pub(crate) use self::chunks::{read_chunk, write_chunk};
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
 pub(crate) use self::ledger::LedgerFolder;
-pub(crate) use self::pieces::{Coverage, ListEnd, Pieces};
+pub(crate) use self::pieces::{Coverage, ListEnd, Loss, Pieces};
 pub(crate) use self::writer::Writer;
 pub use duplicate::copy_backup;
 use lanternpost_server::files;

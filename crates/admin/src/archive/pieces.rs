@@ -3,7 +3,7 @@
 //! Each shard has a list of those that have been copied. It is a row of records, each of which ends in
 //! its own checksum: a piece, or the position in the shard's file log that those before it cover.
 //! A piece that the cluster has lost is not listed, and has a note in `lost/` instead. That is empty unless
-//! the bucket still lists the piece.
+//! the bucket still lists the piece. It then also has the position at which a follower waits for it, if one does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -49,6 +49,17 @@ impl ListEnd {
     fn after(self, position: u64, last: Option<PieceName>, bytes: u64) -> Self {
         Self { position, highest: self.highest.max(position), last: last.or(self.last), bytes }
     }
+}
+
+/// Why a backup lacks a piece.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Loss {
+    /// The cluster has lost it.
+    Gone,
+    /// The bucket lists it, and fails to read it.
+    Unreadable,
+    /// The same, and its message may not be saved yet. This position is before it in its file log.
+    Awaited(u64),
 }
 
 /// What a manifest says of the pieces.
@@ -202,19 +213,30 @@ impl Pieces {
         self.root.join(LOST).join(name.path().replace('/', "_"))
     }
 
-    pub fn is_noted(&self, name: &PieceName) -> bool {
-        self.loss_path(name).exists()
+    /// What its note says, if it has one.
+    pub fn loss(&self, name: &PieceName) -> Option<Loss> {
+        let note = fs::read_to_string(self.loss_path(name)).ok()?;
+        let position = note.split_whitespace().nth(1).and_then(|it| it.parse().ok());
+        let loss = if note.is_empty() { Loss::Gone } else { Loss::Unreadable };
+        Some(position.map_or(loss, Loss::Awaited))
     }
 
     /// Whether a lost piece was only one that the bucket failed to read.
     pub fn is_unreadable(&self, name: &PieceName) -> bool {
-        self.loss_path(name).metadata().is_ok_and(|note| note.len() > 0)
+        self.loss(name).is_some_and(|loss| loss != Loss::Gone)
     }
 
-    pub fn note_loss(&self, name: &PieceName, is_unreadable: bool) -> io::Result<()> {
+    pub fn note_loss(&self, name: &PieceName, loss: Loss) -> io::Result<()> {
         fs::create_dir_all(self.root.join(LOST))?;
-        fs::write(self.loss_path(name), if is_unreadable { "unreadable\n" } else { "" })?;
-        sync_path(&self.root.join(LOST))
+        if self.loss(name) != Some(loss) {
+            let note = match loss {
+                Loss::Gone => String::new(),
+                Loss::Unreadable => "unreadable\n".into(),
+                Loss::Awaited(position) => format!("unreadable {position}\n"),
+            };
+            fs::write(self.loss_path(name), note)?;
+        }
+        sync_path(&self.loss_path(name))
     }
 
     /// A note that stays only costs another search.
@@ -239,8 +261,9 @@ impl Pieces {
     /// Copies all that is listed, with the notes of losses, to a new backup.
     pub fn duplicate(&self, shards: ShardId, to: &Self) -> Result<()> {
         // A note goes only after its piece is listed, and comes before the list passes that piece.
-        let copy_notes =
-            || self.lost().iter().try_for_each(|name| to.note_loss(name, self.is_unreadable(name)));
+        let copy_note =
+            |name: &PieceName| to.note_loss(name, self.loss(name).unwrap_or(Loss::Gone));
+        let copy_notes = || self.lost().iter().try_for_each(copy_note);
         copy_notes()?;
         for shard in 0..shards {
             let mut names = Vec::new();

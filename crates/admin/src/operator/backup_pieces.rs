@@ -16,7 +16,7 @@ use lanternpost_store::{Copier, FileEvent, FileLog, Outcome};
 use rustls::ClientConfig;
 
 use super::Line;
-use crate::archive::{ListEnd, Pieces, read_chunk};
+use crate::archive::{ListEnd, Loss, Pieces, read_chunk};
 
 const THREADS: usize = 4;
 const RETRY: Duration = Duration::from_millis(100);
@@ -84,13 +84,37 @@ struct State {
     has_ended: bool,
 }
 
+impl State {
+    /// What an earlier run has noted. Only a follower has sends wait for it.
+    fn left_in(pieces: &Pieces, is_follower: bool) -> Self {
+        let mut state = Self::default();
+        for name in pieces.lost() {
+            match pieces.loss(&name) {
+                Some(Loss::Awaited(_)) if !is_follower => state.note(name, Loss::Unreadable),
+                loss => state.note(name, loss.unwrap_or(Loss::Gone)),
+            }
+        }
+        state
+    }
+
+    fn note(&mut self, name: PieceName, loss: Loss) {
+        match loss {
+            Loss::Gone => self.unreadable.remove(&name),
+            Loss::Unreadable | Loss::Awaited(_) => self.unreadable.insert(name),
+        };
+        match loss {
+            Loss::Gone | Loss::Unreadable => self.awaited.remove(&name),
+            Loss::Awaited(position) => self.awaited.insert(name, position),
+        };
+    }
+}
+
 impl PieceCopier {
     pub fn start(backup: &Path, tls: Arc<ClientConfig>, follower: Option<Copier>) -> Result<Self> {
         let pieces = Pieces::of(backup);
         pieces.tidy()?;
-        let unreadable = pieces.lost().into_iter().filter(|it| pieces.is_unreadable(it)).collect();
         let (state, changed) =
-            (Mutex::new(State { unreadable, ..State::default() }), Condvar::new());
+            (Mutex::new(State::left_in(&pieces, follower.is_some())), Condvar::new());
         let shared = Arc::new(Shared { pieces, follower, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
@@ -212,8 +236,7 @@ impl Shared {
 
     fn forget_loss(&self, name: &PieceName) {
         self.pieces.forget_loss(name);
-        self.state().unreadable.remove(name);
-        self.state().awaited.remove(name);
+        self.state().note(*name, Loss::Gone);
     }
 
     /// The last position that the shard may be told, if it has an awaited piece.
@@ -223,17 +246,16 @@ impl Shared {
 
     fn note_loss(&self, name: PieceName, is_unreadable: bool) -> Result<()> {
         let is_awaited = self.follower.is_some() && self.state().caught_up.contains(&name.shard);
-        if !is_unreadable {
-            self.state().awaited.remove(&name);
-        } else if is_awaited && !self.pieces.is_noted(&name) {
-            let position = self.state().ends.get(&name.shard).map_or(0, |end| end.position);
-            self.state().awaited.insert(name, position);
-        }
-        self.pieces.note_loss(&name, is_unreadable)?;
-        match is_unreadable {
-            true => self.state().unreadable.insert(name),
-            false => self.state().unreadable.remove(&name),
+        let loss = match self.pieces.loss(&name) {
+            _ if !is_unreadable => Loss::Gone,
+            Some(Loss::Awaited(position)) if self.follower.is_some() => Loss::Awaited(position),
+            None if is_awaited => {
+                Loss::Awaited(self.state().ends.get(&name.shard).map_or(0, |end| end.position))
+            }
+            _ => Loss::Unreadable,
         };
+        self.pieces.note_loss(&name, loss)?;
+        self.state().note(name, loss);
         Ok(())
     }
 
@@ -442,6 +464,21 @@ impl Worker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_follower_that_restarts_still_awaits_an_unreadable_piece() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let pieces = Pieces::of(dir.path());
+        let [gone, old, new] =
+            [1, 2, 3].map(|upload| PieceName { shard: 2, upload, hash: Default::default() });
+        for (name, loss) in [(gone, Loss::Gone), (old, Loss::Unreadable), (new, Loss::Awaited(7))] {
+            pieces.note_loss(&name, loss)?;
+        }
+        let state = State::left_in(&pieces, true);
+        assert_eq!((state.unreadable, state.awaited), ([old, new].into(), [(new, 7)].into()));
+        assert!(State::left_in(&pieces, false).awaited.is_empty());
+        Ok(())
+    }
 
     #[test]
     fn a_worker_leaves_a_slow_node_unless_all_are_slow() {
