@@ -172,7 +172,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Taking the outside check into the project](soak-run.md)
 - [Slow first sends on a busy machine](slow-first-sends-on-a-busy-machine.md)
 - [A model's test of backups, ballots and upgrades](backups-ballots-and-upgrades-tested.md)
-- [Leads that no one traced](untraced-leads.md)
+- [Leads that testers left, and their verdicts](untraced-leads.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
 - [The promises and their tests](promises-and-their-tests.md)
 - [What the checkers excused](checker-exemptions.md)

@@ -21,4 +21,4 @@ At first it stopped copying there, and a model that checked fixes found that lat
 That model also found that such a piece's note made `restore` refuse for good after `skip_backups`. The piece now counts as left out: see `an_unreadable_object_is_left_out_with_the_rest_of_a_bucket_that_is_skipped`.
 The tests are in `crates/devcluster/tests/cluster/unreadable_objects.rs`, on a mock store.
 
-The cost is that an object which is damaged for good before the follower reads it stops that shard's sends of files. That lasts until the file is sent again or expires, the object is deleted, or the follower restarts.
+The cost is that an object which is damaged for good before the follower reads it stops that shard's sends of files. That lasts until the file is sent again or expires, or the object is deleted.

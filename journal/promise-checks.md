@@ -525,6 +525,24 @@ It broke four promises, and did not exercise P9. We deleted its record by mistak
 
 A second run, on `b59271ae` under half that load, broke only P4, 16 times, and again did not exercise P9. We read two of those cases. Both followed a single backup's restore, and both devices said that their account was in quarantine. The soak does not connect every device after a restore, and we have not loosened its judge.
 
+### The soak, traced
+
+We repeated it at `26d698fd`, on a development build, with five nodes, every fault and seed 60105. The load average was 50 to 90 on 32 cores. It saved 93,784 messages, and had 983,331 shows.
+63 promises held, and U1 was not exercised. C4, C8 and W1 were among those that held, so we can't say what broke them before. **P4 broke, in 8 of 50,470 cases.**
+
+All eight were of two accounts. Both were in quarantine, and said so.
+
+| Account | After | It awaited | For |
+|---|---|---|---|
+| `ada` | A follower's restore, 25 s after that of a single backup | One device | About 300 s |
+| `bo` | Another, six minutes later | Six devices | At least 100 s |
+
+Each of those seven had been barred by a removal that was still pending, and none ran a command in that time. The soak strikes a device off its list once its removal has been asked for, so "all devices connect" leaves it out.
+We had expected no quarantine after a follower's restore. But no ledger counts as whole for three days after one has begun, and this seed restored a single backup first.
+
+So this is the wait that the manual states, and no message was lost: the promises that compare each device's final history held. We considered not awaiting a barred device. That is unsafe, since a thief
+whose own removal the restore has lost may be the one who barred it, and it may be the only device that knows. The judge has no allowance for a quarantine, and we left it as it is.
+
 ## Why the soak seldom exercised P9
 
 Its story had a device remove itself, and then had another account read. But such a removal only takes effect for readers once a remaining device has made a new key, so nothing was held. On five nodes, frozen shards sometimes held a message by luck.

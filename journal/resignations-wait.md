@@ -50,4 +50,6 @@ The rule judges facts, and a group has none if no one has changed it since 0.3.0
 No device of this version gives such a leaving back, and nodes now refuse it too.
 
 We overlooked the lab, whose workloads had admins leave, and stalled. Its schedule now has the next member go in an admin's place, so it makes as many changes as before, but no successions.
+We looked at undoing that, and the rule does not allow it. A first admin always has an heir, and the lab's real devices are minutes old, so none can second another. Only an account's one device can leave at once, with the shares,
+and that adds a fact and a rotation which the workload never had. Comparisons with 0.5.0 therefore use one lab for both programs, so both get the same schedule.
 Letting the shares vouch for one of several devices, by a rotation that both sign, failed: the journal refuses any fact that the recovery key signs with another.
