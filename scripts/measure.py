@@ -14,26 +14,36 @@ import sys
 import tarfile
 import tempfile
 import time
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 Table = dict[str, Any]
 
 ROOT = Path(__file__).resolve().parent.parent
-CROWD = "--nodes 6 --cores-each 1 --real-share 0.001"
-# Each row's workload and options, and the population that it shares with others.
+PEAK = "--nodes 6 --real-share 0.01"
+CROWD = "--cores-each 1 --real-share 0.001"
+# Clusters of circles, which are made once and serve every run of their rows.
+CLUSTERS = {
+    "six": ("crowded-gateways", "--nodes 6"),
+    "three": ("growing-storms", "--nodes 3"),
+    "lean": ("quarter-million", "--nodes 3"),
+}
+# Each row's workload, options and cluster.
 ROWS = {
-    "half-peak": ("peak-on-one-machine", "--scale 0.5 --nodes 6 --real-share 0.01", None),
-    "peak": ("peak-on-one-machine", "--nodes 6 --generators 4 --real-share 0.01", None),
-    "gateways": ("crowded-gateways", CROWD, "usual"),
-    "restart": ("crowded-restart", CROWD, "usual"),
-    "fronts": ("crowded-fronts", f"{CROWD} --fronts 6", "usual"),
-    "storms": ("growing-storms", "--nodes 3 --cores-each 1 --real-share 0", "usual"),
-    "old-cursors": ("old-cursors", "--nodes 6 --real-share 0.001", "usual"),
-    "quarter-million": ("quarter-million", "--nodes 36 --shards 144 --real-share 0.0005", "lean"),
+    "half-peak": ("peak-on-one-machine", f"{PEAK} --scale 0.5", None),
+    "half-peak-calm": ("peak-on-one-machine", f"{PEAK} --scale 0.5 --phases 2", None),
+    "peak": ("peak-on-one-machine", f"{PEAK} --generators 4", None),
+    "gateways": ("crowded-gateways", CROWD, "six"),
+    "death": ("crowded-gateways", f"{CROWD} --phases 3", "six"),
+    "restart": ("crowded-restart", CROWD, "six"),
+    "fronts": ("crowded-fronts", f"{CROWD} --fronts 6", "six"),
+    "old-cursors": ("old-cursors", "--real-share 0.001", "six"),
+    "storms": ("growing-storms", "--cores-each 1 --real-share 0", "three"),
+    "quarter-million": ("quarter-million", "--fronts 40 --real-share 0.0005", "lean"),
 }
 LEGEND = """Times are in ms. Each phase has: the delivery's p50/p99, and the p99/p99.9 of its worst 10 s;
-a return's p50/p99 until current; the servers' CPU for a send; the cores and GiB of the nodes,
+the number of returns, and their p50/p99 until current; the servers' CPU for a send; the cores and GiB of the nodes,
 fronts and generators; and the generators' p99 lag."""
 LAST_WORDS = 900
 
@@ -52,7 +62,8 @@ def describe(phase: Table) -> str:
     parts = [
         pair(phase, "p50_ms", "p99_ms"),
         "worst " + pair(phase, "worst_window_p99_ms", "worst_window_p999_ms"),
-        "return " + pair(phase["until_current"], "p50_ms", "p99_ms"),
+        f"{phase['until_current']['count']} back in "
+        + pair(phase["until_current"], "p50_ms", "p99_ms"),
         number(phase["server_cpu_us_per_message"]) + "us",
         *(
             f"{it['by'][0]} {it['cores']:.2f}c {it['memory_bytes'] / 2**30:.1f}G"
@@ -76,20 +87,33 @@ def summarise(report: Table) -> list[str]:
     ]
 
 
-def play(row: str, lab: Path, program: Path, populations: Path, extra: list[str]) -> bool:
+@dataclass
+class Setup:
+    lab: Path
+    program: Path
+    clusters: Path
+
+    def command(self, workload: str, options: str) -> list[str]:
+        argv = [self.lab.absolute(), "run", "--json", ROOT / f"workloads/{workload}.toml"]
+        return [*map(str, argv), "--program", str(self.program), *options.split()]
+
+    def provide(self, cluster: str | None) -> list[str]:
+        """Makes that cluster if need be, and returns the options that use it."""
+        if not cluster:
+            return []
+        (workload, size), folder = CLUSTERS[cluster], self.clusters / cluster
+        options = [*size.split(), "--dir", str(folder)]
+        if not folder.exists():
+            subprocess.run(self.command(workload, "--phases 0") + options, check=True)
+        return options
+
+
+def play(row: str, setup: Setup, extra: str = "") -> bool:
     """Says whether the run kept every promise."""
-    workload, options, population = ROWS[row]
-    argv = [
-        str(lab.absolute()),
-        "run",
-        "--json",
-        str(ROOT / f"workloads/{workload}.toml"),
-        *options.split(),
-    ]
-    argv += ["--program", str(program)]
-    argv += ["--population", str(populations / population)] if population else []
+    workload, options, cluster = ROWS[row]
+    argv = setup.command(workload, f"{options} {extra}") + setup.provide(cluster)
     began = time.monotonic()
-    ended = subprocess.run(argv + extra, capture_output=True, text=True, check=False)
+    ended = subprocess.run(argv, capture_output=True, text=True, check=False)
     print(f"{row}, in {time.monotonic() - began:.0f} s:")
     lines = ended.stdout.splitlines()
     report = json.loads(lines[-1]) if lines else None
@@ -121,7 +145,7 @@ def compare(args: argparse.Namespace, folder: Path) -> bool:
     for row in args.rows:
         for commit, built in [*builds.items()] * args.repeats:
             print(commit, end=": ")
-            outcomes.append(play(row, lab, built / "lanternpost", built, []))
+            outcomes.append(play(row, Setup(lab, built / "lanternpost", built)))
     return all(outcomes)
 
 
@@ -135,7 +159,8 @@ def main() -> int:
     one = commands.add_parser("run", help="plays each row once")
     one.add_argument("--lab", type=Path, default=ROOT / "target/release/lanternpost-lab")
     one.add_argument("--program", type=Path, default=ROOT / "target/release/lanternpost")
-    one.add_argument("--populations", type=Path, help="keeps them in this folder for later runs")
+    one.add_argument("--clusters", type=Path, help="keeps the rows' clusters here, for later runs")
+    one.add_argument("--only-make", action="store_true", help="makes those, and plays nothing")
     one.add_argument("--with", dest="extra", default="", help="further options of the lab")
     for command in (both, one):
         command.add_argument("rows", nargs="+", choices=ROWS)
@@ -143,8 +168,10 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as name:
         if args.command == "compare":
             return int(not compare(args, Path(name)))
-        rest = (args.lab, args.program, args.populations or Path(name), args.extra.split())
-        outcomes = [play(row, *rest) for row in args.rows]
+        setup = Setup(args.lab, args.program, args.clusters or Path(name))
+        for row in args.rows:
+            setup.provide(ROWS[row][2])
+        outcomes = [play(row, setup, args.extra) for row in args.rows if not args.only_make]
         return int(not all(outcomes))
 
 

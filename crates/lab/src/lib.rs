@@ -9,6 +9,7 @@ pub mod chaos;
 pub mod check;
 pub mod clock;
 pub mod commands;
+mod credulous;
 pub mod dormant;
 pub mod driver;
 pub mod files;

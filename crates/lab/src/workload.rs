@@ -292,6 +292,13 @@ impl Workload {
         self.phases.iter().map(|phase| phase.secs).sum()
     }
 
+    /// Drops all phases after the first `count`, and the events that begin in those.
+    pub fn keep_phases(&mut self, count: usize) {
+        self.phases.truncate(count);
+        let secs = self.secs();
+        self.events.retain(|event| event.at_s < secs);
+    }
+
     /// How often one device goes offline and another comes online, in this phase.
     pub fn swaps_per_s(&self, phase: &Phase) -> f64 {
         phase.reconnects_per_s.unwrap_or(self.reconnects_per_s)

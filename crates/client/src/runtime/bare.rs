@@ -94,6 +94,15 @@ impl Dialler {
         }
     }
 
+    /// Leaves the nodes' certificates and handshakes to `verifier`.
+    pub fn verifying_by(
+        mut self,
+        verifier: Arc<dyn rustls::client::danger::ServerCertVerifier>,
+    ) -> Self {
+        Arc::make_mut(&mut self.tls).dangerous().set_certificate_verifier(verifier);
+        self
+    }
+
     /// Devices that came through a front go on reaching every node through it.
     fn learn_nodes(&self, version: u64, list: &NodeList) {
         let mut list = list.clone();

@@ -27,12 +27,16 @@ use crate::wakeups::PushService;
 use crate::workload::{Tier, Workload};
 
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct RunArgs {
     /// The workload file.
     workload: PathBuf,
     /// Multiplies the users, dormant users, groups, sleepers, missed messages and rates, in place of the file's own scale.
     #[arg(long)]
     scale: Option<f64>,
+    /// Plays only so many of the file's phases. With 0, it only makes the circles, for --dir or --population to keep.
+    #[arg(long, value_name = "N")]
+    phases: Option<usize>,
     /// Starts this many nodes, and injects the file's faults into them.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=256), conflicts_with = "cluster")]
     nodes: u16,
@@ -146,7 +150,8 @@ impl RunArgs {
             self.wakeups.is_none_or(|it| (0.0..=1.0).contains(&it)),
             "--wakeups must be from 0 to 1"
         );
-        let workload = Workload::load(&self.workload, self.scale)?;
+        let mut workload = Workload::load(&self.workload, self.scale)?;
+        self.phases.inspect(|&count| workload.keep_phases(count));
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
         let plot_file = create(self.plot.as_deref().filter(|_| first))?;
@@ -166,7 +171,8 @@ impl RunArgs {
         if let Some(file) = record_file {
             record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
         }
-        if first { conclude(&record, plot_file, out) } else { Ok(true) }
+        let has_report = first && !workload.phases.is_empty();
+        if has_report { conclude(&record, plot_file, out) } else { Ok(true) }
     }
 
     fn count_generators(&self, workload: &Workload, schedule: &Schedule) -> Result<usize> {
@@ -226,6 +232,7 @@ impl RunArgs {
         ];
         args.extend(failover.map(|it| format!("--failover={}", it.get_name())));
         args.extend(self.scale.map(|scale| format!("--scale={scale}")));
+        args.extend(self.phases.map(|count| format!("--phases={count}")));
         args
     }
 }
@@ -297,6 +304,9 @@ impl Run<'_> {
         let Self { args, workload, out, .. } = self;
         let Target { cluster, servers, network, push_listener } = target;
         circles::complete(workload, &cluster, &fleet).await?;
+        if workload.phases.is_empty() {
+            return fleet.barrier().await.map(|()| Record::default());
+        }
         let options = |_| driver::device_options(&cluster, args.failover.into());
         let shaping = driver::shaping(workload);
         let way = network.as_ref().map(Network::way).transpose()?;

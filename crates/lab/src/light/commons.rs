@@ -38,6 +38,7 @@ impl Commons {
     ) -> Result<Self> {
         let counter = stage.clone();
         let dialler = Dialler::new(options.clone(), Arc::new(move |frame| counter.count(frame)))?;
+        let dialler = dialler.verifying_by(crate::credulous::verifier());
         Ok(Self {
             ledger: Ledger::new(stage, accounts),
             dialler,

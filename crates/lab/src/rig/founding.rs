@@ -137,7 +137,9 @@ impl Layout {
         for (index, node) in nodes.iter().enumerate() {
             self.configure(index, &dir.join(&node.name).join("node.toml"))?;
         }
-        Local::start(&self.program, Some(dir), nodes.len(), |_| ())
+        // Or the next start would count as a reboot of all machines, after which every log skips
+        // numbers, and each reader of the next run stops to read across the gap.
+        Local::start(&self.program, Some(dir), nodes.len(), |options| options.lasts = true)
     }
 
     /// Only these keys are written, since another release would refuse those that it doesn't know.
