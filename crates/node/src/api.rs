@@ -76,6 +76,18 @@ pub struct Limits {
     pub round_questions_per_s: u32,
 }
 
+impl Limits {
+    /// Those of one lane in `lanes`.
+    pub(crate) fn for_lane(self, lanes: usize) -> Self {
+        Self {
+            open_reads: self.open_reads.div_ceil(lanes),
+            ring_bytes: self.ring_bytes / lanes,
+            receipt_bytes: self.receipt_bytes / lanes,
+            ..self
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -140,8 +152,8 @@ pub enum Output {
     FileLogEnd(lanternpost_replica::ShardId, u64),
     /// Call [`crate::Core::wake`] on the core with this number, and have it advance.
     WakeCore(usize),
-    /// Have the node advance.
-    WakeHub,
+    /// Have the lane with this number advance.
+    WakeLane(u8),
     /// The host's map changed, and perhaps its peers.
     MapChanged,
     /// An operator's request to the host ended.

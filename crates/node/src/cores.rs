@@ -8,11 +8,13 @@ use lanternpost_wire::{Answer, Failure, Request, Version, limits::MAX_CALLS_IN_F
 
 use crate::{
     Checked, Config, ConnId, Output, Time,
-    gateway::{self, Common, Event, Gateway, Load, Session, WAITING_BYTES},
-    links::Links,
+    errand::ErrandId,
+    gateway::{self, Common, Event, Gateway, Leaders, Load, Session, WAITING_BYTES},
+    links::Routes,
     message::PeerMessage,
-    post::{self, Bulletin, Post, Progress, ToCore, ToHub, lock},
-    view::ClusterView,
+    post::{self, Post, Progress, ToCore, ToLane, lock},
+    time::{Moment, QUIET_MS},
+    view::{ClusterView, Snapshot},
 };
 
 /// How soon a core looks again at whether it may take the calls that wait.
@@ -29,8 +31,12 @@ pub struct Core {
     common: Arc<Common>,
     /// What the gateway has counted.
     stats: crate::Stats,
-    links: Links,
-    bulletin: Bulletin,
+    links: Routes,
+    /// Each lane's, as of this turn.
+    snapshots: Vec<Arc<Snapshot>>,
+    moment: Moment,
+    /// Each lane's parts of the ReadIndex batches for which another's are yet to come.
+    leaders: Vec<VecDeque<Leaders>>,
     now_ms: u64,
     /// Its own part of the bulletin's load.
     load: Load,
@@ -45,7 +51,7 @@ pub struct Core {
     departures: VecDeque<(ConnId, Departure)>,
     outputs: VecDeque<Output>,
     mail: Vec<ToCore>,
-    to_hub: Vec<ToHub>,
+    to_lane: Vec<ToLane>,
 }
 
 /// A connection on its way to another core.
@@ -58,17 +64,21 @@ pub struct Departure {
 
 impl Core {
     pub(crate) fn new(index: usize, config: Config, post: Arc<Post>, common: Arc<Common>) -> Self {
-        let bulletin = lock(&post.bulletin).clone();
-        let cluster = ClusterView::new(&bulletin.snapshot, &bulletin.moment);
+        let desks = post.routing_lanes();
+        let snapshots = Vec::from_iter(desks.iter().map(|it| lock(&it.bulletin).snapshot.clone()));
+        let moment = Moment::default();
+        let cluster = ClusterView::new(&snapshots, &moment);
         Self {
             index,
-            links: Links::new(config.me),
+            links: Routes::new(config.me, post.lane_count),
+            leaders: vec![VecDeque::new(); desks.len()],
             gateway: Gateway::new(&config, (index, post.cores.len()), cluster),
             config,
             common,
             stats: Default::default(),
             post,
-            bulletin,
+            snapshots,
+            moment,
             now_ms: 0,
             load: Load::default(),
             progress: Progress::default(),
@@ -79,7 +89,7 @@ impl Core {
             departures: VecDeque::new(),
             outputs: VecDeque::new(),
             mail: Vec::new(),
-            to_hub: Vec::new(),
+            to_lane: Vec::new(),
         }
     }
 
@@ -126,8 +136,8 @@ impl Core {
     /// Acts on all input since the last turn, and on timers. A core that is at hand for
     /// [`Node::advance`](crate::Node::advance) needs no other turn.
     pub fn advance(&mut self, now: Time) {
-        if self.is_due(now) && self.turn(now) {
-            self.outputs.push_back(Output::WakeHub);
+        if self.is_due(now) {
+            self.turn(now, None);
         }
     }
 
@@ -150,12 +160,12 @@ impl Core {
 
     /// The cluster's active version, which is no older than any that this core has told a device of.
     pub fn active_version(&self) -> Version {
-        ClusterView::new(&self.bulletin.snapshot, &self.bulletin.moment).active_version()
+        ClusterView::new(&self.snapshots, &self.moment).active_version()
     }
 
-    /// Whether calls wait for the hub, so that no more should be read.
+    /// Whether calls wait for a lane, so that no more should be read.
     pub fn holds_calls(&self) -> bool {
-        self.bulletin.moment.holds_calls && !self.calls.is_empty()
+        self.moment.holds_calls && !self.calls.is_empty()
     }
 
     /// Whether a message would be refused for load, so that its signature need not be checked.
@@ -175,8 +185,10 @@ impl Core {
         &mut self,
         act: impl FnOnce(&mut Gateway, &mut gateway::Context) -> R,
     ) -> R {
-        let Self { gateway, bulletin, links, outputs, now_ms, config, common, stats, .. } = self;
-        let cluster = ClusterView::new(&bulletin.snapshot, &bulletin.moment);
+        let Self {
+            gateway, snapshots, moment, links, outputs, now_ms, config, common, stats, ..
+        } = self;
+        let cluster = ClusterView::new(snapshots, moment);
         act(
             gateway,
             &mut gateway::Context {
@@ -191,8 +203,8 @@ impl Core {
         )
     }
 
-    /// Returns whether it has posted something that the hub should wake for.
-    pub(crate) fn turn(&mut self, now: Time) -> bool {
+    /// A lane `within` whose turn this is needs no waking.
+    pub(crate) fn turn(&mut self, now: Time, within: Option<u8>) {
         self.has_input = false;
         let mut mail = std::mem::take(&mut self.mail);
         std::mem::swap(&mut mail, &mut lock(&self.post.cores[self.index].mail));
@@ -204,23 +216,29 @@ impl Core {
         }
         self.mail = mail;
         self.gateway.sessions.lose_track();
-        while let Some((conn, call)) =
-            self.calls.pop_front_if(|_| !self.bulletin.moment.holds_calls)
-        {
+        while let Some((conn, call)) = self.calls.pop_front_if(|_| !self.moment.holds_calls) {
             self.take_call(conn, call);
         }
         self.gateway(Gateway::advance);
         self.see_off();
-        self.report()
+        self.report(within);
     }
 
     fn read_bulletin(&mut self, now: Time) {
-        self.bulletin.clone_from(&lock(&self.post.bulletin));
-        self.bulletin.moment = self.bulletin.moment.run_on(now);
-        self.now_ms = self.now_ms.max(self.bulletin.moment.at.steady_ms);
-        self.gateway.set_others_load(self.bulletin.load.combine(self.load, usize::wrapping_sub));
-        self.gateway.read_index_batches.is_busy = self.bulletin.are_read_index_batches_busy;
-        self.gateway.set_headroom(self.bulletin.has_headroom);
+        let bulletin = *lock(&self.post.bulletin);
+        self.moment = bulletin.moment.unwrap_or_default().run_on(now);
+        self.gateway.read_index_batches.is_busy = false;
+        for (desk, snapshot) in self.post.lanes.iter().zip(&mut self.snapshots) {
+            let lane = lock(&desk.bulletin);
+            if !Arc::ptr_eq(snapshot, &lane.snapshot) {
+                *snapshot = lane.snapshot.clone();
+            }
+            self.gateway.read_index_batches.is_busy |= lane.are_read_index_batches_busy;
+            self.moment.holds_calls |= now.steady_ms > lane.at_ms + QUIET_MS;
+        }
+        self.now_ms = self.now_ms.max(self.moment.at.steady_ms);
+        self.gateway.set_others_load(bulletin.load.combine(self.load, usize::wrapping_sub));
+        self.gateway.set_headroom(bulletin.has_headroom);
     }
 
     fn hear(&mut self, mail: ToCore) {
@@ -232,8 +250,17 @@ impl Core {
             ToCore::Signal(reader, relayed) => {
                 self.gateway(|it, cx| it.handle(cx, Event::Signal(reader, relayed)))
             }
-            ToCore::ReadIndexBatch(leaders) => {
-                self.gateway(|it, cx| it.read_index_batch_ended(cx, &leaders))
+            ToCore::ReadIndexBatch(lane, leaders) => {
+                self.leaders[usize::from(lane)].push_back(leaders);
+                if self.leaders.iter().all(|parts| !parts.is_empty())
+                    && let Some(all) = self
+                        .leaders
+                        .iter_mut()
+                        .filter_map(VecDeque::pop_front)
+                        .reduce(Leaders::join)
+                {
+                    self.gateway(|it, cx| it.read_index_batch_ended(cx, &all))
+                }
             }
             ToCore::Sweep => {
                 self.progress.sweeps += 1;
@@ -278,21 +305,34 @@ impl Core {
         }
     }
 
-    /// Presence is among its messages to this node, so those go ahead of what they must precede.
-    fn report(&mut self) -> bool {
-        let Self { gateway, links, to_hub, progress, post, .. } = self;
-        to_hub.extend(std::iter::from_fn(|| links.next_own()).map(ToHub::Message));
-        to_hub.extend(links.take_frames().map(ToHub::Frames));
-        to_hub.extend(
-            gateway
-                .read_index_batches
-                .ask()
-                .map(|calls| ToHub::ReadIndexBatch { core: self.index, calls }),
-        );
-        while let Some((errand, has_succeeded)) = gateway.plans.next_ended_errand() {
-            to_hub.push(ToHub::ErrandEnded(errand, has_succeeded));
+    /// Presence is among its messages to each lane, so those go ahead of what they must precede.
+    fn post_to_lanes(&mut self, within: Option<u8>) {
+        let (core, calls) = (self.index, self.gateway.read_index_batches.ask());
+        let ended = Vec::from_iter(std::iter::from_fn(|| self.gateway.plans.next_ended_errand()));
+        let ended = || ended.iter().filter(|it| it.0 != ErrandId::Wakeups);
+        for (lane, desk) in (0..).zip(&self.post.lanes) {
+            let mail = &mut self.to_lane;
+            if lane < self.post.lane_count {
+                let links = self.links.lane(lane);
+                mail.extend(std::iter::from_fn(|| links.next_own()).map(ToLane::Message));
+                mail.extend(links.take_frames().map(ToLane::Frames));
+                mail.extend(calls.map(|calls| ToLane::ReadIndexBatch { core, calls }));
+            }
+            mail.extend(ended().map(|&(errand, is_done)| ToLane::ErrandEnded(errand, is_done)));
+            let can_wait =
+                |it: &ToLane| matches!(it, ToLane::Message(PeerMessage::Presence { .. }));
+            if within != Some(lane) && !mail.iter().all(can_wait) {
+                self.outputs.push_back(Output::WakeLane(lane));
+            }
+            if !mail.is_empty() {
+                post::append(&desk.mail, mail);
+            }
         }
+    }
 
+    fn report(&mut self, within: Option<u8>) {
+        self.post_to_lanes(within);
+        let Self { gateway, progress, post, .. } = self;
         while self.usage_marks.pop_front_if(|mark| gateway.meter.has_reported(*mark)).is_some() {
             progress.usage_reports += 1;
         }
@@ -302,13 +342,5 @@ impl Core {
         let growth = self.load.combine(before, usize::wrapping_sub);
         let mut bulletin = lock(&post.bulletin);
         bulletin.load = bulletin.load.combine(growth, usize::wrapping_add);
-        drop(bulletin);
-
-        let can_wait = |it: &ToHub| matches!(it, ToHub::Message(PeerMessage::Presence { .. }));
-        let is_urgent = !to_hub.iter().all(can_wait);
-        if !to_hub.is_empty() {
-            post::append(&post.hub, to_hub);
-        }
-        is_urgent
     }
 }

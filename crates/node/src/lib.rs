@@ -16,9 +16,9 @@
 //! | `time` | The date and the running time, as nodes agree on them |
 //! | `view` | What is known of the cluster without asking |
 //! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |
-//! | `post` | What the hub and the cores say to each other |
+//! | `post` | What the lanes and the cores say to each other |
 //! | `cores` | Several gateways, each with a turn of its own |
-//! | `node` | The hub, whose turn passes each input to its part |
+//! | `node` | A lane, whose turn passes each input to its part |
 
 mod api;
 pub mod backup;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_cbor as cbor;
-use lanternpost_replica::Priority;
+use lanternpost_replica::{Priority, ShardId, host_id, lane_of};
 use lanternpost_wire::NodeId;
 
 use crate::{
@@ -28,7 +28,7 @@ struct Link {
 #[derive(Debug)]
 pub(crate) struct Frames(NodeId, Link);
 
-/// The hub has one, and so has each core. All hear of every link that opens, and so number them alike.
+/// Each lane has one, of which each core has a copy. All hear of every link that opens, and so number them alike.
 #[derive(Debug)]
 pub(crate) struct Links {
     pub me: NodeId,
@@ -150,6 +150,29 @@ impl Links {
                 }));
             }
         }
+    }
+}
+
+/// A core's ways to the cluster. What concerns a shard goes through that shard's lane.
+#[derive(Debug)]
+pub(crate) struct Routes(Vec<Links>);
+
+impl Routes {
+    pub fn new(me: NodeId, lanes: u8) -> Self {
+        Self((0..lanes).map(|lane| Links::new(host_id(me, lane))).collect())
+    }
+
+    pub fn of(&mut self, shard: ShardId) -> &mut Links {
+        self.lane(lane_of(shard, self.0.len() as u8))
+    }
+
+    pub fn lane(&mut self, lane: u8) -> &mut Links {
+        &mut self.0[usize::from(lane)]
+    }
+
+    /// Each lane passes this on ahead of any later question.
+    pub fn announce(&mut self, prefix: [u8; 8], online: bool) {
+        self.0.iter_mut().for_each(|it| it.send(it.me, PeerMessage::Presence { prefix, online }));
     }
 }
 

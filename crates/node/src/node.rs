@@ -1,14 +1,15 @@
-//! A node's hub: its links to peers, and the turn in which it passes their messages to its shards and
-//! its cores, and theirs to each other.
+//! One lane of a node: its links to peers, and the turn in which it passes their messages to its shards
+//! and to the cores, and theirs to each other.
 
 mod ledger;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use lanternpost_replica::{BackupFolder, Done, Event, Export, ShardId};
-use lanternpost_store::{AccountLimits, Applied, Outcome};
+use lanternpost_replica::{BackupFolder, Done, Event, Export, ShardId, node_of_host};
+use lanternpost_store::{AccountLimits, Applied, Outcome, Placed};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     gateway::{self, Heard, Relay},
     links::{self, Links},
     message::{DetourPacket, PeerMessage},
-    post::{self, Outgoing, Post, ToCore, ToHub, lock},
+    post::{self, LaneBulletin, Outgoing, Post, ToCore, ToLane, lock},
     removals::Removals,
     shard::{self, Backups, Naming, Shards},
     time::{Moment, Timekeeper},
@@ -28,20 +29,23 @@ use crate::{
 
 /// The gap between ReadIndex batches of housekeeping.
 const SWEEP_MS: u64 = 100;
+/// A lane reads no link while this much mail waits for a core.
+const MOST_MAIL: usize = 1 << 16;
 
-/// One storage node, but for its [`Core`]s.
+/// One lane of a storage node. With its other lanes, if any, and its [`Core`]s, that is the whole node.
+/// The first lane also does what is done once: it keeps the clocks and the map, and speaks to devices
+/// of other nodes.
 ///
 /// Feed it any number of inputs, call [`Node::advance`] once, then take every output.
 pub struct Node {
     relay: Relay,
     post: Arc<Post>,
     cores: Outgoing,
-    mail: Vec<ToHub>,
+    mail: Vec<ToLane>,
     snapshot: Arc<Snapshot>,
     /// Whether the snapshot is to be taken again before it is next used.
     is_snapshot_stale: bool,
-    /// How many sweeps and reports of usage the cores have been asked for.
-    sweeps: u64,
+    /// How many reports of usage the cores have been asked for.
     usage_reports: u64,
     shards: Shards,
     backups: Backups,
@@ -64,39 +68,68 @@ enum Input {
 }
 
 impl Node {
-    /// Wraps an opened host. Nothing that is stored or sent depends on the number of `cores`.
+    /// A node with one lane. Nothing that is stored or sent depends on the number of `cores`.
     pub fn new(config: Config, host: Host, cores: usize) -> (Self, Vec<Core>) {
-        let (time, backups) = (Timekeeper::open(&host), Backups::open(&host));
-        let (links, relay) = (Links::new(config.me), Relay::new(config.limits));
+        let (mut lanes, cores) = Self::with_lanes(config, vec![host], cores);
+        (lanes.remove(0), cores)
+    }
+
+    /// Wraps the opened hosts of all of a node's lanes, which are in order.
+    pub fn with_lanes(config: Config, hosts: Vec<Host>, cores: usize) -> (Vec<Self>, Vec<Core>) {
+        let (limits, count) = (config.limits.for_lane(hosts.len()), hosts[0].lane().count);
+        let (common, of_shards) = (Arc::new(gateway::Common::new(limits)), Default::default());
         let mut removals = Removals::default();
-        let briefing = minicbor::decode::<crate::Briefing>(host.briefing()).unwrap_or_default();
-        removals.learn(config.me, host.map(), &briefing.removed.unwrap_or_default());
-        let snapshot = Arc::new(Snapshot::of(&host, None, &backups.coverage, &links, &removals));
-        let post = Arc::new(Post::new(cores, snapshot.clone()));
-        let core = |index| Core::new(index, config.clone(), post.clone(), relay.common.clone());
-        let cores = Vec::from_iter((0..cores).map(core));
-        let node = Self {
-            relay,
-            post,
-            cores: Outgoing(cores.iter().map(|_| Vec::new()).collect()),
-            mail: Vec::new(),
-            snapshot,
-            is_snapshot_stale: false,
-            sweeps: 0,
-            usage_reports: 0,
-            shards: Shards::new(config.limits),
-            links,
-            backups,
-            naming: Naming::default(),
-            removals,
-            host,
-            time,
-            detours: Detours::new(config.me),
-            inputs: VecDeque::new(),
-            outputs: VecDeque::new(),
-            sweep_at_ms: 0,
-        };
-        (node, cores)
+        let briefing = minicbor::decode::<crate::Briefing>(hosts[0].briefing()).unwrap_or_default();
+        removals.learn(config.me, hosts[0].map(), &briefing.removed.unwrap_or_default());
+        let parts = Vec::from_iter(hosts.iter().map(|it| (Backups::open(it), Links::new(it.id()))));
+        let snapshots = Vec::from_iter(hosts.iter().zip(&parts).map(|(host, (backups, links))| {
+            Arc::new(Snapshot::of(host, None, &backups.coverage, links, &removals))
+        }));
+        let post = Arc::new(Post::new(cores, count, &snapshots));
+        let mut lanes = Vec::<Self>::new();
+        for ((host, (backups, links)), snapshot) in hosts.into_iter().zip(parts).zip(snapshots) {
+            lanes.push(Self {
+                relay: Relay::new(limits, common.clone()),
+                post: post.clone(),
+                cores: Outgoing((0..cores).map(|_| Vec::new()).collect()),
+                mail: Vec::new(),
+                snapshot,
+                is_snapshot_stale: false,
+                usage_reports: 0,
+                shards: Shards::new(limits, &of_shards),
+                links,
+                backups,
+                naming: Naming::default(),
+                removals: removals.clone(),
+                time: Timekeeper::open(&host, lanes.first().map(|it| &it.time)),
+                detours: Detours::new(host.id()),
+                host,
+                inputs: VecDeque::new(),
+                outputs: VecDeque::new(),
+                sweep_at_ms: 0,
+            });
+        }
+        let core = |index| Core::new(index, config.clone(), post.clone(), common.clone());
+        (lanes, (0..cores).map(core).collect())
+    }
+
+    /// Its number among its node's lanes.
+    pub fn lane(&self) -> u8 {
+        self.host.lane().index
+    }
+
+    fn is_first(&self) -> bool {
+        self.lane() == 0
+    }
+
+    /// Whether cores reach any shard through it. Otherwise it only hands its replicas over.
+    fn routes(&self) -> bool {
+        self.lane() < self.post.lane_count
+    }
+
+    /// Whether some core is so far behind with its mail that no link should be read.
+    pub fn is_backed_up(&self) -> bool {
+        self.post.cores.iter().any(|core| lock(&core.mail).len() >= MOST_MAIL)
     }
 
     /// Says whether its machine has processor time to spare, in which returning devices are served sooner.
@@ -144,9 +177,10 @@ impl Node {
 
     fn tend_detours(&mut self) {
         let now = self.time.now;
-        let nodes = self.host.map().into_iter().flat_map(|map| map.nodes.values());
+        let nodes = self.host.map_of_hosts().into_iter().flat_map(|map| map.nodes.values());
         let members = nodes.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id);
-        self.detours.members = members.filter(|id| !self.removals.lost.contains(id)).collect();
+        self.detours.members =
+            members.filter(|id| !self.removals.lost.contains(&node_of_host(*id))).collect();
         self.detours.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
         for (peer, via) in self.host.needed_detours() {
             self.detours.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);
@@ -191,7 +225,8 @@ impl Node {
     /// Acts on all input since the last call, and on timers. The cores that are `at_hand` take their
     /// turns within this one, so that a call goes as far as it can. The rest are woken.
     pub fn advance(&mut self, now: Time, at_hand: &mut [&mut Core]) {
-        self.time.advance(now);
+        let found = lock(&self.post.bulletin).moment;
+        self.time.advance(now, found);
         if self.sweep_at_ms == 0 {
             self.backups(Backups::resume);
         }
@@ -219,6 +254,7 @@ impl Node {
         self.take_events();
         self.follow_era();
         self.links.flush(&mut self.outputs);
+        self.pass_saved();
         self.publish();
         let with_mail = self.cores.0.iter().enumerate().filter(|(_, mail)| !mail.is_empty());
         self.outputs.extend(with_mail.map(|(core, _)| Output::WakeCore(core)));
@@ -255,7 +291,7 @@ impl Node {
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
     pub fn step_aside(&mut self) {
-        self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::Stopping));
+        self.tell_cores_once(|| gateway::Event::Stopping);
         self.host.step_aside();
     }
 
@@ -264,9 +300,11 @@ impl Node {
         self.shards.wakeups.holds_any()
     }
 
-    /// For how long the hub has run without some core doing so.
+    /// For how long the first lane has run without some core or lane doing so.
     pub fn stuck_ms(&self) -> u64 {
-        self.post.progress().map(|core| (self.sweeps - core.sweeps) * SWEEP_MS).max().unwrap_or(0)
+        let lanes = self.post.lanes.iter().map(|lane| lock(&lane.bulletin).sweeps);
+        let least = self.post.progress().map(|core| core.sweeps).chain(lanes).min();
+        (self.post.sweeps.load(Relaxed) - least.unwrap_or(0)) * SWEEP_MS
     }
 
     /// Counters and sizes, as of each core's last turn.
@@ -388,14 +426,13 @@ impl Node {
         self.shards.reuse_places();
     }
 
-    /// Adds to the running time, for tests of waits that are too long to play.
+    /// Adds to the running time, for tests of waits that are too long to play. The first lane goes last.
     #[doc(hidden)]
     pub fn skip(&mut self, ms: u64) {
-        if let Ok(from) = self.time.running.times(self.host.map()) {
+        if let Ok(from) = self.time.change_running(|it| it.times(self.host.map())) {
             self.shards(|it, cx| it.skip(cx, from, ms));
         }
-        self.time.running.count.ms += ms;
-        self.time.clocks.skip(ms);
+        self.time.skip(ms);
     }
 
     fn now_ms(&self) -> u64 {
@@ -404,25 +441,56 @@ impl Node {
 
     fn relay<R>(&mut self, act: impl FnOnce(&mut Relay, ClusterView, &mut Links) -> R) -> R {
         self.refresh_snapshot();
-        act(&mut self.relay, ClusterView::new(&self.snapshot, &Moment::default()), &mut self.links)
+        let lanes = std::slice::from_ref(&self.snapshot);
+        act(&mut self.relay, ClusterView::new(lanes, &Moment::default()), &mut self.links)
     }
 
     fn refresh_snapshot(&mut self) {
         if std::mem::take(&mut self.is_snapshot_stale) || self.snapshot.is_behind(&self.host) {
-            let map = self.snapshot.map.clone().filter(|map| Some(&**map) == self.host.map());
-            self.snapshot =
-                Snapshot::of(&self.host, map, &self.backups.coverage, &self.links, &self.removals)
-                    .into();
+            let before = Some(&*self.snapshot);
+            self.snapshot = Snapshot::of(
+                &self.host,
+                before,
+                &self.backups.coverage,
+                &self.links,
+                &self.removals,
+            )
+            .into();
         }
     }
 
     /// To be called before mail is posted.
     fn publish(&mut self) {
         self.refresh_snapshot();
-        let moment = self.time.moment(&self.host);
-        let mut bulletin = lock(&self.post.bulletin);
-        (bulletin.snapshot, bulletin.moment) = (self.snapshot.clone(), moment);
-        bulletin.are_read_index_batches_busy = self.relay.read_index_batches.is_busy(self.now_ms());
+        if self.is_first() {
+            let moment = self.time.moment(&self.host);
+            lock(&self.post.bulletin).moment = Some(moment);
+        }
+        *lock(&self.post.lanes[usize::from(self.lane())].bulletin) = LaneBulletin {
+            snapshot: self.snapshot.clone(),
+            are_read_index_batches_busy: self.relay.read_index_batches.is_busy(self.now_ms()),
+            at_ms: self.now_ms(),
+            sweeps: self.post.sweeps.load(Relaxed),
+        };
+    }
+
+    /// For what concerns the whole node, which every lane finds out for itself.
+    fn tell_cores_once(&mut self, event: fn() -> gateway::Event) {
+        if self.is_first() {
+            self.cores.tell_all(move |it, cx| it.handle(cx, event()));
+        }
+    }
+
+    fn pass_saved(&mut self) {
+        let saved = self.shards.wakeups.take_saved();
+        if !saved.is_empty() {
+            let saved = Arc::<[_]>::from(saved);
+            self.post.tell_lanes(Some(self.lane()), || ToLane::Saved(saved.clone()));
+        }
+    }
+
+    fn pass_to_lanes(&self, message: impl Fn() -> PeerMessage) {
+        self.post.tell_lanes(Some(self.lane()), || ToLane::Passed(message()));
     }
 
     /// Returns whether there was any mail.
@@ -438,7 +506,7 @@ impl Node {
             shards,
             &mut shard::Context {
                 now_ms,
-                unix_ms: time.clocks.unix_ms(time.now),
+                unix_ms: time.unix_ms(),
                 running: &time.running,
                 host,
                 links,
@@ -455,7 +523,7 @@ impl Node {
             backups,
             &mut shard::Context {
                 now_ms,
-                unix_ms: time.clocks.unix_ms(time.now),
+                unix_ms: time.unix_ms(),
                 running: &time.running,
                 host,
                 links,
@@ -466,8 +534,8 @@ impl Node {
 
     fn follow_era(&mut self) {
         if let Some(word) = self.shards(Shards::follow_era) {
-            self.time.running.begin_generation(word);
-            self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::EraBegan));
+            self.time.change_running(|it| it.begin_generation(word));
+            self.tell_cores_once(|| gateway::Event::EraBegan);
         }
     }
 
@@ -484,7 +552,9 @@ impl Node {
                 self.tell_removals(peer);
                 self.time.link_up(peer, &mut self.links);
                 self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
-                self.cores.tell_all(move |_, cx| cx.links.up(peer));
+                if let (lane, true) = (self.lane(), self.routes()) {
+                    self.cores.tell_all(move |_, cx| cx.links.lane(lane).up(peer));
+                }
             }
             Input::LinkDown(peer) => self.forget_link(peer),
         }
@@ -493,12 +563,14 @@ impl Node {
     fn forget_link(&mut self, peer: NodeId) {
         if self.links.reaches(peer) {
             self.links.down(peer);
-            self.relay.link_down(peer);
+            self.relay.link_down(self.host.lane(), peer);
             self.is_snapshot_stale = true;
-            self.cores.tell_all(move |it, cx| {
-                cx.links.down(peer);
-                it.handle(cx, gateway::Event::LinkDown(peer))
-            });
+            if let (lane, true) = (self.lane(), self.routes()) {
+                self.cores.tell_all(move |it, cx| {
+                    cx.links.lane(lane).down(peer);
+                    it.handle(cx, gateway::Event::LinkDown(lane, peer))
+                });
+            }
             self.shards.link_down(peer);
         }
     }
@@ -525,8 +597,11 @@ impl Node {
     }
 
     fn advance_relay(&mut self) {
-        let now_ms = self.now_ms();
-        if let Some(nodes) = self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster)) {
+        let (lane, now_ms) = (self.lane(), self.now_ms());
+        if self.is_first()
+            && let Some(nodes) =
+                self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster))
+        {
             self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Avoid(nodes)));
         }
         while let Some((waiters, leaders)) = self
@@ -535,7 +610,7 @@ impl Node {
             for waiter in waiters {
                 match waiter {
                     gateway::BatchWaiter::Core(core) => {
-                        self.cores.0[core].push(ToCore::ReadIndexBatch(leaders.clone()))
+                        self.cores.0[core].push(ToCore::ReadIndexBatch(lane, leaders.clone()))
                     }
                     gateway::BatchWaiter::Leases(began) => {
                         let leases = self.relay.leases_after(began, &leaders);
@@ -553,31 +628,36 @@ impl Node {
         }
         for core in at_hand {
             if self.post_to(core.index()) || core.is_due(self.time.now) {
-                core.turn(self.time.now);
+                core.turn(self.time.now, Some(self.lane()));
             }
         }
     }
 
     fn take_mail(&mut self) {
         let (mut mail, now_ms) = (std::mem::take(&mut self.mail), self.now_ms());
-        std::mem::swap(&mut mail, &mut lock(&self.post.hub));
+        std::mem::swap(&mut mail, &mut lock(&self.post.lanes[usize::from(self.lane())].mail));
         for item in mail.drain(..) {
             match item {
-                ToHub::Message(PeerMessage::Presence { prefix, online }) => {
+                ToLane::Message(PeerMessage::Presence { prefix, online }) => {
                     self.relay.announce(prefix, online, &mut self.links)
                 }
-                ToHub::Message(message) => self.links.send(self.links.me, message),
-                ToHub::Frames(frames) => self.links.absorb(frames),
-                ToHub::ReadIndexBatch { core, calls } => self.relay.read_index_batches.join(
+                ToLane::Message(message) => self.links.send(self.links.me, message),
+                ToLane::Frames(frames) => self.links.absorb(frames),
+                ToLane::ReadIndexBatch { core, calls } => self.relay.read_index_batches.join(
                     gateway::BatchWaiter::Core(core),
                     calls,
                     now_ms,
                     &self.links,
                 ),
-                ToHub::ErrandEnded(errand, has_succeeded) => {
+                ToLane::ErrandEnded(errand, has_succeeded) => {
                     self.shards.errand_ended(errand, has_succeeded, now_ms);
                     self.start_errands();
                 }
+                ToLane::Passed(PeerMessage::Lulls(accounts)) => {
+                    self.shards(|it, cx| it.leave_lulls(cx, &accounts))
+                }
+                ToLane::Passed(message) => self.hear(self.links.me, message),
+                ToLane::Saved(saved) => self.shards.wakeups.hear_saved(&saved, now_ms),
             }
         }
         self.mail = mail;
@@ -624,7 +704,11 @@ impl Node {
             }
 
             PeerMessage::Clock(reading) => self.time.hear_clock(from, reading, &mut self.links),
-            PeerMessage::RunningTime(count) => self.time.running.hear(count),
+            PeerMessage::RunningTime(count) => self.time.change_running(|it| it.hear(count)),
+            // While lanes are mixed, these come to each of them.
+            PeerMessage::Wakeup(WakeupMessage::Watch(shard, _)) if !self.host.lane().has(shard) => {
+            }
+            PeerMessage::Signal(relayed, _) if !self.has(&relayed.signal.chat) => {}
             PeerMessage::Wakeup(word) => {
                 if let WakeupMessage::Watch(shard, is_on) = word {
                     self.cores.tell_all(move |it, cx| {
@@ -635,12 +719,20 @@ impl Node {
             }
             PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
             PeerMessage::Receipt(shard, receipt) => self.shards.keep_receipt(shard, receipt),
-            PeerMessage::Lulls(accounts) => self.shards(|it, cx| it.leave_lulls(cx, &accounts)),
+            PeerMessage::Lulls(accounts) => {
+                self.pass_to_lanes(|| PeerMessage::Lulls(accounts.clone()));
+                self.shards(|it, cx| it.leave_lulls(cx, &accounts))
+            }
             PeerMessage::Ledger(word) => self.learn_ledger(word),
             PeerMessage::Removed(nodes) => self.learn_removals(&nodes),
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
+    }
+
+    /// Whether the shard of `id` is one of this lane's.
+    fn has(&self, id: &impl Placed) -> bool {
+        self.host.map().is_none_or(|map| self.host.lane().has(id.shard(map.placement.len() as u16)))
     }
 
     fn take_events(&mut self) {
@@ -673,24 +765,27 @@ impl Node {
             | Event::Reset { .. } => self.shards(|it, cx| it.handle(cx, event)),
             Event::Leader { shard, leader } => {
                 self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
-                self.cores.tell_all(move |it, cx| {
-                    it.handle(cx, gateway::Event::LeaderChanged(shard, leader))
-                });
+                if self.host.lane().has(shard) {
+                    self.cores.tell_all(move |it, cx| {
+                        it.handle(cx, gateway::Event::LeaderChanged(shard, leader))
+                    });
+                }
                 if let Some(leader) = leader {
-                    self.time.running.note_leader(leader == self.links.me);
+                    self.time.change_running(|it| it.note_leader(leader == self.links.me));
                 }
                 self.shards(|it, cx| it.leader_changed(cx, shard, leader));
             }
             Event::Peer { node, liveness } => {
                 self.relay.fitness.is_due = true;
+                let lane = self.lane();
                 self.cores.tell_all(move |it, cx| {
-                    it.handle(cx, gateway::Event::LivenessChanged(node, liveness))
+                    it.handle(cx, gateway::Event::LivenessChanged(lane, node, liveness))
                 });
             }
             Event::Verdict => self.relay.fitness.is_due = true,
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
-                self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::MapChanged));
+                self.tell_cores_once(|| gateway::Event::MapChanged);
                 // A node that waited for its first map has been telling devices to avoid it.
                 self.relay.fitness.is_due = true;
                 self.outputs.push_back(Output::MapChanged);
@@ -706,18 +801,24 @@ impl Node {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
         self.shards(Shards::sweep);
         self.backups(Backups::sweep);
-        self.naming(Naming::sweep);
-        self.mark_removals();
+        if self.is_first() {
+            self.naming(Naming::sweep);
+            self.mark_removals();
+        }
         let now_ms = self.now_ms();
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
-        let unix_ms = self.time.clocks.unix_ms(self.time.now);
-        self.relay.renew_leases(gateway::Began { steady_ms: now_ms, unix_ms }, &self.links);
+        let unix_ms = self.time.unix_ms();
+        if self.routes() {
+            self.relay.renew_leases(gateway::Began { steady_ms: now_ms, unix_ms }, &self.links);
+        }
         self.time.sweep_running(&mut self.host, &mut self.links);
-        let date_ms = self.time.clocks.date(self.time.now).ok();
+        let date_ms = self.time.date_ms();
         self.shards(|it, cx| it.review_all(cx, date_ms));
         self.start_errands();
-        self.time.sweep_clocks(&mut self.links);
-        self.cores.send_all(|| ToCore::Sweep);
-        self.sweeps += 1;
+        if self.is_first() {
+            self.time.sweep_clocks(&mut self.links);
+            self.cores.send_all(|| ToCore::Sweep);
+            self.post.sweeps.fetch_add(1, Relaxed);
+        }
     }
 }

@@ -1,8 +1,10 @@
-//! How a node's hub and its cores talk: one ordered queue each way, and a bulletin.
+//! How a node's lanes and cores talk: ordered queues, and bulletins.
 //!
-//! Cores never talk to each other or to peers. So whatever is sent because of something else comes
-//! after it everywhere, as if the node had one thread.
+//! Cores never talk to each other or to peers. So within a lane, whatever is sent because of something
+//! else comes after it everywhere, as if the node had one thread. Nothing may rest on the order of two
+//! lanes' mail, which is as loose as that of two peers' frames.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use lanternpost_identity::AccountId;
@@ -16,6 +18,7 @@ use crate::{
     gateway::{Context, Gateway, Leaders, Load},
     links::Frames,
     message::{Delivery, Ended, PeerMessage, Relayed},
+    shard::SavedMessage,
     time::Moment,
     view::Snapshot,
 };
@@ -31,16 +34,16 @@ pub(crate) enum ToCore {
     /// With its shard, and its index there.
     Delivery((ShardId, u64), Arc<Delivery>),
     Signal(AccountId, Arc<Relayed>),
-    /// Answers the core's oldest [`ToHub::Round`].
-    ReadIndexBatch(Leaders),
+    /// One lane's answer to the core's oldest [`ToLane::ReadIndexBatch`].
+    ReadIndexBatch(u8, Leaders),
     /// Housekeeping is due. A core has no timer for that, so that an idle one never wakes by itself.
     Sweep,
     ReportUsage,
     Act(Act),
 }
 
-pub(crate) enum ToHub {
-    /// For this node.
+pub(crate) enum ToLane {
+    /// For this lane.
     Message(PeerMessage),
     /// For a peer.
     Frames(Frames),
@@ -48,15 +51,27 @@ pub(crate) enum ToHub {
     ReadIndexBatch { core: usize, calls: usize },
     /// With whether it succeeded.
     ErrandEnded(ErrandId, bool),
+    /// What another lane has heard, and which concerns the whole node.
+    Passed(PeerMessage),
+    /// What another lane has saved, for wake-ups.
+    Saved(Arc<[SavedMessage]>),
 }
 
-/// The hub writes this before it posts mail, and a core reads it after taking its own. So a core's
+/// A lane writes this before it posts mail, and a core reads it after taking its own. So a core's
 /// view is never older than what it has been told.
 #[derive(Clone)]
-pub(crate) struct Bulletin {
+pub(crate) struct LaneBulletin {
     pub snapshot: Arc<Snapshot>,
-    pub moment: Moment,
     pub are_read_index_batches_busy: bool,
+    /// When it was written, by the steady clock and by [`Post::sweeps`].
+    pub at_ms: u64,
+    pub sweeps: u64,
+}
+
+/// What holds for the whole node. The first lane writes it with its own bulletin.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Bulletin {
+    pub moment: Option<Moment>,
     pub has_headroom: bool,
     /// The sum over all cores, which they keep themselves.
     pub load: Load,
@@ -79,27 +94,48 @@ pub(crate) struct Pigeonhole {
     pub progress: Mutex<Progress>,
 }
 
+#[repr(align(128))]
+pub(crate) struct LaneDesk {
+    pub mail: Mutex<Vec<ToLane>>,
+    pub bulletin: Mutex<LaneBulletin>,
+}
+
 pub(crate) struct Post {
     pub bulletin: Mutex<Bulletin>,
-    pub hub: Mutex<Vec<ToHub>>,
+    /// How many sweeps the cores have been asked for.
+    pub sweeps: AtomicU64,
+    /// All that run. Cores use only the first `lane_count`.
+    pub lanes: Vec<LaneDesk>,
+    pub lane_count: u8,
     pub cores: Vec<Pigeonhole>,
 }
 
 impl Post {
-    pub fn new(cores: usize, snapshot: Arc<Snapshot>) -> Self {
-        let (moment, load) = Default::default();
+    pub fn new(cores: usize, lane_count: u8, snapshots: &[Arc<Snapshot>]) -> Self {
+        let desk = |snapshot: &Arc<Snapshot>| {
+            let snapshot = snapshot.clone();
+            let bulletin =
+                LaneBulletin { snapshot, are_read_index_batches_busy: false, at_ms: 0, sweeps: 0 };
+            LaneDesk { mail: Mutex::default(), bulletin: bulletin.into() }
+        };
         Self {
-            bulletin: Bulletin {
-                snapshot,
-                moment,
-                are_read_index_batches_busy: false,
-                has_headroom: false,
-                load,
-            }
-            .into(),
-            hub: Mutex::default(),
+            bulletin: Mutex::default(),
+            sweeps: 0.into(),
+            lanes: snapshots.iter().map(desk).collect(),
+            lane_count,
             cores: (0..cores).map(|_| Pigeonhole::default()).collect(),
         }
+    }
+
+    /// The lanes through which cores reach shards.
+    pub fn routing_lanes(&self) -> &[LaneDesk] {
+        &self.lanes[..self.lane_count.into()]
+    }
+
+    /// Posts to all lanes but `except`, and wakes none. Each has a turn at every tick of its host.
+    pub fn tell_lanes(&self, except: Option<u8>, mail: impl Fn() -> ToLane) {
+        let lanes = (0..).zip(&self.lanes).filter(|(lane, _)| Some(*lane) != except);
+        lanes.for_each(|(_, desk)| lock(&desk.mail).push(mail()));
     }
 
     /// The core that has all of an account's connections to this node, and so its limits.
@@ -113,7 +149,7 @@ impl Post {
     }
 }
 
-/// The hub's mail to its cores, until it is posted.
+/// A lane's mail to the cores, until it is posted.
 pub(crate) struct Outgoing(pub Vec<Vec<ToCore>>);
 
 impl Outgoing {

@@ -14,7 +14,7 @@ use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
 /// The pause after a request that has had no useful answer.
 const PAUSE_MS: u64 = 1_000;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Removals {
     /// Those that the map lacked when they were heard of.
     pub lost: BTreeSet<NodeId>,

@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternpost_replica::{ClusterMap, Liveness, ShardId, Slow};
+use lanternpost_replica::{
+    ClusterMap, HostId, Lane, Liveness, ShardId, Slow, lane_of, node_of_host,
+};
 use lanternpost_store::Times;
 use lanternpost_wire::{Failure, NodeId, Outage, Retired, Version};
 
@@ -12,9 +14,11 @@ use crate::{
     Host, backup::Coverage, links::Links, outage::unavailable, removals::Removals, time::Moment,
 };
 
-/// The part of the view that seldom changes.
+/// The part of one lane's view that seldom changes.
 pub(crate) struct Snapshot {
-    pub map: Option<Arc<ClusterMap>>,
+    lane: Lane,
+    map: Option<Arc<ClusterMap>>,
+    hosts: Option<Arc<ClusterMap>>,
     retired: Retired,
     leaders: Vec<Option<NodeId>>,
     liveness: BTreeMap<NodeId, Liveness>,
@@ -27,17 +31,21 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// `map` is a copy of the host's, if there is one at hand.
+    /// It shares the maps of the one `before`, if they still hold.
     pub fn of(
         host: &Host,
-        map: Option<Arc<ClusterMap>>,
+        before: Option<&Self>,
         backups: &Coverage,
         links: &Links,
         removals: &Removals,
     ) -> Self {
-        let map = map.or_else(|| host.map().cloned().map(Arc::new));
+        let copy = |now: Option<&ClusterMap>, kept: Option<&Arc<ClusterMap>>| {
+            kept.filter(|it| Some(&***it) == now).cloned().or_else(|| now.cloned().map(Arc::new))
+        };
+        let map = copy(host.map(), before.and_then(|it| it.map.as_ref()));
+        let hosts = copy(host.map_of_hosts(), before.and_then(|it| it.hosts.as_ref()));
         let shards = map.as_ref().map_or(0, |map| map.placement.len() as ShardId);
-        let nodes = map.iter().flat_map(|map| map.nodes.keys().copied()).chain(links.nodes());
+        let nodes = hosts.iter().flat_map(|map| map.nodes.keys().copied()).chain(links.nodes());
         Self {
             retired: host.map().map(|map| removals.retired(map)).unwrap_or_default(),
             leaders: (0..shards).map(|shard| host.leader(shard)).collect(),
@@ -48,7 +56,9 @@ impl Snapshot {
             era: host.era(),
             active_version: host.active_version(),
             backups: backups.clone(),
+            lane: host.lane().clone(),
             map,
+            hosts,
         }
     }
 
@@ -59,16 +69,40 @@ impl Snapshot {
 }
 
 /// The map, the leaders, liveness, the time, and what backups hold.
+///
+/// Peers are hosts, each of which is one lane of a node. A core sees them as its first lane does, whose
+/// peers have their nodes' numbers. Whatever concerns a shard's hosts is asked of [`Self::of`] it.
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterView<'a> {
     snapshot: &'a Snapshot,
+    lanes: &'a [Arc<Snapshot>],
     moment: &'a Moment,
     pub backups: &'a Coverage,
 }
 
 impl<'a> ClusterView<'a> {
-    pub fn new(snapshot: &'a Snapshot, moment: &'a Moment) -> Self {
-        Self { snapshot, moment, backups: &snapshot.backups }
+    /// A core has each lane's snapshot, and a lane has only its own.
+    pub fn new(lanes: &'a [Arc<Snapshot>], moment: &'a Moment) -> Self {
+        Self { snapshot: &lanes[0], lanes, moment, backups: &lanes[0].backups }
+    }
+
+    /// As the lane sees it through which this node reaches `shard`.
+    pub fn of(self, shard: ShardId) -> Self {
+        Self { snapshot: &self.lanes[usize::from(lane_of(shard, self.lanes.len() as u8))], ..self }
+    }
+
+    pub fn each_lane(self) -> impl Iterator<Item = Self> {
+        self.lanes.iter().map(move |snapshot| Self { snapshot, ..self })
+    }
+
+    /// Whose view it is.
+    pub fn lane(self) -> &'a Lane {
+        &self.snapshot.lane
+    }
+
+    /// The hosts that should hold a shard, with the one that should lead it first.
+    pub fn hosts_of(self, shard: ShardId) -> Option<&'a [HostId]> {
+        Some(self.of(shard).snapshot.hosts.as_ref()?.placement.get(usize::from(shard))?)
     }
 
     pub fn map(self) -> Option<&'a ClusterMap> {
@@ -85,8 +119,13 @@ impl<'a> ClusterView<'a> {
         Ok(self.map().ok_or(unavailable(Outage::NoMajority))?.placement.len() as u16)
     }
 
-    pub fn leader(self, shard: ShardId) -> Option<NodeId> {
-        *self.snapshot.leaders.get(usize::from(shard))?
+    pub fn leader(self, shard: ShardId) -> Option<HostId> {
+        *self.of(shard).snapshot.leaders.get(usize::from(shard))?
+    }
+
+    /// The node of that leader, as devices know it.
+    pub fn leading_node(self, shard: ShardId) -> Option<NodeId> {
+        self.leader(shard).map(node_of_host)
     }
 
     pub fn liveness(self, node: NodeId) -> Liveness {

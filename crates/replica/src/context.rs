@@ -44,7 +44,7 @@ impl<'a, M: Machine> Context<'a, M> {
                 && entry.entry_type == EntryType::EntryNormal
                 && !entry.data.is_empty()
         };
-        let reserve_bytes = self.control.config.tuning.reserve_bytes;
+        let reserve_bytes = self.shared.reserve_bytes;
         let most_bytes = match append.entries.iter().rfind(has_commands) {
             Some(last) if last.index < append.commit => reserve_bytes / 16 * 3,
             Some(_) => reserve_bytes / 4,
@@ -53,7 +53,7 @@ impl<'a, M: Machine> Context<'a, M> {
         let fits = is_needed && !self.shared.reserve_spent && used_bytes <= most_bytes;
         if fits {
             self.shared.reserve_used_bytes = used_bytes;
-            self.shared.reserve_spent = self.shared.has_used_reserve(&self.control.config);
+            self.shared.reserve_spent = self.shared.has_used_reserve();
         }
         fits
     }

@@ -185,6 +185,12 @@ pub(crate) struct Heartbeat {
     /// The copies that the sender has begun. It finishes them even if another node comes to lead.
     #[cbor(n(22), default)]
     pub copying: Vec<Copying>,
+    /// Before founding: the disks of its node's lanes after the first.
+    #[n(23)]
+    pub later_disks: Option<Vec<u32>>,
+    /// The sender keeps links to hosts in other lanes than its own.
+    #[cbor(n(24), default)]
+    pub needs_all_lanes: bool,
 }
 
 /// A copy of a shard as it was at this `index`, on its way `to` a replica.

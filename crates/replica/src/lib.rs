@@ -14,7 +14,7 @@
 //! | `legacy::v1_logs` | Which old logs can be opened |
 //! | `stored` | The records that are kept |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
-//! | `followers` | The backups that shards wait for |
+//! | `followers`, `lane` | The backups that shards wait for; what a node's lanes share |
 //! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `legacy::v1_disks` | What reads them |
 //! | `frame`, `job`, `log_writer` | What goes to peers, and to the disk |
 //! | `api` | Events, and the trait [`Machine`] |
@@ -24,7 +24,7 @@
 //! | `context` | What a group has of those two |
 //! | `group` | One replica |
 //! | `rafts` | A set of replicas, with their flushes, copies and repairs |
-//! | `host` | The round of work that drives them, on one thread or several |
+//! | `host` | The round of work that drives them |
 
 mod api;
 mod backup;
@@ -42,6 +42,7 @@ mod ids;
 mod incarnation;
 mod job;
 mod kv;
+mod lane;
 mod legacy;
 mod links;
 mod log_writer;
@@ -77,10 +78,14 @@ pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;
 pub use followers::{BackupFolder, FollowerNote, Followers};
 pub use host::{DiskProbe, Host};
-pub use ids::{NodeId, ShardId, Version};
+pub use ids::{
+    HostId, MAX_LANES, MAX_NODE_ID, NodeId, ShardId, Version, host_id, lane_of, lane_of_host,
+    node_of_host,
+};
 pub use job::{Done, Job, JobQueue};
 pub use kv::{History, HistoryError, Kv, Load, Loaded};
-pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};
+pub use lane::{LANES_VERSION, Lane};
+pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
 pub use rafts::{Confirmed, Terms};

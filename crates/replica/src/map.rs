@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::MAP_GROUP;
+use crate::ids::{HostId, MAP_GROUP, MAX_LANES, host_id, lane_of};
 use crate::{NodeId, ShardId, placement};
 
 /// How to reach a node.
@@ -62,6 +62,49 @@ pub struct Member {
     /// Whether it should hold replicas.
     #[n(1)]
     pub state: NodeState,
+    /// Its lanes, unless it has just one.
+    #[n(2)]
+    #[serde(skip)]
+    pub lanes: Option<Lanes>,
+}
+
+/// How a node divides its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Lanes {
+    /// Among how many lanes they belong.
+    #[n(0)]
+    pub count: u8,
+    /// While some are yet to move to their lanes: how many lanes run, which may be more.
+    #[n(1)]
+    pub moving: Option<u8>,
+}
+
+impl Lanes {
+    /// As [`Member::lanes`] has it.
+    pub(crate) fn of(count: u8, moving: Option<u8>) -> Option<Self> {
+        (count > 1 || moving.is_some()).then_some(Self { count, moving })
+    }
+}
+
+impl Member {
+    /// A node with one lane.
+    pub fn new(info: NodeInfo, state: NodeState) -> Self {
+        Self { info, state, lanes: None }
+    }
+
+    /// Among how many lanes its replicas belong.
+    pub fn lane_count(&self) -> u8 {
+        self.lanes.map_or(1, |it| it.count.clamp(1, MAX_LANES))
+    }
+
+    /// Whether some of its replicas are yet to move to their lanes.
+    pub fn is_changing_lanes(&self) -> bool {
+        self.lanes.is_some_and(|it| it.moving.is_some())
+    }
+
+    pub(crate) fn running_lanes(&self) -> u8 {
+        self.lanes.and_then(|it| it.moving).unwrap_or(0).clamp(self.lane_count(), MAX_LANES)
+    }
 }
 
 /// The state of the map group. Every node keeps the newest version that it has heard of.
@@ -90,8 +133,7 @@ pub struct ClusterMap {
 impl ClusterMap {
     /// The first map. It depends on nothing but the arguments, and not on the founders' order.
     pub(crate) fn found(founders: &[NodeInfo], shards: u16, replicas: u8, era: u64) -> Self {
-        let member =
-            |info: &NodeInfo| (info.id, Member { info: info.clone(), state: NodeState::Active });
+        let member = |info: &NodeInfo| (info.id, Member::new(info.clone(), NodeState::Active));
         let nodes = founders.iter().map(member).collect();
         let placement = vec![Vec::new(); shards.into()];
         Self { version: 0, era, replicas, nodes, placement, keepers: Vec::new() }.rebalanced()
@@ -105,18 +147,42 @@ impl ClusterMap {
         }
     }
 
+    /// The lane of `node` in which its replica of a group belongs.
+    pub fn host_for(&self, node: NodeId, shard: ShardId) -> HostId {
+        host_id(node, lane_of(shard, self.nodes.get(&node).map_or(1, Member::lane_count)))
+    }
+
+    /// Whether some group may have its replicas in unlike lanes, so that every lane needs links to
+    /// all others. Otherwise each needs only the same lane of each peer.
+    pub fn has_mixed_lanes(&self) -> bool {
+        let members = || self.nodes.values().filter(|it| it.state.is_in_cluster());
+        let first = members().next().map(Member::lane_count);
+        members().any(|it| it.is_changing_lanes() || Some(it.lane_count()) != first)
+    }
+
+    /// The same map with hosts in place of nodes. It lists those in the lanes that are `shown`.
+    pub(crate) fn of_hosts(&self, shown: impl Fn(u8) -> bool) -> Self {
+        let hosts = self.nodes.values().flat_map(|member| {
+            (0..member.running_lanes()).filter(|lane| shown(*lane)).map(|lane| {
+                let info = NodeInfo { id: host_id(member.info.id, lane), ..member.info.clone() };
+                (info.id, Member::new(info, member.state))
+            })
+        });
+        let homes = |(shard, nodes): (ShardId, &Vec<NodeId>)| {
+            nodes.iter().map(|node| self.host_for(*node, shard)).collect()
+        };
+        let placement = (0..).zip(&self.placement).map(homes).collect();
+        Self { nodes: hosts.collect(), placement, keepers: self.keepers.clone(), ..*self }
+    }
+
     /// The next map, or `None` if this one already records the request.
     pub(crate) fn after(&self, request: &Admin) -> Result<Option<Self>, AdminError> {
         let (id, state) = match request {
-            Admin::Join(info) => {
-                let state = self.nodes.get(&info.id).map(|member| member.state);
-                let state =
-                    state.filter(|it| *it != NodeState::Reserved).unwrap_or(NodeState::Active);
-                return self.with(Member { info: info.clone(), state });
-            }
+            Admin::Join(info) => return self.joined(info, None),
+            Admin::JoinWithLanes(info, lanes) => return self.joined(info, Some(*lanes)),
             Admin::Reserve(info) => {
                 return match self.nodes.get(&info.id) {
-                    None => self.with(Member { info: info.clone(), state: NodeState::Reserved }),
+                    None => self.with(Member::new(info.clone(), NodeState::Reserved)),
                     Some(member) if member.info == *info => Ok(None),
                     Some(_) => Err(AdminError::NumberTaken),
                 };
@@ -139,6 +205,12 @@ impl ClusterMap {
             Admin::Remove(id) => (id, NodeState::Removed),
         };
         self.with(Member { state, ..self.nodes.get(id).ok_or(AdminError::NoSuchNode)?.clone() })
+    }
+
+    fn joined(&self, info: &NodeInfo, lanes: Option<Lanes>) -> Result<Option<Self>, AdminError> {
+        let state = self.nodes.get(&info.id).map(|member| member.state);
+        let state = state.filter(|it| *it != NodeState::Reserved).unwrap_or(NodeState::Active);
+        self.with(Member { info: info.clone(), state, lanes })
     }
 
     fn at(&self, version: u64) -> Self {
@@ -224,6 +296,9 @@ pub enum Admin {
         #[n(2)]
         seen: u64,
     },
+    /// As [`Admin::Join`], for a node that has or has had several lanes.
+    #[n(6)]
+    JoinWithLanes(#[n(0)] NodeInfo, #[n(1)] Lanes),
 }
 
 /// Why an [`Admin`] request failed.
@@ -263,8 +338,7 @@ mod tests {
             |id| NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
         let map = ClusterMap::found(&[1, 2, 3, 4].map(info), 4, 3, 0);
         let resume = Admin::Set { node: 4, state: NodeState::Active, seen: map.version };
-        let after =
-            |state| map.with(Member { info: info(4), state }).unwrap().unwrap().after(&resume);
+        let after = |state| map.with(Member::new(info(4), state)).unwrap().unwrap().after(&resume);
         assert_eq!(after(NodeState::Dead), Ok(None));
         assert_eq!(after(NodeState::Draining), Err(AdminError::Overtaken));
     }

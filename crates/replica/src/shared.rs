@@ -10,8 +10,8 @@ use crate::links::Outboxes;
 use crate::log_writer::LogWriter;
 use crate::stored::{MAP_GROUP, Position};
 use crate::{
-    BackupFolder, ClusterMap, Config, Disk, DiskError, Event, Followers, Job, Machine, ReadCounts,
-    ShardId, Token,
+    BackupFolder, ClusterMap, Disk, DiskError, Event, Followers, Job, Machine, ReadCounts, ShardId,
+    Token,
 };
 
 pub(crate) struct Shared<M: Machine> {
@@ -27,6 +27,8 @@ pub(crate) struct Shared<M: Machine> {
     pub unflushed_bytes: u64,
     /// Bytes that were proposed here and are not yet applied.
     pub proposed_bytes: u64,
+    /// This lane's part of a full disk's reserve.
+    pub reserve_bytes: u64,
     /// The entries that were taken since the disk became full.
     pub reserve_used_bytes: u64,
     /// The disk is too full to take any entry.
@@ -64,7 +66,13 @@ impl Witness {
 }
 
 impl<M: Machine> Shared<M> {
-    pub fn new(machines: M::Config, disk: Disk, log: LogWriter, rng: ChaCha8Rng) -> Self {
+    pub fn new(
+        machines: M::Config,
+        disk: Disk,
+        log: LogWriter,
+        rng: ChaCha8Rng,
+        reserve_bytes: u64,
+    ) -> Self {
         Self {
             log,
             outboxes: Outboxes::default(),
@@ -76,6 +84,7 @@ impl<M: Machine> Shared<M> {
             applied_map: None,
             unflushed_bytes: 0,
             proposed_bytes: 0,
+            reserve_bytes,
             reserve_used_bytes: 0,
             reserve_spent: false,
             news: true,
@@ -109,8 +118,8 @@ impl<M: Machine> Shared<M> {
     }
 
     /// Entries may take a third of a full disk's reserve. The rest is for votes and restarts.
-    pub fn has_used_reserve(&self, config: &Config) -> bool {
-        self.reserve_used_bytes > config.tuning.reserve_bytes / 3
+    pub fn has_used_reserve(&self) -> bool {
+        self.reserve_used_bytes > self.reserve_bytes / 3
     }
 
     /// Tells the driver about a shard. The map group is not its concern.

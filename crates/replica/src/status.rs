@@ -9,6 +9,9 @@ use crate::{Liveness, NodeId, ShardId, Slow, Version};
 pub struct Status {
     /// This node.
     pub node: NodeId,
+    /// Among how many lanes it divides its shards. A release that has none says 0.
+    #[serde(default)]
+    pub lanes: u8,
     /// The newest version that it speaks.
     pub version: Version,
     /// The cluster's active version, as far as it has heard.
@@ -62,6 +65,46 @@ pub struct Status {
     pub damaged_histories: Vec<ShardId>,
     /// How its reads have gone since it started.
     pub reads: ReadCounts,
+}
+
+impl Status {
+    /// Adds what a later lane of the same node reports.
+    pub fn add_lane(&mut self, lane: Self) {
+        for (node, theirs) in lane.peers.into_iter().filter(|it| it.1 != Liveness::Up) {
+            let own = self.peers.iter_mut().find(|it| *it == &(node, Liveness::Up));
+            own.into_iter().for_each(|it| it.1 = theirs);
+        }
+        // While a replica changes lanes there are two, and the one that does more speaks for the node.
+        self.shards.extend(lane.shards);
+        self.shards.sort_by_key(|it| (it.shard, it.role as u8));
+        self.shards.dedup_by_key(|it| it.shard);
+        self.leaders.iter_mut().zip(lane.leaders).for_each(|(own, theirs)| *own = own.or(theirs));
+        self.slow.extend(lane.slow);
+        self.slow.sort_by_key(|it| it.node);
+        self.slow.dedup_by_key(|it| it.node);
+        for trouble in lane.waiting {
+            if !self.waiting.contains(&trouble) {
+                self.waiting.push(trouble);
+            }
+        }
+        self.forked.extend(lane.forked);
+        self.damaged_histories.extend(lane.damaged_histories);
+        self.any_degraded |= lane.any_degraded;
+        self.disk_full |= lane.disk_full;
+        self.disk_hung |= lane.disk_hung;
+        self.catching_up |= lane.catching_up;
+        self.leaderless += lane.leaderless;
+        self.degraded += lane.degraded;
+        self.elections_won += lane.elections_won;
+        self.log_writes += lane.log_writes;
+        self.log_bytes += lane.log_bytes;
+        self.copied_bytes += lane.copied_bytes;
+        self.repairs += lane.repairs;
+        self.awaits_repair += lane.awaits_repair;
+        self.reads.misses += lane.reads.misses;
+        self.reads.waits += lane.reads.waits;
+        self.reads.blocking += lane.reads.blocking;
+    }
 }
 
 /// Reads that memory could not answer.

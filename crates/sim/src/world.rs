@@ -11,6 +11,7 @@ mod currency;
 mod devices;
 mod drag;
 mod files;
+mod lanes;
 mod ledger;
 mod meter;
 mod nodes;
@@ -59,7 +60,10 @@ pub struct Setup {
     pub replicas: u8,
     /// How many cores each node has.
     pub cores: usize,
-    /// Whether those run apart from their hub: in any order, and with delays.
+    /// How many lanes each node has, unless it is [given another number](World::set_lanes). `SIM_LANES`
+    /// changes the default.
+    pub lanes: u8,
+    /// Whether cores and lanes run apart: in any order, and with delays.
     pub threads: bool,
     /// The nodes' timings.
     pub tuning: Tuning,
@@ -89,6 +93,7 @@ impl Default for Setup {
             // Few rows are kept, so that reads still miss.
             tuning: Tuning { row_cache_bytes: 32 << 10, ..Tuning::default() },
             cores: 3,
+            lanes: std::env::var("SIM_LANES").map_or(1, |it| it.parse().expect("it is a number")),
             threads: false,
             // Stories are short, and should see many periods.
             limits: lanternpost_node::Limits { summary_period_ms: 100, ..Default::default() },

@@ -318,8 +318,7 @@ mod tests {
         let info = roster.current().next().unwrap().clone();
         roster.removed.insert(info.id);
         for (state, asked) in [(NodeState::Active, 1), (NodeState::Removed, 0)] {
-            let nodes =
-                [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
+            let nodes = [(info.id, lanternpost_replica::Member::new(info.clone(), state))].into();
             let (keepers, placement) = (vec![info.id], vec![Vec::new()]);
             let map =
                 Some(ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });

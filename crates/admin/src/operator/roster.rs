@@ -397,8 +397,7 @@ mod tests {
             (NodeState::Active, most, 1),
             (NodeState::Removed, one, 0),
         ] {
-            let nodes =
-                [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
+            let nodes = [(info.id, lanternpost_replica::Member::new(info.clone(), state))].into();
             let (keepers, placement) = (vec![2, 3, 4], vec![Vec::new()]);
             let map = ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers };
             roster.follow(&map, heard);

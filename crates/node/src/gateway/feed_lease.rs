@@ -28,6 +28,13 @@ pub(crate) struct Began {
 pub(crate) struct FeedLeases(Arc<[Option<Began>]>);
 
 impl FeedLeases {
+    /// Takes the leases of one lane, which has none for the shards of others.
+    pub fn renew(&mut self, new: &Self) {
+        let at = |leases: &Self, shard: usize| *leases.0.get(shard)?;
+        let shards = 0..self.0.len().max(new.0.len());
+        self.0 = shards.map(|shard| at(new, shard).or(at(self, shard))).collect();
+    }
+
     /// Whether `shard` has a lease for a push, `now_ms`, of an entry that is dated `at_ms`.
     pub fn cover(&self, shard: ShardId, now_ms: u64, at_ms: u64) -> bool {
         self.0.get(usize::from(shard)).copied().flatten().is_some_and(|it| {
@@ -36,7 +43,7 @@ impl FeedLeases {
     }
 }
 
-/// The hub's part.
+/// A lane's part.
 #[derive(Default)]
 pub(crate) struct Renewal {
     leases: FeedLeases,

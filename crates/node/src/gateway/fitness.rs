@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Cause, Liveness, NodeState};
+use lanternpost_replica::{Cause, Liveness, NodeState, lane_of_host};
 use lanternpost_wire::NodeId;
 
 use crate::view::ClusterView;
@@ -53,7 +53,9 @@ impl Fitness {
         };
         let is_sure = 2 * reached.iter().filter(is_lively).count() >= all;
         // A gateway writes nothing for its devices, so a slow disk is no reason to leave it.
-        let slow = cluster.slow_nodes().filter(|slow| slow.cause != Cause::Disk);
+        let slow = cluster
+            .slow_nodes()
+            .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0);
         let slow: BTreeSet<_> = slow.map(|slow| slow.node).collect();
         if slow.contains(&me) {
             return Some(slow);

@@ -4,7 +4,7 @@
 //! presence that came before, so whatever it saves after answering is pushed. While the leader is out
 //! of reach, no such question is answered, and another replica serves: it may still hear the leader.
 
-use lanternpost_replica::{Confirmed, Liveness, ShardId};
+use lanternpost_replica::{Confirmed, Lane, Liveness, ShardId};
 use lanternpost_wire::{NodeId, SomeShards};
 
 use crate::{
@@ -40,7 +40,7 @@ struct Following {
 impl Following {
     /// A replica to go on from. This node's own is of no use, since it hears no leader either.
     fn stand_in(&self, shard: ShardId, cluster: ClusterView, links: &Links) -> Option<NodeId> {
-        let replicas = self.cursor.and(cluster.map())?.placement.get(usize::from(shard))?;
+        let replicas = self.cursor.and(cluster.hosts_of(shard))?;
         let is_up = |node: &NodeId| links.reaches(*node) && cluster.liveness(*node) == Liveness::Up;
         let kept = self.source.filter(|_| self.source != self.passed_over);
         let next =
@@ -90,7 +90,7 @@ impl Follower {
     }
 
     pub fn sweep(&mut self, cluster: ClusterView, links: &mut Links) {
-        for (shard, following) in (0..).zip(&mut self.shards) {
+        for (shard, following) in self.of_lane(cluster.lane()) {
             let is_led = following.source.is_some() && following.source == cluster.leader(shard);
             following.quiet_sweeps =
                 if is_led { 0 } else { following.quiet_sweeps.saturating_add(1) };
@@ -114,6 +114,9 @@ impl Follower {
         if self.shards.len() <= usize::from(shard) {
             self.shards.resize_with(usize::from(shard) + 1, Following::default);
         }
+        if !cluster.lane().has(shard) {
+            return;
+        }
         let following = &mut self.shards[usize::from(shard)];
         let leader = cluster.leader(shard).filter(|&leader| links.reaches(leader));
         let Some(best) = leader.or_else(|| following.stand_in(shard, cluster, links)) else {
@@ -133,8 +136,12 @@ impl Follower {
         );
     }
 
-    pub fn link_down(&mut self, peer: NodeId) {
-        for following in &mut self.shards {
+    fn of_lane(&mut self, lane: &Lane) -> impl Iterator<Item = (ShardId, &mut Following)> {
+        (0..).zip(&mut self.shards).filter(|(shard, _)| lane.has(*shard))
+    }
+
+    pub fn link_down(&mut self, lane: &Lane, peer: NodeId) {
+        for (_, following) in self.of_lane(lane) {
             following.source.take_if(|source| *source == peer);
         }
     }

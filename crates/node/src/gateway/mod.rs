@@ -68,7 +68,7 @@ pub use self::{
 use crate::{
     Config, ConnId, Output, Stats,
     errand::Errand,
-    links::Links,
+    links::Routes,
     message::{Delivery, Relayed},
     view::ClusterView,
 };
@@ -80,7 +80,7 @@ pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub common: &'a Common,
     pub cluster: ClusterView<'a>,
-    pub links: &'a mut Links,
+    pub links: &'a mut Routes,
     pub outputs: &'a mut VecDeque<Output>,
     pub stats: &'a mut Stats,
 }
@@ -95,11 +95,13 @@ impl Context<'_> {
     }
 }
 
-/// What the hub tells a gateway, besides changes and answers.
+/// What a lane tells a gateway, besides changes and answers.
 pub(crate) enum Event {
-    LinkDown(NodeId),
+    /// With the lane that has lost it.
+    LinkDown(u8, NodeId),
     LeaderChanged(ShardId, Option<NodeId>),
-    LivenessChanged(NodeId, Liveness),
+    /// With the lane that says so. The first speaks for the node.
+    LivenessChanged(u8, NodeId, Liveness),
     MapChanged,
     /// Every device is to sign in again, to hear of the new era.
     EraBegan,
@@ -175,17 +177,17 @@ impl Gateway {
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
-            Event::LinkDown(peer) => {
-                self.router.lost(peer, cx.now_ms);
-                self.watchers.link_down(peer);
+            Event::LinkDown(lane, peer) => {
+                self.router.lost(lane, peer, cx);
+                self.watchers.link_down(lane, peer, cx);
             }
             Event::LeaderChanged(shard, leader) => {
                 self.router.leader_changed(shard, leader, cx.now_ms);
                 self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
                 self.notices.leader_changed(cx.now_ms);
             }
-            Event::LivenessChanged(_, Liveness::Up) => {}
-            Event::LivenessChanged(node, _) => self.router.lost(node, cx.now_ms),
+            Event::LivenessChanged(.., Liveness::Up) => {}
+            Event::LivenessChanged(lane, host, _) => self.router.lost(lane, host, cx),
             Event::MapChanged => self.notices.map_changed(cx, &self.sessions),
             Event::EraBegan => self.close(cx, self.sessions.matching(|it| it.user.is_some()), None),
             Event::Gap => self.sessions.hear_gap(),

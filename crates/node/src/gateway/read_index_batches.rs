@@ -37,6 +37,13 @@ impl Leaders {
         *self.by_shard.get(usize::from(shard))?
     }
 
+    /// Adds what another lane has found.
+    pub fn join(self, other: Self) -> Self {
+        let shards = 0..self.shards().max(other.shards());
+        let by_shard = shards.map(|shard| self.at(shard).or(other.at(shard))).collect();
+        Self { by_shard, haste: self.haste.min(other.haste) }
+    }
+
     pub fn shards(&self) -> ShardId {
         self.by_shard.len() as ShardId
     }
@@ -175,7 +182,8 @@ impl<W> ReadIndexBatches<W> {
             self.answers.iter().filter(|(_, (read_index_batch, _))| *read_index_batch >= number);
         let leaders = Terms::confirm(&fresh.map(|(node, (_, terms))| (*node, terms)).collect());
         let shards = cluster.map().map_or(1, |map| map.placement.len() as ShardId);
-        let by_shard = (0..shards).map(|shard| leaders.get(&shard).copied()).collect();
+        let own = |shard| leaders.get(&shard).copied().filter(|_| cluster.lane().has(shard));
+        let by_shard = (0..shards).map(own).collect();
         Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste }))
     }
 }

@@ -1,10 +1,11 @@
-//! What a node does once for the gateways of all its cores: presence, following, ReadIndex batches, and judging
+//! What a lane does once for the gateways of all cores: presence, following, ReadIndex batches, and judging
 //! which nodes devices should avoid. So peers see one gateway, however many cores there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use lanternpost_replica::Lane;
 use lanternpost_wire::NodeId;
 
 use super::{
@@ -19,7 +20,7 @@ use crate::{Limits, links::Links, message::PeerMessage, view::ClusterView};
 
 /// What the gateways of one node share.
 pub(crate) struct Common {
-    /// Only the relay writes it. It may be ahead of what a gateway has been handed, but never behind.
+    /// Each lane's relay writes its own shards. It may be ahead of what a gateway has been handed, but never behind.
     follower: RwLock<Follower>,
     /// A guest on any core can bring an account's fact.
     allowances: Mutex<Allowances>,
@@ -28,6 +29,11 @@ pub(crate) struct Common {
 }
 
 impl Common {
+    pub fn new(limits: Limits) -> Self {
+        let follower = Follower::new(limits.summary_bytes).into();
+        Self { follower, allowances: Mutex::default(), leases_wanted_ms: 0.into() }
+    }
+
     pub(super) fn follower(&self) -> RwLockReadGuard<'_, Follower> {
         self.follower.read().unwrap_or_else(PoisonError::into_inner)
     }
@@ -53,14 +59,9 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn new(limits: Limits) -> Self {
-        let follower = Follower::new(limits.summary_bytes).into();
+    pub fn new(limits: Limits, common: Arc<Common>) -> Self {
         Self {
-            common: Arc::new(Common {
-                follower,
-                allowances: Mutex::default(),
-                leases_wanted_ms: 0.into(),
-            }),
+            common,
             read_index_batches: ReadIndexBatches::new(limits.round_questions_per_s),
             renewal: Renewal::default(),
             fitness: Fitness::default(),
@@ -96,8 +97,8 @@ impl Relay {
         self.follower().align_all(cluster, links);
     }
 
-    pub fn link_down(&mut self, peer: NodeId) {
-        self.follower().link_down(peer);
+    pub fn link_down(&mut self, lane: &Lane, peer: NodeId) {
+        self.follower().link_down(lane, peer);
         self.read_index_batches.link_down(peer);
     }
 

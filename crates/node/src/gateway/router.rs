@@ -15,7 +15,7 @@ use crate::{
         Context,
         admission::{Class, Permit, Scheduler, Yield},
     },
-    links::Links,
+    links::Routes,
     message::{Barrier, Ended, Haste, PeerMessage, Work},
     outage::unavailable,
     view::ClusterView,
@@ -118,7 +118,7 @@ impl<W> Router<W> {
     }
 
     /// Returns whether anything began.
-    pub fn begin_due(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) -> bool {
+    pub fn begin_due(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Routes) -> bool {
         let before = self.last_ticket;
         while let Some((permit, work)) = self.scheduler.next(now_ms) {
             self.begin(permit, work, cluster, links);
@@ -131,7 +131,7 @@ impl<W> Router<W> {
         permit: Permit,
         (task, waiter): (Task, W),
         cluster: ClusterView,
-        links: &mut Links,
+        links: &mut Routes,
     ) {
         let now_ms = permit.began_ms;
         self.last_ticket += self.cores;
@@ -192,14 +192,14 @@ impl<W> Router<W> {
         self.finish(ticket, now_ms, result);
     }
 
-    /// Stops waiting for a node that has gone silent or down.
-    pub fn lost(&mut self, node: NodeId, now_ms: u64) {
-        self.give_up(node, now_ms, |_| true);
+    /// Stops waiting for a host that has gone silent or down, as one lane finds.
+    pub fn lost(&mut self, lane: u8, host: NodeId, cx: &Context) {
+        self.give_up(host, cx.now_ms, |it| cx.cluster.of(it.task.shard).lane().index == lane);
     }
 
     /// Stops waiting for answers that are stuck behind a slow node's link, if another node can do the work.
     pub fn leave_slow_nodes(&mut self, now_ms: u64, cluster: ClusterView) {
-        for slow in cluster.slow_nodes() {
+        for slow in cluster.each_lane().flat_map(ClusterView::slow_nodes) {
             self.give_up(slow.node, now_ms, |pending| {
                 (slow.is_far_behind() || now_ms >= pending.permit.began_ms + SLOW_MS)
                     && cluster.leader(pending.task.shard).is_some_and(|leader| leader != slow.node)
@@ -228,7 +228,7 @@ impl<W> Router<W> {
     }
 
     /// Offers held work again, and gives up on work that is overdue.
-    pub fn advance(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) {
+    pub fn advance(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Routes) {
         self.scheduler.advance(now_ms);
         while let Some((&ticket, oldest)) = self.pending.first_key_value()
             && now_ms >= oldest.permit.began_ms + ANSWER_MS
@@ -260,10 +260,11 @@ impl<W> Router<W> {
         ticket: u64,
         now_ms: u64,
         cluster: ClusterView,
-        links: &mut Links,
+        links: &mut Routes,
     ) -> bool {
         let Some(pending) = self.pending.get_mut(&ticket) else { return true };
         let Task { shard, freshness, .. } = pending.task;
+        let (cluster, links) = (cluster.of(shard), links.of(shard));
         let alive = |node: &NodeId| *node == links.me || cluster.liveness(*node) == Liveness::Up;
         let leader = cluster.leader(shard).filter(|node| alive(node) && links.reaches(*node));
         let began_ms = pending.permit.began_ms;
@@ -274,7 +275,7 @@ impl<W> Router<W> {
 
         let (to, barrier) =
             if freshness == Freshness::Any || (overdue && freshness == Freshness::BestEffort) {
-                let replicas = cluster.map().and_then(|map| map.placement.get(usize::from(shard)));
+                let replicas = cluster.hosts_of(shard);
                 let mut able = leader.iter().chain(replicas.into_iter().flatten());
                 let to = able.find(|node| alive(node) && !pending.unable.contains(node));
                 (to.copied(), Barrier::Without)
@@ -330,7 +331,7 @@ pub(crate) fn asking_core(number: u64, cores: usize) -> usize {
 /// Whether enough of a shard's nodes are linked to this one for a leader to be worth waiting for.
 /// A command that is held past its sender's deadline ends unconfirmed, where it could be refused.
 fn may_elect(cluster: ClusterView, shard: ShardId) -> bool {
-    cluster.map().and_then(|map| map.placement.get(usize::from(shard))).is_none_or(|nodes| {
+    cluster.hosts_of(shard).is_none_or(|nodes| {
         2 * nodes.iter().filter(|node| cluster.liveness(**node) != Liveness::Down).count()
             > nodes.len()
     })

@@ -25,14 +25,14 @@ pub(crate) struct Watchers {
 }
 
 impl Watchers {
-    pub fn link_down(&mut self, peer: NodeId) {
-        self.all.retain(|it| it.1 != peer);
+    pub fn link_down(&mut self, lane: u8, peer: NodeId, cx: &Context) {
+        self.all.retain(|it| it.1 != peer || cx.cluster.of(it.0).lane().index != lane);
     }
 
     fn tell(&self, cx: &mut Context, who: Caller, word: impl Fn(ShardId) -> WakeupMessage) {
         let Ok(shard) = cx.cluster.shards().map(|all| who.account.shard(all)) else { return };
         for (_, node) in self.all.range((shard, 0)..=(shard, NodeId::MAX)) {
-            cx.links.send(*node, PeerMessage::Wakeup(word(shard)));
+            cx.links.of(shard).send(*node, PeerMessage::Wakeup(word(shard)));
         }
     }
 
@@ -86,11 +86,13 @@ impl Watchers {
             let (shard, silent_ms) =
                 (who.account.shard(shards), cx.now_ms.saturating_sub(alive_ms));
             for (_, node) in new.range((shard, 0)..=(shard, NodeId::MAX)) {
-                cx.links.send(*node, PeerMessage::Wakeup(WakeupMessage::Left(who, silent_ms)));
+                cx.links
+                    .of(shard)
+                    .send(*node, PeerMessage::Wakeup(WakeupMessage::Left(who, silent_ms)));
             }
         }
         for (shard, node) in new {
-            cx.links.send(
+            cx.links.of(shard).send(
                 node,
                 PeerMessage::Wakeup(WakeupMessage::Connected(shard, devices[&shard].clone())),
             );

@@ -1,6 +1,7 @@
 //! How a runtime and an operator name the ledger, and answer for it.
 
 use lanternpost_backup::{Choice, LedgerId};
+use lanternpost_replica::node_of_host;
 use lanternpost_wire::NodeId;
 
 use super::Node;
@@ -13,6 +14,7 @@ impl Node {
     /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
     pub fn learn_ledger(&mut self, word: Choice) {
         if self.naming(|it, cx| it.learn(cx, word.clone())) {
+            self.pass_to_lanes(|| PeerMessage::Ledger(word.clone()));
             self.shards.learn_ledger(word);
         }
     }
@@ -86,11 +88,12 @@ impl Node {
 
     /// Refuses these nodes from now on, although the map may lack their removal.
     pub(super) fn learn_removals(&mut self, nodes: &[NodeId]) {
-        if self.removals.learn(self.links.me, self.host.map(), nodes) {
+        if self.removals.learn(node_of_host(self.links.me), self.host.map(), nodes) {
             tracing::warn!(nodes = ?self.removals.lost, "the map lacks removals, which still count");
             self.links.send_to_peers(&PeerMessage::Removed(nodes.into()));
+            self.pass_to_lanes(|| PeerMessage::Removed(nodes.into()));
             self.is_snapshot_stale = true;
-            self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::MapChanged));
+            self.tell_cores_once(|| gateway::Event::MapChanged);
             self.outputs.push_back(Output::MapChanged);
         }
     }

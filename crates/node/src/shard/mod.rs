@@ -19,7 +19,7 @@ mod signals;
 mod wakeups;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use lanternpost_replica::{Event, Refusal, ShardId, Token};
 use lanternpost_store::{Applied, Change, Command, Commit, Times};
@@ -28,6 +28,7 @@ use lanternpost_wire::NodeId;
 pub(crate) use self::backups::Source as Backups;
 pub(crate) use self::ledger::Naming;
 pub use self::reconcile::Briefing;
+pub(crate) use self::wakeups::SavedMessage;
 use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconciling, serve::Server};
 use crate::{
     Host, Limits, Output, ReadDone,
@@ -61,6 +62,14 @@ impl Context<'_> {
     }
 }
 
+/// What the shards of all of a node's lanes share.
+#[derive(Default)]
+pub(crate) struct Common {
+    lookout: Arc<ledger::Lookout>,
+    /// Whether any device of the cluster is known to want wake-ups.
+    has_subscribers: Arc<AtomicBool>,
+}
+
 pub(crate) struct Shards {
     limits: Limits,
     server: Server,
@@ -77,16 +86,16 @@ pub(crate) struct Shards {
 }
 
 impl Shards {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, common: &Common) -> Self {
         let presence = Arc::<Presence>::default();
         Self {
             limits,
             server: Server::new(limits.open_reads, presence.clone()),
-            keepers: ledger::Keepers::default(),
+            keepers: ledger::Keepers::new(common.lookout.clone()),
             feed: Feed::new(presence.clone()),
             presence,
             outbox: Outbox::default(),
-            wakeups: Default::default(),
+            wakeups: wakeups::Wakeups::new(common.has_subscribers.clone()),
             reconciling: Reconciling::default(),
             read_index_batches: BTreeMap::new(),
             files: Default::default(),

@@ -169,7 +169,9 @@ impl Signals {
 }
 
 fn replicas(host: &Host, shard: ShardId) -> &[NodeId] {
-    host.map().and_then(|map| map.placement.get(usize::from(shard))).map_or(&[], Vec::as_slice)
+    host.map_of_hosts()
+        .and_then(|map| map.placement.get(usize::from(shard)))
+        .map_or(&[], Vec::as_slice)
 }
 
 #[cfg(test)]

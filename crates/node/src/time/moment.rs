@@ -6,8 +6,8 @@ use lanternpost_wire::Uptime;
 use super::clocks::{ROUNDING_MS, TOLERANCE_MS};
 use crate::Time;
 
-/// A hub that has had no turn for this long may be stuck, which an answer must not hide.
-const QUIET_MS: u64 = 200;
+/// A lane that has had no turn for this long may be stuck, which an answer must not hide.
+pub(crate) const QUIET_MS: u64 = 200;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Moment {
@@ -24,7 +24,7 @@ pub(crate) struct Moment {
 }
 
 impl Moment {
-    /// Only the hub can judge a step or a break, so after one nothing is sure until it has.
+    /// Only the first lane can judge a step or a break, so after one nothing is sure until it has.
     pub fn run_on(self, now: Time) -> Self {
         let passed_ms = now.steady_ms.saturating_sub(self.at.steady_ms);
         let parted_ms = (now.unix_ms.saturating_add(self.at.steady_ms))

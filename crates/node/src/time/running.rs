@@ -40,7 +40,9 @@ impl RunningTime {
     }
 
     pub fn advance(&mut self, steady_ms: u64) {
-        let passed_ms = steady_ms - std::mem::replace(&mut self.counted_at_ms, steady_ms);
+        // Another lane may have read the clock later.
+        let passed_ms = steady_ms.saturating_sub(self.counted_at_ms);
+        self.counted_at_ms += passed_ms;
         if !self.count.is_current {
             return;
         }

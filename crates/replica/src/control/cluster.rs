@@ -7,11 +7,13 @@ use rand::RngExt;
 use super::{Context, NodeControl, Order};
 use crate::disk::LogOp;
 use crate::frame::Item;
+use crate::ids::{MAX_LANES, host_id};
+use crate::lane::LANES_VERSION;
 use crate::shared::Shared;
 use crate::stored::{self, CLUSTER_KEY, Charter, MAP_GROUP, NODE_SLOT, RESTORED_KEY};
 use crate::{
-    Admin, AdminError, ClusterMap, Disk, Event, Machine, Member, NodeId, NodeInfo, NodeState,
-    ShardId, Token,
+    Admin, AdminError, ClusterMap, Disk, Event, Lanes, Machine, Member, NodeId, NodeInfo,
+    NodeState, ShardId, Token,
 };
 
 const ADMIN_TIMEOUT_MS: u64 = 10_000;
@@ -29,6 +31,20 @@ impl Disk {
     pub fn is_restored(&self) -> bool {
         self.log.get(NODE_SLOT, RESTORED_KEY).is_some()
     }
+
+    /// Whether it holds no replica, nor any state that may be one's.
+    pub fn is_vacant(&self) -> bool {
+        self.log.slots().iter().all(|slot| *slot == NODE_SLOT)
+            && self.state.slots().is_ok_and(|slots| slots.is_empty())
+    }
+
+    /// Whether it holds a cluster, or a backup of one, whose version has no lanes.
+    pub fn is_before_lanes(&self) -> bool {
+        let version = self.log.get(NODE_SLOT, stored::ACTIVE_VERSION_KEY);
+        let version = version.and_then(|bytes| stored::decode::<crate::Version>(&bytes).ok());
+        (self.is_restored() || self.log.get(NODE_SLOT, CLUSTER_KEY).is_some())
+            && version < Some(LANES_VERSION)
+    }
 }
 
 impl NodeControl {
@@ -41,7 +57,8 @@ impl NodeControl {
                 .filter(|member| member.state.is_in_cluster() || self.is_up(member.info.id))
                 .map(|member| member.info.clone())
                 .collect(),
-            None => self.config.founders.clone(),
+            None if self.lane.index == 0 => self.config.founders.clone(),
+            None => Vec::new(),
         };
         nodes.retain(|node| node.id != self.me());
         nodes
@@ -74,7 +91,10 @@ impl NodeControl {
     }
 
     pub fn tick_cluster(&mut self, cx: &mut Context<impl Machine>) {
-        let Some(map) = self.map() else {
+        if self.lane.index != 0 {
+            return;
+        }
+        let Some(map) = self.cluster_map() else {
             if !self.identity.outside.awaits_order {
                 self.found(cx, cx.shared.log.mark.disk);
             }
@@ -83,11 +103,16 @@ impl NodeControl {
         if !self.ticks.is_multiple_of(2) {
             return;
         }
-        let me = &self.config.me;
-        let is_listed = (map.nodes.get(&me.id))
-            .is_some_and(|it| it.info == *me && it.state != NodeState::Reserved);
+        let (me, lanes) = (&self.config.me, self.own_lanes());
+        let is_listed = (map.nodes.get(&me.id)).is_some_and(|it| {
+            it.info == *me && it.lanes == lanes && it.state != NodeState::Reserved
+        });
         // No token is 0, so the answer to a node's own request to join goes nowhere.
-        let join = (!is_listed).then(|| (0, (Admin::Join(me.clone()), u64::MAX)));
+        let request = || match lanes {
+            Some(lanes) => Admin::JoinWithLanes(me.clone(), lanes),
+            None => Admin::Join(me.clone()),
+        };
+        let join = (!is_listed).then(|| (0, (request(), u64::MAX)));
         for (token, (request, deadline_ms)) in self.wishes.clone().into_iter().chain(join) {
             match self.leader(MAP_GROUP) {
                 _ if self.now_ms >= deadline_ms => {
@@ -133,7 +158,7 @@ impl NodeControl {
     }
 
     pub fn found(&mut self, cx: &mut Context<impl Machine>, disk: u32) {
-        let Some(disks) =
+        let Some(mut disks) =
             self.founders_disks(cx.shared).filter(|_| disk == cx.shared.log.mark.disk)
         else {
             return;
@@ -145,7 +170,18 @@ impl NodeControl {
         let config = &self.config;
         let (shards, era) =
             self.restored.map_or((config.shards, 0), |restored| (restored.shards, restored.era));
-        let map = ClusterMap::found(&config.founders, shards, config.replicas, era);
+        let mut map = ClusterMap::found(&config.founders, shards, config.replicas, era);
+        // A restore fills only the first lane, from which the replicas then move.
+        let has_lanes = self.restored.is_none() && self.active_version >= LANES_VERSION;
+        for (&node, member) in map.nodes.iter_mut().filter(|_| has_lanes) {
+            let later = match self.links.up(node) {
+                Some(peer) => peer.heartbeat.later_disks.clone(),
+                None => self.later_disks(),
+            };
+            let later = Vec::from_iter((1..MAX_LANES).zip(later.unwrap_or_default()));
+            member.lanes = Lanes::of(1 + later.len() as u8, None);
+            disks.extend(later.into_iter().map(|(lane, disk)| (host_id(node, lane), disk)));
+        }
         let charter = Charter { id: cx.shared.rng.random(), disks, map: map.clone() };
         self.adopt_cluster(cx, charter, map);
     }
@@ -160,11 +196,13 @@ impl NodeControl {
             return self.adopt_map(cx, map);
         }
         if charter.disks.get(&self.me()) == Some(&cx.shared.log.mark.disk) {
-            for shard in (0..charter.map.placement.len() as ShardId).chain([MAP_GROUP]) {
-                self.order(cx, Order::Found(shard, charter.map.homes(shard)));
+            let first = charter.map.of_hosts(|_| true);
+            for shard in (0..first.placement.len() as ShardId).chain([MAP_GROUP]) {
+                self.order(cx, Order::Found(shard, first.homes(shard)));
             }
         }
         self.cluster = Some((charter, ClusterMap { version: 0, ..map.clone() }));
+        self.list_hosts();
         cx.shared.log.speak_after_write = cx.shared.log.next_write;
         self.adopt_map(cx, map);
     }
@@ -182,6 +220,7 @@ impl NodeControl {
         self.earlier_maps.push_back(earlier);
         self.map_changed_ms = self.now_ms;
         cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode_tagged(cluster)));
+        self.list_hosts();
         cx.shared.events.push_back(Event::MapChanged);
         cx.shared.news = true;
     }
@@ -189,7 +228,7 @@ impl NodeControl {
     /// The map, if this node leads its group and no change to it is under way.
     fn map_to_change(&self, cx: &Context<impl Machine>) -> Option<&ClusterMap> {
         let is_quiet = cx.replicas.map_group().is_quiet;
-        self.map().filter(|_| is_quiet && cx.shared.applied_map.is_none())
+        self.cluster_map().filter(|_| is_quiet && cx.shared.applied_map.is_none())
     }
 
     /// Proposes a change, or answers once there is none left to make. The asker repeats itself.
@@ -200,7 +239,7 @@ impl NodeControl {
         token: u64,
         request: &Admin,
     ) {
-        if matches!(request, Admin::Join(node) if node.id != from) {
+        if matches!(request, Admin::Join(node) | Admin::JoinWithLanes(node, _) if node.id != from) {
             return;
         }
         let result = match self.map_to_change(cx).map(|map| map.after(request)) {

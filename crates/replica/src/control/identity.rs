@@ -4,6 +4,7 @@ use rand::RngExt;
 
 use super::{Context, NodeControl, Order};
 use crate::disk::LogOp;
+use crate::ids::{lane_of_host, node_of_host};
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::legacy::v1_disks;
 use crate::outside::Count;
@@ -56,8 +57,12 @@ impl NodeControl {
             return Err(OpenError::OtherCluster);
         }
         if owner.node != me.node {
-            let member = self.map().and_then(|map| map.nodes.get(&owner.node));
-            let name = member.map_or(owner.node.to_string(), |member| member.info.name.clone());
+            let (node, lane) = (node_of_host(owner.node), lane_of_host(owner.node));
+            let member = self.cluster_map().and_then(|map| map.nodes.get(&node));
+            let mut name = member.map_or(node.to_string(), |member| member.info.name.clone());
+            if lane != self.lane.index {
+                name += &format!(", as its lane {lane}");
+            }
             return Err(OpenError::OtherNode(name));
         }
         self.identity.owner = log.get(NODE_SLOT, OWNER_KEY).is_none().then_some(me);
@@ -110,8 +115,8 @@ impl NodeControl {
 
     /// As on a disk from before its cluster grew.
     fn has_no_one_to_ask(&self) -> bool {
-        self.map().is_some_and(|map| {
-            map.nodes.iter().all(|(node, it)| *node == self.me() || !it.state.is_in_cluster())
+        self.cluster_map().is_some_and(|map| {
+            map.nodes.iter().all(|(node, it)| *node == self.node() || !it.state.is_in_cluster())
         })
     }
 

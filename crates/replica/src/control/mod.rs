@@ -6,6 +6,7 @@
 mod cluster;
 mod era;
 mod identity;
+mod lanes;
 mod peers;
 mod reach;
 mod verdicts;
@@ -24,7 +25,7 @@ use crate::patience::Patience;
 use crate::shared::Shared;
 use crate::speed::Speeds;
 use crate::stored::{self, CLUSTER_KEY, Charter, INCARNATIONS_KEY, NODE_SLOT, RESTORED_KEY};
-use crate::{ClusterMap, Config, Disk, Machine, NodeId, OpenError, Outside, ShardId};
+use crate::{ClusterMap, Config, Disk, Lane, Machine, NodeId, OpenError, Outside, ShardId};
 
 pub(crate) struct NodeControl {
     pub config: Config,
@@ -32,6 +33,11 @@ pub(crate) struct NodeControl {
     pub now_ms: u64,
     pub links: Links,
     pub cluster: Option<(Charter, ClusterMap)>,
+    /// That map, with the hosts that this one deals with in place of nodes.
+    hosts: Option<ClusterMap>,
+    pub lane: Lane,
+    /// It has a replica that belongs in another lane.
+    has_strays: bool,
     pub incarnations: Incarnations,
     /// Names the present round of questions to peer replica replicas.
     pub round: u32,
@@ -126,6 +132,7 @@ impl NodeControl {
         config: Config,
         disk: &Disk,
         outside: Outside,
+        lane: Lane,
         round: u32,
         clock_ms: u64,
     ) -> Result<Self, OpenError> {
@@ -134,11 +141,14 @@ impl NodeControl {
         let restored = stored(RESTORED_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let incarnations = stored(INCARNATIONS_KEY).map(|bytes| stored::decode(&bytes));
         let incarnations = incarnations.transpose()?.unwrap_or_default();
-        Ok(Self {
+        let mut control = Self {
             config,
             now_ms: 0,
             links: Links::default(),
             cluster,
+            hosts: None,
+            lane,
+            has_strays: false,
             incarnations,
             round,
             trust: None,
@@ -164,7 +174,9 @@ impl NodeControl {
             map_changed_ms: 0,
             cut_since_ms: None,
             bridged_since_ms: None,
-        })
+        };
+        control.list_hosts();
+        Ok(control)
     }
 
     /// Checks the disk, and settles the node's incarnation. No replica is opened before.
@@ -186,7 +198,13 @@ impl NodeControl {
         self.config.me.id
     }
 
+    /// The map of hosts. To replicas and links, each of those is a node.
     pub fn map(&self) -> Option<&ClusterMap> {
+        self.hosts.as_ref()
+    }
+
+    /// The map as the cluster keeps it.
+    pub fn cluster_map(&self) -> Option<&ClusterMap> {
         self.cluster.as_ref().map(|(_, map)| map)
     }
 

@@ -32,11 +32,12 @@ impl NodeControl {
     }
 
     pub fn other_address(&self, peer: NodeId) -> Option<&str> {
-        let (nodes, config) = (&self.map()?.nodes, &self.config);
+        let (nodes, config) = (&self.cluster_map()?.nodes, &self.config);
+        let me = NodeInfo { id: self.node(), ..config.me.clone() };
         let differs =
             |node: &NodeInfo| nodes.get(&node.id).is_some_and(|it| it.info.addr != node.addr);
-        let seed = config.founders.iter().find(|node| node.id == peer)?;
-        (differs(&config.me) && differs(seed)).then_some(&seed.addr)
+        let seed = config.founders.iter().find(|node| node.id == crate::node_of_host(peer))?;
+        (differs(&me) && differs(seed)).then_some(&seed.addr)
     }
 
     pub fn is_alone(&self) -> bool {
@@ -189,6 +190,8 @@ impl NodeControl {
             era: self.era,
             is_new: !self.has_past(cx.shared),
             restored: self.restored.filter(|_| self.cluster.is_none()),
+            later_disks: self.later_disks().filter(|_| self.cluster.is_none()),
+            needs_all_lanes: self.needs_all_lanes(),
             disk_full: self.disk_full,
             reserve_spent: cx.shared.reserve_spent,
             disk_hung: self.disk_hung,

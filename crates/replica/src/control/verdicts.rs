@@ -21,7 +21,7 @@ impl NodeControl {
     pub(super) fn time_round(&mut self, cx: &mut Context<impl Machine>, late_ms: u64) {
         let is_over = self.speeds.advance(self.clock_ms, late_ms);
         self.speeds.note_write(cx.shared.log.under_way());
-        let nodes = self.cluster.as_ref().map(|(_, map)| &map.nodes);
+        let nodes = self.hosts.as_ref().map(|map| &map.nodes);
         let zone = |node| nodes.and_then(|it| it.get(&node)).map_or("", |it| &it.info.zone);
         let is_settled = |node| self.links.up(node).is_some_and(|peer| peer.has_caught_up);
         if self.speeds.find_delays(zone, is_settled) {
@@ -53,7 +53,7 @@ impl NodeControl {
     }
 
     pub fn count_votes(&mut self, cx: &mut Context<impl Machine>) {
-        let Some((_, map)) = &self.cluster else { return };
+        let Some(map) = &self.hosts else { return };
         let members = map
             .nodes
             .iter()

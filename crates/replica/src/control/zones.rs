@@ -25,7 +25,7 @@ impl NodeControl {
     }
 
     fn in_lost_zones(&self) -> Vec<NodeId> {
-        let Some((_, map)) = &self.cluster else { return Vec::new() };
+        let Some(map) = &self.hosts else { return Vec::new() };
         let zone = |node| map.nodes.get(&node).map(|it| it.info.zone.as_str());
         let heard = self.links.peers.iter().filter_map(|(&node, peer)| {
             let limit_ms = peer.patience.limit_ms(self.config.tuning.silence_ms);

@@ -40,6 +40,8 @@ struct Inner {
     misses: Option<(ChaCha8Rng, f64)>,
     /// The same for the reads that fail.
     read_errors: Option<(ChaCha8Rng, f64)>,
+    /// The folders of the lanes after the first. Copies and faults cover them too.
+    later: Vec<MemoryDisk>,
 }
 
 #[derive(Clone, Default)]
@@ -107,38 +109,67 @@ impl MemoryDisk {
 
     /// An independent copy, to roll back to.
     pub fn copy(&self) -> Self {
-        let contents = self.lock().contents.clone();
-        Self(Arc::new(Mutex::new(Inner { contents, ..Inner::default() })))
+        let inner = self.lock();
+        let (contents, later) =
+            (inner.contents.clone(), inner.later.iter().map(Self::copy).collect());
+        Self(Arc::new(Mutex::new(Inner { contents, later, ..Inner::default() })))
+    }
+
+    /// The part of it that one lane opens.
+    pub fn lane(&self, lane: u8) -> Self {
+        let Some(at) = usize::from(lane).checked_sub(1) else { return self.clone() };
+        let mut inner = self.lock();
+        while inner.later.len() <= at {
+            let (fault, free_bytes) = (inner.fault.clone(), inner.free_bytes);
+            let last_synced = inner.last_synced.as_ref().map(|_| Contents::default());
+            let part = Inner { fault, free_bytes, last_synced, ..Inner::default() };
+            inner.later.push(Self(Arc::new(Mutex::new(part))));
+        }
+        inner.later[at].clone()
+    }
+
+    /// How many lanes have a part of it, which may be vacant.
+    pub fn lanes(&self) -> u8 {
+        1 + self.lock().later.len() as u8
+    }
+
+    /// Gives one lane alone what it has on `other`, which may be a copy or an empty disk.
+    pub fn put_lane_back(&self, lane: u8, other: &Self) {
+        let Contents { logs, states, .. } = other.lane(lane).lock().contents.clone();
+        let part = self.lane(lane);
+        let contents = &mut part.lock().contents;
+        (contents.logs, contents.states) = (logs, states);
+    }
+
+    fn in_each_lane(&self, mut change: impl FnMut(&mut Inner)) {
+        (0..self.lanes()).for_each(|lane| change(&mut self.lane(lane).lock()));
     }
 
     /// From now on the disk only pretends to sync, so that a checker can be shown to notice.
     pub fn ignore_syncs(&self) {
-        let mut inner = self.lock();
-        inner.last_synced = Some(inner.contents.clone());
+        self.in_each_lane(|it| it.last_synced = Some(it.contents.clone()));
     }
 
     /// Loses all that was written since [`MemoryDisk::ignore_syncs`].
     pub fn power_loss(&self) {
-        let mut inner = self.lock();
-        if let Some(synced) = inner.last_synced.clone() {
-            inner.contents = synced;
-        }
+        self.in_each_lane(|it| {
+            it.last_synced.iter().for_each(|synced| it.contents = synced.clone())
+        });
     }
 
     /// Makes every write fail this way from now on, or work again.
     pub fn set_fault(&self, fault: Option<DiskError>) {
-        self.lock().fault = fault;
+        self.in_each_lane(|it| it.fault.clone_from(&fault));
     }
 
     /// Has the disk report this much free space, or plenty. Writes work all the same.
     pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
-        self.lock().free_bytes = free_bytes;
+        self.in_each_lane(|it| it.free_bytes = free_bytes);
     }
 
     /// Has the disk report this much free space now, and less or more as its contents change.
     pub fn leave_room(&self, free_bytes: u64) {
-        let mut inner = self.lock();
-        inner.capacity_bytes = Some(inner.used_bytes() + free_bytes);
+        self.in_each_lane(|it| it.capacity_bytes = Some(it.used_bytes() + free_bytes));
     }
 
     /// Has the log report this much more than its entries, as a file that is mostly trimmed does.
@@ -168,12 +199,12 @@ impl MemoryDisk {
 
     /// Makes each read miss the cache with this chance. Until then none does.
     pub fn set_miss_rate(&self, chance: f64, seed: u64) {
-        self.lock().misses = Some((ChaCha8Rng::seed_from_u64(seed), chance));
+        self.in_each_lane(|it| it.misses = Some((ChaCha8Rng::seed_from_u64(seed), chance)));
     }
 
     /// Makes each read fail with this chance, though no stored byte has changed.
     pub fn set_read_errors(&self, chance: f64, seed: u64) {
-        self.lock().read_errors = Some((ChaCha8Rng::seed_from_u64(seed), chance));
+        self.in_each_lane(|it| it.read_errors = Some((ChaCha8Rng::seed_from_u64(seed), chance)));
     }
 
     /// Sets all its data aside as damaged, where it leaves too little space for a rebuild.
@@ -188,7 +219,8 @@ impl MemoryDisk {
 
     /// Makes the flushed state of one replica, chosen by `pick`, fail its checksums.
     pub fn damage(&self, pick: usize) {
-        let states = &mut self.lock().contents.states;
+        let part = self.lane((pick / 7 % usize::from(self.lanes())) as u8);
+        let states = &mut part.lock().contents.states;
         let chosen = pick % states.len().max(1);
         states.values_mut().skip(chosen).take(1).for_each(|state| state.damaged = true);
     }

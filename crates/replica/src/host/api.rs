@@ -11,8 +11,9 @@ use crate::era::date_of_recovery;
 use crate::frame::Briefing;
 use crate::stored::{self, FOLLOWED_KEY, FOLLOWERS_KEY, NODE_SLOT, Position, RUNNING_TIME_KEY};
 use crate::{
-    Admin, BackupFolder, ClusterMap, Commit, Export, Followers, Kv, Liveness, Load, Loaded,
-    LogRead, Machine, NodeId, NodeInfo, Refusal, ShardId, Slow, Status, Terms, Token, Version,
+    Admin, BackupFolder, ClusterMap, Commit, Export, Followers, HostId, Kv, Lane, Liveness, Load,
+    Loaded, LogRead, Machine, NodeId, NodeInfo, Refusal, ShardId, Slow, Status, Terms, Token,
+    Version,
 };
 
 /// A test of the disk that is under way.
@@ -22,7 +23,27 @@ pub struct DiskProbe(u64);
 impl<M: Machine> Host<M> {
     /// The map, once the cluster is founded and this node has heard of it.
     pub fn map(&self) -> Option<&ClusterMap> {
+        self.control.cluster_map()
+    }
+
+    /// The same with hosts in place of nodes. It lists only those that this one keeps links to.
+    pub fn map_of_hosts(&self) -> Option<&ClusterMap> {
         self.control.map()
+    }
+
+    /// Its place among its node's lanes.
+    pub fn lane(&self) -> &Lane {
+        &self.control.lane
+    }
+
+    /// Its name among hosts.
+    pub fn id(&self) -> HostId {
+        self.control.me()
+    }
+
+    /// Whether the link to `peer` is left from a change of lanes, and should be closed.
+    pub fn is_needless(&self, peer: HostId) -> bool {
+        self.control.is_needless(peer)
     }
 
     /// Records how long the cluster has served, after that count's generation. A backup does not carry that.
@@ -77,8 +98,8 @@ impl<M: Machine> Host<M> {
     pub fn trust_disk(&mut self, gone: &[NodeId], era: u64) {
         self.control(|it, cx| it.learn_era(cx, era));
         let date = date_of_recovery(self.control.era);
-        let gone: BTreeSet<_> =
-            gone.iter().copied().filter(|node| !self.control.is_up(*node)).collect();
+        let mut gone = BTreeSet::from_iter(self.control.hosts_gone_with(gone));
+        gone.retain(|host| !self.control.is_up(*host));
         let overruled = self.rafts.overruled_with(&gone);
         // Should they come back after all, they must neither serve nor be a majority of their own.
         for node in &gone {
@@ -123,7 +144,9 @@ impl<M: Machine> Host<M> {
         if has_news {
             let value = stored::encode(self.followers());
             self.shared.log.ops.push(LogOp::Put(NODE_SLOT, FOLLOWERS_KEY, value));
-            self.control.identity.outside.followers.write(self.followers());
+            if self.control.lane.index == 0 {
+                self.control.identity.outside.followers.write(self.followers());
+            }
             self.shared.must_review = true;
         }
         has_news
@@ -228,7 +251,7 @@ impl<M: Machine> Host<M> {
     /// Raises the active version for good, unless some node is not up and known to speak it. The error
     /// names that node.
     pub fn activate(&mut self, version: Version) -> Result<(), NodeId> {
-        self.control(|it, cx| it.activate(cx, version))
+        self.control(|it, cx| it.activate(cx, version)).map_err(crate::node_of_host)
     }
 
     /// The nodes to keep links to. Links from others, such as joining nodes, are welcome too.

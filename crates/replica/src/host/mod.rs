@@ -22,9 +22,9 @@ use crate::log_writer::{LogWriter, STALL_MS};
 use crate::rafts::RaftHost;
 use crate::shared::Shared;
 use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT};
-use crate::{Config, Disk, Done, Event, Machine, NodeId, OpenError, Outside};
+use crate::{Config, Disk, Done, Event, Lane, Machine, NodeId, OpenError, Outside};
 
-/// All of one node's replicas. Times are milliseconds on any clock that never goes back.
+/// The replicas of one of a node's [lanes](Lane). Times are milliseconds on any clock that never goes back.
 ///
 /// After any batch of inputs, call [`Host::advance`] once and then drain [`Host::next_event`].
 pub struct Host<M: Machine> {
@@ -52,16 +52,33 @@ impl<M: Machine> Host<M> {
         outside: Outside,
         now_ms: u64,
     ) -> Result<Self, OpenError> {
+        Self::open_lane(config, machines, disk, outside, Lane::default(), now_ms)
+    }
+
+    /// The same for one lane of several. Each has a `disk` and a counter of its own, and all are
+    /// opened before any advances. Peers are then named by their [`HostId`](crate::HostId)s.
+    pub fn open_lane(
+        mut config: Config,
+        machines: M::Config,
+        disk: Disk,
+        outside: Outside,
+        lane: Lane,
+        now_ms: u64,
+    ) -> Result<Self, OpenError> {
+        config.me.id = crate::host_id(config.me.id, lane.index);
+        let reserve_bytes = config.tuning.reserve_bytes / u64::from(lane.running);
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed ^ u64::from(config.me.id) << 48);
         let stored = |key| disk.log.get(NODE_SLOT, key);
         let found = stored(MARK_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let found = found.unwrap_or_else(|| Mark { disk: rng.random(), ..Mark::default() });
-        let control = NodeControl::load(config, &disk, outside, rng.random(), now_ms)?;
+        let control = NodeControl::load(config, &disk, outside, lane, rng.random(), now_ms)?;
         let log = LogWriter::new(found, rng.random());
         let rafts = RaftHost::new(&disk);
-        let mut host = Self { control, rafts, shared: Shared::new(machines, disk, log, rng) };
+        let mut host =
+            Self { control, rafts, shared: Shared::new(machines, disk, log, rng, reserve_bytes) };
         host.control(NodeControl::start)?;
         host.rafts(RaftHost::load)?;
+        host.tell_lanes(false);
         Ok(host)
     }
 
@@ -147,7 +164,16 @@ impl<M: Machine> Host<M> {
         }
     }
 
+    /// Returns whether any lane's disk hangs.
+    fn tell_lanes(&mut self, is_hung: bool) -> bool {
+        let has_strays = self.rafts.has_strays(&self.control.lane);
+        self.control(|it, cx| it.tell_lanes(cx, has_strays, is_hung))
+    }
+
     fn tick(&mut self) {
+        if self.control.lane.running > 1 {
+            self.control(NodeControl::hear_lanes);
+        }
         self.control(NodeControl::begin_tick);
         self.rafts(RaftHost::tick_retired);
         self.rafts.retry_reads();
@@ -158,6 +184,8 @@ impl<M: Machine> Host<M> {
         let is_stalled = self.watch_reads(then_ms)
             || self.shared.log.is_stalled(then_ms)
             || self.rafts.is_hung(then_ms);
+        // The lanes share a device, and only the first is watched for its node's replacement.
+        let is_stalled = self.tell_lanes(is_stalled);
         if std::mem::replace(&mut self.control.disk_hung, is_stalled) != is_stalled {
             tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
             self.shared.news = true;
@@ -193,8 +221,7 @@ impl<M: Machine> Host<M> {
         if !self.control.disk_full {
             self.shared.reserve_used_bytes = 0;
         }
-        self.shared.reserve_spent =
-            self.shared.log.is_stuck || self.shared.has_used_reserve(&self.control.config);
+        self.shared.reserve_spent = self.shared.log.is_stuck || self.shared.has_used_reserve();
         self.shared.news |= self.control.heartbeat.reserve_spent != self.shared.reserve_spent;
     }
 

@@ -22,7 +22,7 @@ use crate::control::{MapGroup, NodeControl, Order, Replicas};
 use crate::group::Group;
 use crate::shared::Shared;
 use crate::stored::{self, MAP_GROUP, Position, ReplicaId};
-use crate::{Disk, Kv, Load, Loaded, Machine, NodeId, Refusal, ShardId, Token};
+use crate::{Disk, Kv, Lane, Load, Loaded, Machine, NodeId, Refusal, ShardId, Token};
 
 pub(crate) struct RaftHost<M: Machine> {
     groups: BTreeMap<ShardId, Box<Group<M>>>,
@@ -154,6 +154,11 @@ impl<M: Machine> RaftHost<M> {
                         && !is_led_elsewhere(group.replica.shard())
             })
             .count()
+    }
+
+    /// Whether it has a replica, or what is left of one, that belongs in another lane.
+    pub fn has_strays(&self, lane: &Lane) -> bool {
+        self.groups.keys().chain(self.retired.keys()).any(|shard| !lane.has(*shard))
     }
 
     pub fn has_batches(&self) -> bool {

@@ -7,28 +7,36 @@ use crate::control::NodeControl;
 use crate::group::Group;
 use crate::shared::Shared;
 use crate::stored::{MAP_GROUP, node_of};
-use crate::{Machine, NodeId, Role, ShardId, ShardStatus, Status};
+use crate::{
+    Machine, NodeId, Role, ShardId, ShardStatus, Slow, Status, lane_of_host, node_of_host,
+};
 
 impl<M: Machine> RaftHost<M> {
     pub fn status(&self, control: &NodeControl, shared: &Shared<M>) -> Status {
         let shards =
             control.map().map_or(control.config.shards, |map| map.placement.len() as ShardId);
+        let leader =
+            |shard| control.leader(shard).filter(|_| control.lane.has(shard)).map(node_of_host);
         Status {
-            node: control.me(),
+            node: control.node(),
+            lanes: control.lane.count,
             version: control.config.version,
             active_version: control.active_version,
             peers: control
                 .peers()
                 .iter()
-                .map(|peer| (peer.id, control.own_link(peer.id)))
+                .filter(|peer| lane_of_host(peer.id) == control.lane.index)
+                .map(|peer| (node_of_host(peer.id), control.own_link(peer.id)))
                 .collect(),
             shards: self
                 .groups
                 .range(..MAP_GROUP)
                 .map(|(_, group)| self.shard_status(control, group))
                 .collect(),
-            leaderless: (0..shards).filter(|shard| control.leader(*shard).is_none()).count(),
-            leaders: (0..shards).map(|shard| control.leader(shard)).collect(),
+            leaderless: (0..shards)
+                .filter(|shard| control.lane.has(*shard) && leader(*shard).is_none())
+                .count(),
+            leaders: (0..shards).map(leader).collect(),
             degraded: self.degraded(control).filter(|shard| *shard != MAP_GROUP).count(),
             any_degraded: self.knows_of_degraded(control)
                 || control
@@ -46,7 +54,10 @@ impl<M: Machine> RaftHost<M> {
             keeps_map: self.groups.contains_key(&MAP_GROUP),
             disk_full: control.disk_full,
             disk_hung: control.disk_hung,
-            slow: control.slow_nodes().collect(),
+            slow: control
+                .slow_nodes()
+                .map(|it| Slow { node: node_of_host(it.node), ..it })
+                .collect(),
             catching_up: self.lacking(control, ).next().is_some()
                 || control.is_called_behind(control.me())
                 // A repair that may never end must not keep devices from all that is sound.
@@ -118,7 +129,7 @@ impl<M: Machine> RaftHost<M> {
             role: self.role(group),
             term: group.replica.short_term(),
             applied: group.replica.applied.commands,
-            voters: voters.iter().map(|id| node_of(*id)).collect(),
+            voters: voters.iter().map(|id| node_of_host(node_of(*id))).collect(),
             healthy_voters: group.healthy_voters(control),
             in_place: group.is_in_place(control),
         }
@@ -136,7 +147,9 @@ impl<M: Machine> RaftHost<M> {
 
     fn troubles(&self, control: &NodeControl, shared: &Shared<M>) -> Vec<String> {
         let mut troubles = Vec::new();
-        if control.cluster.is_none() && shared.disk.was_damaged {
+        if control.cluster.is_none() && control.lane.index != 0 {
+            return troubles;
+        } else if control.cluster.is_none() && shared.disk.was_damaged {
             troubles.push(
                 "its data was damaged and is set aside; it waits for the other nodes to rebuild it"
                     .into(),
@@ -167,6 +180,7 @@ impl<M: Machine> RaftHost<M> {
                 .values()
                 .filter(|group| group.recovery.is_waiting())
                 .flat_map(|group| group.unanswered())
+                .map(node_of_host)
                 .collect();
             let is_waiting = self.groups.values().any(|group| group.recovery.is_waiting());
             let awaited = Vec::from_iter(shared.witness.awaited().map(|it| &it.path));
@@ -217,10 +231,14 @@ impl<M: Machine> RaftHost<M> {
                 "its disk has no room for {cramped} replicas; free space, or add a node"
             ));
         }
+        if self.has_strays(&control.lane) {
+            troubles.push("some of its replicas are yet to move to their lanes".into());
+        }
         if control.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());
         }
         for (node, _) in control.links.peers.iter().filter(|(_, peer)| peer.foreign) {
+            let node = node_of_host(*node);
             troubles.push(format!(
                 "node {node} belongs to another cluster, or sends what this node can't read"
             ));

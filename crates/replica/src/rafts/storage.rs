@@ -725,12 +725,8 @@ impl<M: Machine> RaftHost<M> {
             space.free_bytes.saturating_sub(cx.shared.disk.state.compaction_bytes());
         // Once every shard serves, the cluster needs nothing that was set aside or left over. Until
         // then the log may be an old one, and a leftover the last copy of a shard.
-        let shards = cx.control.map().map_or(0, |map| map.placement.len() as ShardId);
         let needs_room = cx.shared.disk.was_damaged && self.storage.room_bytes == 0;
-        if (needs_room || !self.storage.leftovers.is_empty())
-            && shards > 0
-            && (0..shards).all(|shard| cx.control.leader(shard).is_some())
-        {
+        if (needs_room || !self.storage.leftovers.is_empty()) && cx.control.is_cluster_served() {
             take(&mut self.storage.leftovers).into_iter().for_each(|it| self.storage.erase(it));
             if needs_room {
                 cx.shared.disk.was_damaged = false;

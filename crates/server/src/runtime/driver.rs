@@ -217,7 +217,10 @@ impl Driver {
         while let Some(output) = self.next_output(now) {
             match output {
                 Output::WakeCore(core) => self.shared.tell_core(core, super::devices::Input::Wake),
-                Output::ToDevice { .. } | Output::Close(_) | Output::File(..) | Output::WakeHub => {
+                Output::ToDevice { .. }
+                | Output::Close(_)
+                | Output::File(..)
+                | Output::WakeLane(_) => {
                     unreachable!("only cores ask for these")
                 }
                 Output::ToPeer { to, channel, frame, priority } => {

@@ -124,7 +124,7 @@ impl Run {
                 Err(why) if !last => self.world.note(format_args!("* not yet: {why}")),
                 Err(why) => {
                     for node in
-                        self.world.node_ids().into_iter().filter_map(|id| self.world.node(id))
+                        self.world.node_ids().into_iter().flat_map(|id| self.world.lanes(id))
                     {
                         self.world.note(format_args!("{:?}", node.host().status()));
                     }

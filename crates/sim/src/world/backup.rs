@@ -327,22 +327,26 @@ impl World {
     pub fn query(&mut self, query: &Query) -> Option<Reply> {
         let shard = lanternpost_store::Placed::shard(query, self.setup.shards);
         let leader = self.leader(shard)?;
-        let host = self.slot(leader).process.as_mut()?.node.host_mut();
-        host.read(shard, |machine, kv| machine.query(query, kv))?.finish().ok()
+        self.slot(leader)
+            .process
+            .as_mut()?
+            .read(shard, |machine, kv| machine.query(query, kv))?
+            .finish()
+            .ok()
     }
 
     /// The members of a conversation, as its shard's leader has them.
     pub fn members(&mut self, chat: lanternpost_wire::ChatId) -> Option<Vec<AccountId>> {
         let shard = lanternpost_store::Placed::shard(&chat, self.setup.shards);
         let leader = self.leader(shard)?;
-        let host = self.slot(leader).process.as_mut()?.node.host_mut();
-        host.read(shard, |machine, kv| machine.members(&chat, kv))
+        self.slot(leader).process.as_mut()?.read(shard, |machine, kv| machine.members(&chat, kv))
     }
 
     /// The node that says it leads a shard.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
-        let leads =
-            |id: &u16| self.node(*id).is_some_and(|it| it.host().leader(shard) == Some(*id));
+        let leads = |id: &u16| {
+            self.lanes(*id).iter().any(|it| it.host().leader(shard) == Some(it.host().id()))
+        };
         self.node_ids().into_iter().find(leads)
     }
 
@@ -367,7 +371,7 @@ impl World {
     /// that nothing shows a loss. No time passes.
     pub fn resume_on(&mut self, disks: Vec<MemoryDisk>) {
         self.boot_on(disks);
-        self.node_ids().into_iter().for_each(|node| self.operate(node, Node::reuse_places));
+        self.node_ids().into_iter().for_each(|node| self.operate_lanes(node, Node::reuse_places));
     }
 
     /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the
@@ -389,7 +393,7 @@ impl World {
         for (node, disk) in self.node_ids().into_iter().zip(disks) {
             *self.disk(node) = disk;
             self.start_node(node);
-            self.operate(node, prepare);
+            self.operate_lanes(node, prepare);
             if self.backups.running.is_empty()
                 && self.node(node).is_some_and(|it| !it.followers().is_empty())
             {
@@ -486,7 +490,7 @@ impl World {
                 self.backups.running[&run].folder.file_logs.get(&shard).copied().unwrap_or(0)
                 && let Some(leader) = self.leader(shard)
                 && let Some(process) = &mut self.slot(leader).process
-                && process.node.host_mut().read(shard, |it, _| it.files().log_end) > Some(after)
+                && process.read(shard, |it, _| it.files().log_end) > Some(after)
                 && let Some(Ok(Outcome::FileLog(page))) =
                     self.query(&Query::FileLog { shard, after })
                 && let Some(Process { folder, .. }) = self.backups.running.get_mut(&run)
@@ -515,8 +519,7 @@ impl World {
                 let nodes = self.leader(shard).map_or_else(|| self.node_ids(), |it| vec![it]);
                 nodes.into_iter().all(|id| {
                     self.slot(id).process.as_mut().is_none_or(|process| {
-                        process.node.host_mut().read(shard, |it, _| it.files().log_end)
-                            <= Some(copied)
+                        process.read(shard, |it, _| it.files().log_end) <= Some(copied)
                     })
                 })
             })
@@ -596,7 +599,7 @@ impl World {
     ) {
         let is_patient = self.now_ms < deadline_ms;
         let result = match &mut self.slot(id).process {
-            Some(process) if process.frozen.is_none() => Some(order(&mut process.node)),
+            Some(process) if process.frozen.is_none() => Some(order(&mut process.lanes[0])),
             Some(_) if is_patient => {
                 return self.after(20, move |world| world.obey(id, deadline_ms, order, then));
             }

@@ -1,5 +1,5 @@
-//! A node's cores. Each runs within its hub's turn, or by itself as if on another thread, or not at
-//! all for a while. So does the hub.
+//! A node's cores. Each runs within its first lane's turn, or by itself as if on another thread, or not
+//! at all for a while. The lanes run in any order, and stall too.
 
 use lanternpost_node::{ConnId, Core, Departure, Node, Output, Time};
 use lanternpost_wire::NodeId;
@@ -14,15 +14,17 @@ const STALLS: [(f64, u64); 2] = [(0.002, 40), (0.1, 2)];
 
 pub(super) struct Cores {
     pub all: Vec<Core>,
-    /// Until when each core does not run, and then the hub.
+    /// Until when each core does not run, and then each lane.
     stalled_until_ms: Vec<u64>,
+    /// The lanes that have had input since their last turns.
+    woken: Vec<bool>,
     /// Decides who runs when, if they are apart.
     scheduler: Option<ChaCha8Rng>,
 }
 
 #[derive(Default)]
 pub(super) struct Turn {
-    /// Each with its core.
+    /// Each with its core or its lane.
     pub outputs: Vec<(usize, Output)>,
     /// The connections that have moved, each with its new core.
     pub moves: Vec<(ConnId, usize)>,
@@ -30,57 +32,84 @@ pub(super) struct Turn {
 }
 
 impl Cores {
-    pub fn new(all: Vec<Core>, seed: Option<u64>) -> Self {
+    pub fn new(all: Vec<Core>, lanes: usize, seed: Option<u64>) -> Self {
         let scheduler = seed.map(ChaCha8Rng::seed_from_u64);
-        Self { stalled_until_ms: vec![0; all.len() + 1], all, scheduler }
+        Self {
+            stalled_until_ms: vec![0; all.len() + lanes],
+            woken: vec![true; lanes],
+            all,
+            scheduler,
+        }
     }
 
-    /// On one thread, a connection that moves loses no time by that.
-    pub fn advance(&mut self, node: &mut Node, now: Time) -> Turn {
+    pub fn wake_lane(&mut self, lane: u8) {
+        self.woken[usize::from(lane)] = true;
+    }
+
+    /// On one thread, a connection that moves loses no time by that, nor does mail for another lane.
+    pub fn advance(&mut self, lanes: &mut [Node], now: Time) -> Turn {
         let mut turn = Turn::default();
         loop {
-            let (outputs, wake_ms) = self.run_each(node, now);
+            let (outputs, wake_ms) = self.run_each(lanes, now);
             let moves = self.move_connections();
             turn.outputs.extend(outputs);
             turn.wake_ms = if moves.is_empty() { wake_ms } else { 0 };
             turn.moves.extend(&moves);
-            if moves.is_empty() || self.scheduler.is_some() {
+            let has_mail = lanes.len() > 1 && turn.wake_ms == 0 && self.can_go_on(now);
+            if moves.is_empty() && !has_mail || self.scheduler.is_some() {
                 return turn;
             }
         }
     }
 
-    /// Gives each part a turn, unless it is stalled.
-    fn run_each(&mut self, node: &mut Node, now: Time) -> (Vec<(usize, Output)>, u64) {
-        let (hub, now_ms) = (self.all.len(), now.steady_ms);
+    /// Whether a lane that is not stalled has been woken, or the first has mail for a core to take.
+    fn can_go_on(&self, now: Time) -> bool {
+        let stalls = &self.stalled_until_ms;
+        let has_mail =
+            self.woken.contains(&true) || self.all.iter().any(|it| it.wake_at_ms() == Some(0));
+        has_mail && stalls.iter().all(|until_ms| *until_ms <= now.steady_ms)
+    }
+
+    /// Gives each part a turn, unless it is stalled. Later lanes take one only when it is due.
+    fn run_each(&mut self, lanes: &mut [Node], now: Time) -> (Vec<(usize, Output)>, u64) {
+        let (first, now_ms) = (self.all.len(), now.steady_ms);
         self.draw_stalls(now_ms);
         let runs = |part: usize| self.stalled_until_ms[part] <= now_ms;
         let mut cores = Vec::from_iter(self.all.iter_mut().filter(|core| runs(core.index())));
-        let mut cuts = [0, cores.len()];
+        let (mut cuts, mut order) = ([0, cores.len()], Vec::from_iter(0..lanes.len()));
         if let Some(rng) = &mut self.scheduler {
             cores.shuffle(rng);
             cuts = cuts.map(|_| rng.random_range(0..=cores.len()));
             cuts.sort_unstable();
+            order.shuffle(rng);
         }
         cores[..cuts[0]].iter_mut().for_each(|core| core.advance(now));
-        if runs(hub) {
-            node.advance(now, &mut cores[cuts[0]..cuts[1]]);
+        let mut outputs = Vec::new();
+        for at in order {
+            let lane = &mut lanes[at];
+            if runs(first + at) && (at == 0 || self.woken[at] || lane.wake_at_ms() <= now_ms) {
+                self.woken[at] = false;
+                lane.advance(now, if at == 0 { &mut cores[cuts[0]..cuts[1]] } else { &mut [] });
+            }
+            outputs.extend(std::iter::from_fn(|| Some((at, lane.next_output()?))));
         }
-        let mut outputs = Vec::from_iter(std::iter::from_fn(|| Some((0, node.next_output()?))));
         cores[cuts[1]..].iter_mut().for_each(|core| core.advance(now));
 
         for core in &mut self.all {
             outputs.extend(std::iter::from_fn(|| Some((core.index(), core.next_output()?))));
         }
-        let mut wake_ms = if runs(hub) { node.wake_at_ms() } else { 0 };
         for (_, output) in &outputs {
             match output {
                 Output::WakeCore(core) => self.all[*core].wake(),
-                Output::WakeHub => wake_ms = 0,
+                Output::WakeLane(lane) => self.woken[usize::from(*lane)] = true,
                 _ => {}
             }
         }
-        (outputs, self.all.iter().filter_map(Core::wake_at_ms).fold(wake_ms, u64::min))
+        let due_ms = |(at, lane): (usize, &Node)| {
+            if runs(first + at) && !self.woken[at] { lane.wake_at_ms() } else { 0 }
+        };
+        let dues_ms = self.all.iter().filter_map(Core::wake_at_ms);
+        (outputs, lanes.iter().enumerate().map(due_ms).chain(dues_ms).min().unwrap_or(0))
     }
 
     fn draw_stalls(&mut self, now_ms: u64) {
@@ -105,7 +134,12 @@ impl Cores {
 }
 
 impl World {
-    /// Keeps one of a running node's cores, or with `None` its hub, from running for `ms`.
+    /// Keeps one of a running node's lanes from running for `ms`.
+    pub fn stall_lane(&mut self, id: NodeId, lane: u8, ms: u64) {
+        self.stall_core(id, Some(self.setup.cores + usize::from(lane)), ms);
+    }
+
+    /// Keeps one of a running node's cores, or with `None` its first lane, from running for `ms`.
     pub fn stall_core(&mut self, id: NodeId, core: Option<usize>, ms: u64) {
         let until_ms = self.now_ms + ms;
         if let Some(cores) = self.slot(id).process.as_mut().map(|process| &mut process.cores) {

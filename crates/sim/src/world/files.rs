@@ -132,9 +132,9 @@ impl World {
     /// The homes that don't vouch for the files of a running node's shards, when it asks them.
     pub fn homes_in_doubt(&mut self, id: NodeId) -> Option<Vec<NodeId>> {
         let process = self.slot(id).process.as_mut()?;
-        let (host, service) = (process.node.host_mut(), process.files.service.clone());
-        let shards = 0..host.map()?.placement.len() as ShardId;
-        let end = |shard| Some((shard, host.read(shard, |it, _| it.files().log_end)?));
+        let service = process.files.service.clone();
+        let shards = 0..process.lanes[0].host().map()?.placement.len() as ShardId;
+        let end = |shard| Some((shard, process.read(shard, |it, _| it.files().log_end)?));
         let (ends, (done, mut result)) = (shards.filter_map(end).collect(), oneshot::channel());
         let ask = async move { drop(done.send(service.homes_in_doubt(&ends).await)) };
         self.spawn_file_task(id, ask.boxed());
@@ -194,7 +194,7 @@ impl World {
 
     pub(super) fn give_files_the_map(&mut self, id: NodeId) {
         if let Some(process) = self.process(id)
-            && let Some(map) = process.node.host().map()
+            && let Some(map) = process.lanes[0].host().map()
         {
             process.files.service.set_map(map);
         }

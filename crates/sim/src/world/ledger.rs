@@ -10,7 +10,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_wire::NodeId;
 use rand::RngExt;
 
-use super::World;
+use super::{World, nodes::LaneRun};
 
 /// The place of a ledger that is in no follower's folder.
 pub const BUCKET: &str = "bucket";
@@ -69,7 +69,7 @@ impl World {
     pub fn shard_ledgers(&mut self) -> BTreeMap<ShardId, ShardLedger> {
         let running = self.nodes.values_mut().filter_map(|slot| slot.process.as_mut());
         let awake = running.filter(|it| it.frozen.is_none());
-        awake.flat_map(|it| it.node.ledger_status().shards).collect()
+        awake.flat_map(|it| &mut it.lanes).flat_map(|it| it.ledger_status().shards).collect()
     }
 
     /// The latest word that a node has on the ledger.
@@ -153,12 +153,12 @@ impl World {
         recovery.outcome()
     }
 
-    pub(super) fn ask_ledger(&mut self, id: NodeId, run: u64, request: LedgerRequest) {
+    pub(super) fn ask_ledger(&mut self, (run @ (id, _), lane): LaneRun, request: LedgerRequest) {
         let LedgerRequest { ticket, place, op, .. } = request;
         let answer = move |world: &mut Self, delay_ms, result: Result<Reply, &'static str>| {
             let result = result.map_err(String::from);
             world.after(delay_ms, move |world| {
-                world.feed_node(id, run, move |node| node.ledger_done(ticket, result))
+                world.feed_node(run, lane, move |node| node.ledger_done(ticket, result))
             })
         };
         let (weather, is_put) = (self.ledger_weather, matches!(op, Op::Put { .. }));

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, OperatorKey, Signature, SigningKey};
-use lanternpost_node::{Core, Host, Invitation, InvitationKeys, Node, Output, Time};
-use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
+use lanternpost_node::{Core, Invitation, InvitationKeys, Node, Output, Time};
+use lanternpost_replica::{Admin, Job, MemoryDisk, NodeInfo, Outside, host_id};
 use lanternpost_wire::{NodeId, Version};
 use rand::RngExt;
 
@@ -14,6 +14,8 @@ use super::World;
 use super::cores::{Cores, Turn};
 use super::cpu::{Cost, Cpu};
 
+/// A machine, a run of its node, and one of its lanes.
+pub(super) type LaneRun = ((NodeId, u64), u8);
 type Input = Box<dyn FnOnce(&mut Process)>;
 
 /// Machine `TWIN + n` runs under the name of node `n`. No device knows its address.
@@ -22,8 +24,12 @@ pub(super) const TWIN: NodeId = 100;
 /// A machine.
 #[derive(Default)]
 pub(super) struct Slot {
-    disk: MemoryDisk,
-    outside: Outside,
+    pub disk: MemoryDisk,
+    /// One for each lane that it has ever run.
+    pub outside: Vec<Outside>,
+    /// How many lanes it is set to, and the most that it has run.
+    pub lanes: Option<u8>,
+    pub most_lanes: u8,
     /// As it is kept beside the settings.
     pub ledger_note: Option<lanternpost_backup::Choice>,
     /// The version of the program that is installed.
@@ -38,17 +44,17 @@ pub(super) struct Slot {
 
 /// One run of a node.
 pub(super) struct Process {
-    pub node: Node,
+    pub lanes: Vec<Node>,
     pub cores: Cores,
     pub load_shedder: lanternpost_node::LoadShedder,
     pub files: super::files::Files,
     pub run: u64,
-    /// The number of its link to each other machine.
-    pub links: BTreeMap<NodeId, u64>,
+    /// The number of its link from each lane to each other end.
+    pub links: BTreeMap<(u8, NodeId), u64>,
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
-    /// The outputs of the turn that is under way, each with its core.
+    /// The outputs of the turn that is under way, each with its core or its lane.
     unpaid: Vec<(usize, Output)>,
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
@@ -59,7 +65,8 @@ pub(super) struct Process {
 impl Process {
     fn skip_to(&mut self, skipped_ms: u64) {
         if self.skipped_ms < skipped_ms {
-            self.node.skip(skipped_ms - std::mem::replace(&mut self.skipped_ms, skipped_ms));
+            let ms = skipped_ms - std::mem::replace(&mut self.skipped_ms, skipped_ms);
+            self.lanes.iter_mut().rev().for_each(|lane| lane.skip(ms));
         }
     }
 }
@@ -129,16 +136,16 @@ impl World {
         self.node_ids().into_iter().filter(shares).collect()
     }
 
-    /// The node, if it is running.
+    /// The node's first lane, if it is running.
     pub fn node(&self, id: NodeId) -> Option<&Node> {
-        self.process(id).map(|process| &process.node)
+        self.process(id).map(|process| &process.lanes[0])
     }
 
     /// Whether every running node knows a leader for every shard.
     pub fn is_serving(&self) -> bool {
-        let mut hosts = self.nodes.keys().filter_map(|id| self.node(*id)).map(Node::host);
-        hosts.all(|host| {
-            host.map().is_some() && (0..self.setup.shards).all(|shard| host.leader(shard).is_some())
+        self.nodes.keys().flat_map(|id| self.lanes(*id)).map(Node::host).all(|host| {
+            let mut own = (0..self.setup.shards).filter(|shard| host.lane().has(*shard));
+            host.map().is_some() && own.all(|shard| host.leader(shard).is_some())
         })
     }
 
@@ -176,7 +183,7 @@ impl World {
     /// Asks a node to activate `version`, and says whether it has.
     pub fn activate(&mut self, via: NodeId, version: Version) -> bool {
         let awake = self.slot(via).process.as_mut().filter(|it| it.frozen.is_none());
-        let is_active = awake.is_some_and(|it| it.node.host_mut().activate(version).is_ok());
+        let is_active = awake.is_some_and(|it| it.lanes[0].host_mut().activate(version).is_ok());
         self.wake_node(via, self.now_ms);
         is_active
     }
@@ -193,20 +200,16 @@ impl World {
         }
         self.note(format_args!("node {id} starts"));
         let config = self.node_config(id);
-        let (miss_rate, schedule) =
-            (self.setup.miss_rate, self.setup.threads.then_some(config.seed));
-        self.slot(id).disk.set_miss_rate(miss_rate, config.seed);
-        let disk: Disk = self.slot(id).disk.disk();
+        let schedule = self.setup.threads.then_some(config.seed);
         let era = self.era;
         if std::mem::replace(&mut self.slot(id).era, era) != era {
-            self.slot(id).outside = Outside::default();
+            self.slot(id).outside.clear();
         }
-        let outside = self.slot(id).outside.clone();
-        let host = match Host::open_with(config, self.setup.store, disk, outside, steady_ms) {
-            Ok(host) => host,
+        let hosts = match self.open_lanes(id, &config, steady_ms) {
+            Ok(hosts) => hosts,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
-        let (mut node, cores) = Node::new(
+        let (mut lanes, cores) = Node::with_lanes(
             lanternpost_node::Config {
                 holds_resignations: self.setup.holds_resignations,
                 me: id % TWIN,
@@ -217,15 +220,15 @@ impl World {
                 operator_key: operator_key(),
                 limits: self.setup.limits,
             },
-            host,
+            hosts,
             self.setup.cores,
         );
-        self.slot(id).ledger_note.iter().for_each(|it| node.learn_ledger(it.clone()));
+        self.slot(id).ledger_note.iter().for_each(|it| lanes[0].learn_ledger(it.clone()));
         let (run, files) = (self.next_number(), self.start_files(id));
         let steady_skew_ms = steady_ms as i64 - self.now_ms as i64;
         self.slot(id).process = Some(Process {
-            cores: Cores::new(cores, schedule),
-            node,
+            cores: Cores::new(cores, lanes.len(), schedule),
+            lanes,
             load_shedder: Default::default(),
             files,
             run,
@@ -267,7 +270,7 @@ impl World {
         let era = self.brief_nodes();
         for id in self.node_ids() {
             let gone = gone.to_vec();
-            self.operate(id, move |node| node.trust_disk(&gone, era));
+            self.operate_lanes(id, move |node| node.trust_disk(&gone, era));
         }
     }
 
@@ -278,8 +281,8 @@ impl World {
         let trusted = Some(self.present_era).filter(|it| *it != self.era);
         self.present_era = era;
         self.note(format_args!("an operator trusts the disks"));
-        let nodes = self.node_ids().into_iter().filter_map(|id| self.node(id));
-        let serving = nodes.flat_map(|it| it.host().status().shards).filter(|it| {
+        let nodes = self.node_ids().into_iter().filter_map(|id| self.status(id));
+        let serving = nodes.flat_map(|it| it.shards).filter(|it| {
             let running = it.voters.iter().filter(|id| self.node(**id).is_some()).count();
             it.role == lanternpost_replica::Role::Leader
                 && it.healthy_voters.min(running) * 2 > it.voters.len()
@@ -297,7 +300,7 @@ impl World {
         };
         for id in self.node_ids() {
             let briefing = briefing.clone();
-            self.operate(id, move |node| node.brief(&briefing));
+            self.operate_lanes(id, move |node| node.brief(&briefing));
         }
         era
     }
@@ -313,13 +316,13 @@ impl World {
     /// Kills a node, and loses its machine's count of its writes.
     pub(super) fn reboot(&mut self, id: NodeId) {
         self.kill_node(id);
-        self.slot(id).outside = self.slot(id).outside.rebooted();
+        self.slot(id).outside.iter_mut().for_each(|it| *it = it.rebooted());
     }
 
     /// Starts a node on a snapshot of its whole machine, which knows nothing that `disk` doesn't.
     pub fn put_machine_back(&mut self, id: NodeId, disk: MemoryDisk) {
         self.kill_node(id);
-        (self.slot(id).disk, self.slot(id).outside) = (disk, Outside::default());
+        (self.slot(id).disk, self.slot(id).outside) = (disk, Vec::new());
         self.slot(id).ledger_note = None;
         self.start_node(id);
     }
@@ -329,7 +332,7 @@ impl World {
         self.note(format_args!("node {id} loses power"));
         self.slot(id).process = None;
         self.slot(id).disk.power_loss();
-        self.slot(id).outside = self.slot(id).outside.rebooted();
+        self.slot(id).outside.iter_mut().for_each(|it| *it = it.rebooted());
     }
 
     /// Freezes a running node, or wakes it.
@@ -362,10 +365,10 @@ impl World {
         self.slot(id).process.iter_mut().for_each(|process| process.steady_skew_ms += by_ms);
     }
 
-    /// Does something to a node, if it is running, as its operator or runtime would.
+    /// Does something to a node's first lane, if it is running, as its operator or runtime would.
     pub fn operate(&mut self, id: NodeId, input: impl FnOnce(&mut Node) + 'static) {
         if let Some(run) = self.process(id).map(|process| process.run) {
-            self.feed_node(id, run, input);
+            self.feed_node((id, run), 0, input);
         }
     }
 
@@ -399,14 +402,17 @@ impl World {
         self.nodes.get_mut(&id).expect("there is such a node")
     }
 
-    /// Gives `input` to that run of the node. Inputs of one millisecond are acted on together.
+    /// Gives `input` to a lane of that run of the node. Inputs of one millisecond are acted on together.
     pub(super) fn feed_node(
         &mut self,
-        id: NodeId,
-        run: u64,
+        (id, run): (NodeId, u64),
+        lane: u8,
         input: impl FnOnce(&mut Node) + 'static,
     ) {
-        self.feed(id, run, |process| input(&mut process.node));
+        self.feed(id, run, move |process| {
+            process.cores.wake_lane(lane);
+            input(&mut process.lanes[usize::from(lane)])
+        });
     }
 
     /// The same for one of its cores.
@@ -419,7 +425,12 @@ impl World {
         self.feed(id, run, move |process| input(&mut process.cores.all[core]));
     }
 
-    fn feed(&mut self, id: NodeId, run: u64, input: impl FnOnce(&mut Process) + 'static) {
+    pub(super) fn feed(
+        &mut self,
+        id: NodeId,
+        run: u64,
+        input: impl FnOnce(&mut Process) + 'static,
+    ) {
         let (skipped_ms, began) = (self.skipped_ms, self.meter.begin());
         let Some(process) = self.slot(id).process.as_mut().filter(|process| process.run == run)
         else {
@@ -460,13 +471,13 @@ impl World {
         process.wake_ms = u64::MAX;
         process.skip_to(skipped_ms);
         if slot.cpu.is_limited() {
-            process.node.host_mut().set_busy(slot.cpu.is_saturated());
+            process.lanes.iter_mut().for_each(|it| it.host_mut().set_busy(slot.cpu.is_saturated()));
         }
         let now = Time {
             steady_ms: steady_ms.saturating_add_signed(process.steady_skew_ms),
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),
         };
-        let Turn { outputs, moves, wake_ms } = process.cores.advance(&mut process.node, now);
+        let Turn { outputs, moves, wake_ms } = process.cores.advance(&mut process.lanes, now);
         let wake_ms = wake_ms.saturating_add_signed(-process.steady_skew_ms);
         let wake_ms = if slot.cpu.has_unread() { 0 } else { wake_ms };
         outputs.iter().filter_map(|(_, it)| Cost::of(it)).for_each(|cost| slot.cpu.spend(cost));
@@ -494,7 +505,8 @@ impl World {
             return;
         };
         let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
-        for (core, output) in outputs {
+        for (part, output) in outputs {
+            let (core, lane) = (part, ((id, run), part as u8));
             self.meter.note(&output);
             match output {
                 Output::ToDevice { conn, frame } => {
@@ -503,17 +515,17 @@ impl World {
                 }
                 Output::Close(conn) => self.close_from_node(conn),
                 Output::ToPeer { to, channel, frame, priority } => {
-                    self.send_to_peer((id, to), channel, frame, priority)
+                    self.send_to_peer((host_id(id, lane.1), to), channel, frame, priority)
                 }
                 Output::Job(job) => match self.slot(id).dragging.drag.disk_ms {
                     ms if ms > 0 && job.writes() => {
-                        self.after(ms, move |world| world.start_job(id, run, job))
+                        self.after(ms, move |world| world.start_job(lane, job))
                     }
-                    _ => self.start_job(id, run, job),
+                    _ => self.start_job(lane, job),
                 },
                 Output::Read(read) => {
                     let read =
-                        move |world: &mut Self| world.work(id, run, || read.run(), Node::read_done);
+                        move |world: &mut Self| world.work(lane, || read.run(), Node::read_done);
                     match self.slot(id).dragging.drag.read_ms {
                         0 => read(self),
                         ms => self.after(ms, read),
@@ -525,29 +537,28 @@ impl World {
                 }),
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
-                Output::Ledger(request) => self.ask_ledger(id, run, *request),
+                Output::Ledger(request) => self.ask_ledger(lane, *request),
                 Output::NoteLedger(choice) => self.slot(id).ledger_note = Some(choice),
-                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeHub => {}
-                Output::Wakeup(job) => self.post_wakeup(id, run, *job),
+                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeLane(_) => {}
+                Output::Wakeup(job) => self.post_wakeup(lane, *job),
             }
         }
         self.poll_files(id);
     }
 
     /// A write waits for as long as the disk is hung.
-    fn start_job(&mut self, id: NodeId, run: u64, job: Job) {
+    fn start_job(&mut self, lane @ ((id, _), _): LaneRun, job: Job) {
         if job.writes() && self.slot(id).disk.is_hung() {
-            self.after(20, move |world| world.start_job(id, run, job));
+            self.after(20, move |world| world.start_job(lane, job));
         } else {
-            self.work(id, run, || job.run(), Node::job_done);
+            self.work(lane, || job.run(), Node::job_done);
         }
     }
 
     /// A crash can come before the work, or between the work and the news of it.
     fn work<T: 'static>(
         &mut self,
-        id: NodeId,
-        run: u64,
+        ((id, run), lane): LaneRun,
         work: impl FnOnce() -> T + 'static,
         done: fn(&mut Node, T),
     ) {
@@ -558,7 +569,7 @@ impl World {
                 let (result, end_ms) = (work(), world.rng.random_range(0..2));
                 world.meter.end(began);
                 world.after(end_ms, move |world| {
-                    world.feed_node(id, run, move |node| done(node, result))
+                    world.feed_node((id, run), lane, move |node| done(node, result))
                 });
             }
         });

@@ -1,11 +1,14 @@
 //! The links between nodes. Like TCP, a link delivers in order or breaks, and a partition holds its
 //! frames back until it heals or the link times out. Bulk frames have a connection of their own, on
 //! which they can be late but never early.
+//!
+//! Each *end* of a link is one lane of one machine, and is numbered as a host is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_node::{Channel, Priority};
+use lanternpost_node::{Channel, Host, Node, Priority};
+use lanternpost_replica::{host_id, lane_of_host, node_of_host};
 use lanternpost_wire::NodeId;
 
 use super::World;
@@ -20,6 +23,8 @@ const LINK_TIMEOUT_MS: u64 = 5_000;
 pub(super) struct Peers {
     /// By sender and receiver.
     routes: BTreeMap<(NodeId, NodeId), Route>,
+    /// By machine.
+    blocked: BTreeSet<(NodeId, NodeId)>,
     straggler: Option<(Straggler, u64)>,
 }
 
@@ -27,7 +32,6 @@ pub(super) struct Peers {
 struct Route {
     /// The connection for frames that are not bulk, and the other.
     pipes: [Pipe; 2],
-    blocked: bool,
     silent_since_ms: Option<u64>,
     held: Vec<(u64, Channel, Bytes)>,
     urgent_frames: u64,
@@ -68,18 +72,25 @@ impl Straggler {
     }
 }
 
+/// The name that peers know an end by.
+fn name_of(end: NodeId) -> NodeId {
+    host_id(node_of_host(end) % TWIN, lane_of_host(end))
+}
+
 const LIVE: usize = 0;
 const BULK: usize = 1;
 
 impl World {
     /// Stops what `from` sends from reaching `to`, or lets it through again.
     pub fn set_blocked(&mut self, from: NodeId, to: NodeId, blocked: bool) {
-        let route = self.route(from, to);
-        if std::mem::replace(&mut route.blocked, blocked) != blocked {
-            let held = std::mem::take(&mut route.held);
+        let all = &mut self.peers.blocked;
+        if if blocked { all.insert((from, to)) } else { all.remove(&(from, to)) } {
             self.note(format_args!("node {from} to node {to} blocked: {blocked}"));
-            held.into_iter()
-                .for_each(|(link, channel, frame)| self.arrive(from, to, link, channel, frame));
+            for (from, to) in self.ends_between(from, to) {
+                for (link, channel, frame) in std::mem::take(&mut self.route(from, to).held) {
+                    self.arrive(from, to, link, channel, frame);
+                }
+            }
         }
     }
 
@@ -97,7 +108,7 @@ impl World {
     }
 
     /// Whether some node hears another although their own link is cut.
-    pub(crate) fn has_detour(&mut self) -> bool {
+    pub(crate) fn has_detour(&self) -> bool {
         self.pairs().into_iter().any(|(a, b)| {
             self.is_blocked(b, a)
                 && self
@@ -117,19 +128,30 @@ impl World {
         self.peers.straggler = straggler;
     }
 
-    /// Resets the link between two nodes. They soon dial again.
+    /// Resets the links between two nodes. They soon dial again.
     pub fn reset_link(&mut self, a: NodeId, b: NodeId) {
+        self.ends_between(a, b).into_iter().for_each(|(a, b)| self.reset_ends(a, b));
+    }
+
+    /// The same for the link of one lane.
+    pub fn reset_lanes_link(&mut self, a: NodeId, b: NodeId, lane: u8) {
+        self.reset_ends(host_id(a, lane), host_id(b, lane));
+    }
+
+    fn reset_ends(&mut self, a: NodeId, b: NodeId) {
         self.drop_link(a, b);
         self.drop_link(b, a);
     }
 
-    pub(super) fn reset_links_of(&mut self, dead: NodeId) {
-        for peer in self.nodes.keys().copied().collect::<Vec<_>>() {
+    pub(super) fn reset_links_of(&mut self, machine: NodeId) {
+        let machines = Vec::from_iter(self.nodes.keys().copied());
+        for (dead, peer) in
+            Vec::from_iter(machines.iter().flat_map(|it| self.ends_between(machine, *it)))
+        {
             let (link, now_ms) = (self.link_at(peer, dead), self.now_ms);
-            let route = self.route(dead, peer);
-            if !route.blocked {
-                let delay_ms = route.pipes[LIVE].last_arrival_ms.saturating_sub(now_ms) + 1;
-                self.after(delay_ms, move |world| {
+            if !self.is_blocked(dead, peer) {
+                let last_ms = self.route(dead, peer).pipes[LIVE].last_arrival_ms;
+                self.after(last_ms.saturating_sub(now_ms) + 1, move |world| {
                     if world.link_at(peer, dead) == link {
                         world.drop_link(peer, dead);
                     }
@@ -138,54 +160,74 @@ impl World {
         }
     }
 
-    /// Does what the nodes' runtimes would: gives up silent links, and dials missing ones.
+    /// Does what the nodes' runtimes would: gives up silent and needless links, and dials missing ones.
     pub(super) fn mend_links(&mut self) {
         let now_ms = self.now_ms;
-        for (a, b) in self.pairs() {
-            let awake = |id| self.process(id).is_some_and(|process| process.frozen.is_none());
-            let reachable =
-                awake(a) && awake(b) && !self.route(a, b).blocked && !self.route(b, a).blocked;
-            if !reachable {
-                if *self.route(a, b).silent_since_ms.get_or_insert(now_ms) + LINK_TIMEOUT_MS
-                    <= now_ms
-                {
-                    self.drop_link(a, b);
+        let machines = Vec::from_iter(self.nodes.keys().copied());
+        let ends = Vec::from_iter(machines.iter().flat_map(|it| self.ends_of(*it)));
+        for &a in &ends {
+            let wanted = self.host_at(a).map(|host| host.peers()).unwrap_or_default();
+            let is_twin = |b: NodeId| {
+                node_of_host(a) != node_of_host(b)
+                    && node_of_host(a) % TWIN == node_of_host(b) % TWIN
+            };
+            for &b in ends.iter().filter(|b| **b != a && !is_twin(**b)) {
+                let awake = |end| {
+                    self.host_at(end).is_some()
+                        && self.process(node_of_host(end)).is_some_and(|it| it.frozen.is_none())
+                };
+                if !(awake(a) && awake(b) && !self.is_blocked(a, b) && !self.is_blocked(b, a)) {
+                    if *self.route(a, b).silent_since_ms.get_or_insert(now_ms) + LINK_TIMEOUT_MS
+                        <= now_ms
+                    {
+                        self.drop_link(a, b);
+                    }
+                    continue;
                 }
-                continue;
-            }
-            self.route(a, b).silent_since_ms = None;
-            let linked = self.link_at(a, b).is_some() && self.link_at(a, b) == self.link_at(b, a);
-            if !linked
-                && self
-                    .node(a)
-                    .is_some_and(|node| node.host().peers().iter().any(|peer| peer.id == b % TWIN))
-                && self.make_way(a, b)
-                && self.make_way(b, a)
-            {
-                self.reset_link(a, b);
-                let link = self.next_number();
-                for (at, peer) in [(a, b), (b, a)] {
-                    self.slot(at).process.as_mut().map(|process| process.links.insert(peer, link));
-                    self.operate(at, move |node| node.link_up(peer % TWIN));
+                self.route(a, b).silent_since_ms = None;
+                if self.link_at(a, b).is_some() && self.link_at(a, b) == self.link_at(b, a) {
+                    if self.host_at(a).is_some_and(|host| host.is_needless(name_of(b))) {
+                        self.reset_ends(a, b);
+                    }
+                } else if wanted.iter().any(|peer| peer.id == name_of(b))
+                    && self.make_way(a, b)
+                    && self.make_way(b, a)
+                {
+                    self.open_link(a, b);
                 }
             }
         }
         self.after(REDIAL_MS, Self::mend_links);
     }
 
-    /// The machine at the other end of a machine's link to the node named `peer`.
-    fn far_end(&self, machine: NodeId, peer: NodeId) -> Option<NodeId> {
-        [peer, TWIN + peer].into_iter().find(|end| self.link_at(machine, *end).is_some())
+    fn open_link(&mut self, a: NodeId, b: NodeId) {
+        self.reset_ends(a, b);
+        let link = self.next_number();
+        for (at, peer) in [(a, b), (b, a)] {
+            let process = self.slot(node_of_host(at)).process.as_mut();
+            process.map(|process| process.links.insert((lane_of_host(at), peer), link));
+            self.tell_end(at, move |lane| lane.link_up(name_of(peer)));
+        }
     }
 
-    /// A node has one link to each name, which twins take from each other now and then.
+    /// How many links are open, counting each of their ends.
+    pub fn link_ends(&self) -> usize {
+        self.nodes.values().flat_map(|slot| &slot.process).map(|it| it.links.len()).sum()
+    }
+
+    /// The other end of the link from `end` to the host named `peer`.
+    fn far_end(&self, end: NodeId, peer: NodeId) -> Option<NodeId> {
+        [peer, TWIN + peer].into_iter().find(|far| self.link_at(end, *far).is_some())
+    }
+
+    /// A lane has one link to each name, which twins take from each other now and then.
     fn make_way(&mut self, at: NodeId, newcomer: NodeId) -> bool {
-        let Some(other) = self.far_end(at, newcomer % TWIN).filter(|it| *it != newcomer) else {
+        let Some(other) = self.far_end(at, name_of(newcomer)).filter(|it| *it != newcomer) else {
             return true;
         };
-        let gives_way = self.process(other).is_none() || self.chance(0.2);
+        let gives_way = self.host_at(other).is_none() || self.chance(0.2);
         if gives_way {
-            self.reset_link(at, other);
+            self.reset_ends(at, other);
         }
         gives_way
     }
@@ -207,8 +249,8 @@ impl World {
         }
         let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late_inside));
         let (which, drag_ms) = match priority {
-            Priority::Bulk => (BULK, self.bulk_drag_ms(from, frame.len())),
-            _ => (LIVE, self.drag_ms(from, frame.len())),
+            Priority::Bulk => (BULK, self.bulk_drag_ms(node_of_host(from), frame.len())),
+            _ => (LIVE, self.drag_ms(node_of_host(from), frame.len())),
         };
         let Route { pipes, urgent_frames, .. } = self.route(from, to);
         *urgent_frames += u64::from(priority == Priority::Urgent);
@@ -222,8 +264,10 @@ impl World {
     }
 
     /// A machine's link is quick again, so what had queued up behind it arrives now.
-    pub(super) fn drain_links_of(&mut self, from: NodeId) {
-        for to in self.nodes.keys().copied().collect::<Vec<_>>() {
+    pub(super) fn drain_links_of(&mut self, machine: NodeId) {
+        for (from, to) in
+            Vec::from_iter(self.nodes.keys().flat_map(|it| self.ends_between(machine, *it)))
+        {
             for which in [LIVE, BULK] {
                 let now_ms = self.now_ms;
                 let pipe = &mut self.route(from, to).pipes[which];
@@ -249,28 +293,46 @@ impl World {
         if self.link_at(to, from) != Some(link) {
             return;
         }
-        match self.route(from, to) {
-            route if route.blocked => route.held.push((link, channel, frame)),
-            _ => {
-                self.slot(to).cpu.spend(Cost::PeerFrame(frame.len()));
-                self.operate(to, move |node| node.peer_frame(from % TWIN, channel, frame))
-            }
+        if self.is_blocked(from, to) {
+            return self.route(from, to).held.push((link, channel, frame));
         }
+        self.slot(node_of_host(to)).cpu.spend(Cost::PeerFrame(frame.len()));
+        self.tell_end(to, move |lane| lane.peer_frame(name_of(from), channel, frame))
     }
 
     fn drop_link(&mut self, at: NodeId, peer: NodeId) {
-        if self.slot(at).process.as_mut().and_then(|process| process.links.remove(&peer)).is_some()
-        {
-            self.operate(at, move |node| node.link_down(peer % TWIN));
+        let process = self.slot(node_of_host(at)).process.as_mut();
+        if process.and_then(|process| process.links.remove(&(lane_of_host(at), peer))).is_some() {
+            self.tell_end(at, move |lane| lane.link_down(name_of(peer)));
         }
     }
 
-    fn link_at(&self, at: NodeId, peer: NodeId) -> Option<u64> {
-        self.process(at)?.links.get(&peer).copied()
+    fn tell_end(&mut self, end: NodeId, input: impl FnOnce(&mut Node) + 'static) {
+        if let Some(run) = self.process(node_of_host(end)).map(|process| process.run) {
+            self.feed_node((node_of_host(end), run), lane_of_host(end), input);
+        }
     }
 
-    pub(super) fn is_blocked(&mut self, from: NodeId, to: NodeId) -> bool {
-        self.route(from, to).blocked
+    fn host_at(&self, end: NodeId) -> Option<&Host> {
+        self.lanes(node_of_host(end)).get(usize::from(lane_of_host(end))).map(Node::host)
+    }
+
+    fn link_at(&self, at: NodeId, peer: NodeId) -> Option<u64> {
+        self.process(node_of_host(at))?.links.get(&(lane_of_host(at), peer)).copied()
+    }
+
+    pub(super) fn is_blocked(&self, from: NodeId, to: NodeId) -> bool {
+        self.peers.blocked.contains(&(node_of_host(from), node_of_host(to)))
+    }
+
+    /// Every lane that a machine may have run.
+    fn ends_of(&self, machine: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let lanes = self.nodes.get(&machine).map_or(1, |slot| slot.most_lanes.max(1));
+        (0..lanes).map(move |lane| host_id(machine, lane))
+    }
+
+    fn ends_between(&self, from: NodeId, to: NodeId) -> Vec<(NodeId, NodeId)> {
+        self.ends_of(from).flat_map(|a| self.ends_of(to).map(move |b| (a, b))).collect()
     }
 
     fn route(&mut self, from: NodeId, to: NodeId) -> &mut Route {

@@ -43,12 +43,11 @@ impl World {
 
     pub(super) fn post_wakeup(
         &mut self,
-        id: NodeId,
-        run: u64,
+        (run, lane): LaneRun,
         WakeupJob { wakeup, to }: WakeupJob,
     ) {
         self.push.posted.push((self.now_ms, to.subscription.endpoint.clone(), wakeup));
         let fate = self.push.answer.unwrap_or(WakeupFate::Taken);
-        self.after(50, move |world| world.feed_node(id, run, move |it| it.wakeup_done(to, fate)));
+        self.after(50, move |world| world.feed_node(run, lane, move |it| it.wakeup_done(to, fate)));
     }
 }

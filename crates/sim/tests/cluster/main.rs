@@ -15,6 +15,7 @@ mod group_guards;
 mod guards;
 mod guests;
 mod invitations;
+mod lanes;
 mod ledger;
 mod lending;
 mod limits;

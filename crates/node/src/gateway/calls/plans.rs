@@ -149,8 +149,10 @@ impl Plans {
                 Err(unavailable(Outage::RateLimited))
             }
             (Ok(Plan::Answer(answer)), _) => Ok(answer),
-            (Ok(Plan::Wakeup(word)), _) => {
-                cx.links.send(cx.links.me, crate::message::PeerMessage::Wakeup(word));
+            (Ok(Plan::Wakeup(shard, word)), _) => {
+                // Its leader asked, which during a change of lanes may be in another.
+                let (links, leader) = (cx.links.of(shard), cx.cluster.leader(shard));
+                links.send(leader.unwrap_or(links.me), crate::message::PeerMessage::Wakeup(word));
                 return None;
             }
             (Ok(Plan::Frame(frame)), _) => match owner {

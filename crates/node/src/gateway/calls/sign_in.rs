@@ -123,7 +123,7 @@ impl Gateway {
             role,
             current,
             node: cx.config.me,
-            home: cx.cluster.leader(account.shard(map.placement.len() as u16)),
+            home: cx.cluster.leading_node(account.shard(map.placement.len() as u16)),
             era: cx.cluster.era(),
             nodes_version: *version,
             nodes: if *version == nodes_version {

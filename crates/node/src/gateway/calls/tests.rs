@@ -110,7 +110,7 @@ fn entry() -> Entry {
 fn next_ask(gateway: &mut Gateway, cx: &mut Context) -> (u64, Barrier) {
     cx.now_ms += 20;
     gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
-    match cx.links.next_own() {
+    match cx.links.lane(0).next_own() {
         Some(PeerMessage::Ask { ticket, work: Work::Query(_, barrier), .. }) => (ticket, barrier),
         other => panic!("not a question: {other:?}"),
     }

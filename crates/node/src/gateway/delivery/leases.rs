@@ -28,7 +28,7 @@ pub(crate) struct Leasing {
 impl Leasing {
     /// They come in line with the changes, so this core has passed on all that they speak of.
     pub fn renew(&mut self, leases: FeedLeases) {
-        self.leases = leases;
+        self.leases.renew(&leases);
     }
 
     /// The session asks how `chat` stands. If that is its own, it counts on the lease from now on.

@@ -169,7 +169,7 @@ fn count_copies(
     }
     local.copies = Bucket::default();
     let shard = cx.cluster.map().map(|map| account.shard(map.placement.len() as u16));
-    if shard.and_then(|shard| cx.cluster.leader(shard)) != Some(cx.config.me) {
+    if shard.and_then(|shard| cx.cluster.leading_node(shard)) != Some(cx.config.me) {
         return;
     }
     let mut devices: Vec<_> =

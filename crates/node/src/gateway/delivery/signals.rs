@@ -108,14 +108,16 @@ pub(crate) fn take_signals(
     for signal in signals {
         let shard = signal.chat.shard(shards);
         let leader = cx.cluster.leader(shard).filter(|&node| {
-            let is_up = node == cx.links.me || cx.cluster.liveness(node) == Liveness::Up;
-            is_up && cx.links.reaches(node)
+            let (cluster, links) = (cx.cluster.of(shard), cx.links.of(shard));
+            (node == links.me || cluster.liveness(node) == Liveness::Up) && links.reaches(node)
         });
         match leader {
             Some(leader) if !sheds && rate.take(cx.now_ms, SIGNALS_PER_S, limits.burst_s) => {
                 let query = Query::Signal { signal, voucher, at_ms };
                 let work = Work::Query(query, Barrier::Passed(0, haste));
-                cx.links.send(leader, PeerMessage::Ask { ticket: NO_TICKET, shard, work });
+                cx.links
+                    .of(shard)
+                    .send(leader, PeerMessage::Ask { ticket: NO_TICKET, shard, work });
                 cx.stats.signals += 1;
             }
             _ => shed.push(signal.chat),

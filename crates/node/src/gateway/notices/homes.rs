@@ -67,5 +67,5 @@ fn new_home(user: &User, cluster: ClusterView) -> Option<NodeId> {
     let shard = user.account.shard(cluster.shards().ok()?);
     let first = *cluster.map()?.placement.get(usize::from(shard))?.first()?;
     let is_news = user.takes_pushes() && user.home != Some(first);
-    (is_news && cluster.leader(shard) == Some(first)).then_some(first)
+    (is_news && cluster.leading_node(shard) == Some(first)).then_some(first)
 }

@@ -51,7 +51,7 @@ pub(crate) type Planned = Result<Plan, Failure>;
 pub(crate) enum Plan {
     Answer(Answer),
     /// Ends with a word for this node's own shards.
-    Wakeup(crate::wakeup::WakeupMessage),
+    Wakeup(ShardId, crate::wakeup::WakeupMessage),
     /// The same, as the frame for the call with a given id.
     Frame(Box<dyn FnOnce(u64) -> bytes::Bytes + Send>),
     /// Steps to take side by side, and what follows from their results, in the same order.

@@ -78,7 +78,7 @@ fn ask_of_hosts(mut query: WakeupQuery, number: u64) -> Planned {
         // A deposed leader must not wake a device that has been removed since.
         Step::current(Query::Wakeups(query)).with_result(move |result| {
             let lists = if let Ok(Outcome::Wakeups(lists)) = result { Some(lists) } else { None };
-            Ok(Plan::Wakeup(WakeupMessage::Lists(shard, number, lists)))
+            Ok(Plan::Wakeup(shard, WakeupMessage::Lists(shard, number, lists)))
         })
     })
 }

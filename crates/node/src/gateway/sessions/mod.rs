@@ -15,8 +15,7 @@ use lanternpost_wire::{NodeId, Role, account_prefix};
 use crate::gateway::Checked;
 use crate::gateway::allowance::Payer;
 use crate::gateway::rate::Bucket;
-use crate::links::Links;
-use crate::message::PeerMessage;
+use crate::links::Routes;
 use crate::{ConnId, Limits};
 
 /// A connection that is neither signed in nor a standby is closed after one to two such spells
@@ -217,7 +216,7 @@ impl Sessions {
     }
 
     /// Returns what is left of the session.
-    pub fn remove(&mut self, conn: ConnId, links: &mut Links) -> Option<Session> {
+    pub fn remove(&mut self, conn: ConnId, links: &mut Routes) -> Option<Session> {
         self.set_user(conn, None, links);
         self.doubted.remove(&conn);
         self.withheld.forget(conn);
@@ -291,7 +290,7 @@ impl Sessions {
     }
 
     /// Replaces the connection's user. A new one has nothing that shards allowed the last.
-    pub fn set_user(&mut self, conn: ConnId, user: Option<User>, links: &mut Links) {
+    pub fn set_user(&mut self, conn: ConnId, user: Option<User>, links: &mut Routes) {
         let Some(session) = self.by_conn.get_mut(&conn) else { return };
         if user.is_some() {
             self.withheld.forget(conn);
@@ -310,7 +309,7 @@ impl Sessions {
     }
 
     /// Has the hub tell every node if the account has gained its first active session here, or lost its last.
-    pub fn announce(&mut self, account: &AccountId, links: &mut Links) {
+    pub fn announce(&mut self, account: &AccountId, links: &mut Routes) {
         let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
         let online = self.of(account).any(active);
         let Some(local) = self.by_account.get_mut(account) else { return };
@@ -319,7 +318,7 @@ impl Sessions {
             self.by_account.remove(account);
         }
         if online != was_online {
-            links.send(links.me, PeerMessage::Presence { prefix: account_prefix(account), online });
+            links.announce(account_prefix(account), online);
         }
     }
 }

@@ -145,8 +145,10 @@ impl Sessions {
         let (cluster, sessions) = (cx.cluster, &self.by_conn);
         let is_due = |conn: &ConnId| {
             sessions.get(conn).and_then(|it| it.user.as_ref()).is_none_or(|user| {
-                let leader = cluster.leader(user.account.shard(shards));
-                leader.is_some_and(|it| it == cx.config.me || cluster.liveness(it) == Liveness::Up)
+                let shard = user.account.shard(shards);
+                cluster
+                    .leader(shard)
+                    .is_some_and(|it| cluster.of(shard).liveness(it) == Liveness::Up)
             })
         };
         let due: Vec<_> = self.doubted.extract_if(.., is_due).take(CHECKS_PER_SWEEP).collect();

@@ -48,6 +48,10 @@ pub(super) struct Keepers {
 }
 
 impl Keepers {
+    pub fn new(lookout: Arc<Lookout>) -> Self {
+        Self { lookout, ..Self::default() }
+    }
+
     /// What must be logged ahead of a skip or a jump, if the shard's disks may be from before its ledger.
     pub fn closing(&self, cx: &mut Context, shard: ShardId) -> Option<Command> {
         let is_news = cx.host.read(shard, |it, _| it.gate().choice < self.choice) != Some(false);

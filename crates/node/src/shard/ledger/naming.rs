@@ -26,8 +26,10 @@ impl Naming {
         if self.choice.as_ref() >= Some(&word) {
             return false;
         }
-        tracing::info!(word.place, word.is_retired, "the cluster's ledger has changed");
-        cx.outputs.push_back(Output::NoteLedger(word.clone()));
+        if cx.host.lane().index == 0 {
+            tracing::info!(word.place, word.is_retired, "the cluster's ledger has changed");
+            cx.outputs.push_back(Output::NoteLedger(word.clone()));
+        }
         // An earlier release skips it.
         cx.links.send_to_peers(&PeerMessage::Ledger(word.clone()));
         (self.choice, self.mark_at_ms) = (Some(word), 0);

@@ -10,12 +10,14 @@ mod replicas;
 mod waker;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use lanternpost_identity::AccountId;
-use lanternpost_replica::ShardId;
+use lanternpost_replica::{ShardId, node_of_host};
 use lanternpost_store::{AccountChange, Change, Placed, WakeupChange};
 use lanternpost_wire::NodeId;
 
+pub(crate) use self::relay::Message as SavedMessage;
 use self::{relay::Relay, waker::Waker};
 use super::Context;
 use crate::{
@@ -29,7 +31,6 @@ fn now_ms(cx: &Context) -> u64 {
     cx.now_ms + 24 * 60 * 60_000
 }
 
-#[derive(Default)]
 pub(crate) struct Wakeups {
     relay: Relay,
     /// For each shard that is kept here and has subscribers.
@@ -38,6 +39,20 @@ pub(crate) struct Wakeups {
 }
 
 impl Wakeups {
+    pub fn new(has_subscribers: Arc<AtomicBool>) -> Self {
+        Self { relay: Relay::new(has_subscribers), wakers: BTreeMap::new(), errands: Vec::new() }
+    }
+
+    /// The messages that were saved here, whose readers' shards may be in other lanes.
+    pub fn take_saved(&mut self) -> Vec<SavedMessage> {
+        std::mem::take(&mut self.relay.for_other_lanes)
+    }
+
+    /// Takes those of another lane.
+    pub fn hear_saved(&mut self, saved: &[SavedMessage], now_ms: u64) {
+        saved.iter().for_each(|it| self.relay.keep(it.clone(), now_ms));
+    }
+
     pub fn applied(&mut self, cx: &mut Context, shard: ShardId, change: &Change) {
         match change {
             Change::Entry { saved, audience, cause: Some(cause) } => {
@@ -78,7 +93,11 @@ impl Wakeups {
                 }
             }
             WakeupMessage::Lists(shard, number, lists) => {
-                if let Some(waker) = self.wakers.get_mut(shard).filter(|_| from == cx.links.me) {
+                if let Some(waker) = self
+                    .wakers
+                    .get_mut(shard)
+                    .filter(|_| node_of_host(from) == node_of_host(cx.links.me))
+                {
                     waker.answered(cx, *number, lists.as_deref());
                 }
             }

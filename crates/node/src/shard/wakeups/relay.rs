@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
@@ -20,7 +21,8 @@ const MAX_KEPT: usize = 50_000;
 /// A leader may have been lost for this long before that was known, so the next is told again.
 const REPEATED_MS: u64 = 1_500;
 
-struct Message {
+#[derive(Clone)]
+pub(crate) struct Message {
     at_ms: u64,
     id: Option<u64>,
     cause: Cause,
@@ -45,10 +47,18 @@ pub(super) struct Relay {
     messages: VecDeque<Message>,
     /// How many of them are from before the last sweep.
     swept: usize,
+    /// Whether any of the node's lanes has a route.
+    has_subscribers: Arc<AtomicBool>,
+    pub for_other_lanes: Vec<Message>,
 }
 
 impl Relay {
+    pub fn new(has_subscribers: Arc<AtomicBool>) -> Self {
+        Self { has_subscribers, ..Self::default() }
+    }
+
     pub fn want(&mut self, shard: ShardId, node: NodeId, is_ready: bool, now_ms: u64) {
+        self.has_subscribers.store(true, Relaxed);
         let first = Route { told_ms: now_ms + REPEATED_MS, ..Route::default() };
         let route = self.routes.entry(shard).or_insert(first);
         _ = if is_ready { route.wakers.insert(node) } else { route.wakers.remove(&node) };
@@ -67,7 +77,7 @@ impl Relay {
         readers: &Arc<[AccountId]>,
         cause: Cause,
     ) {
-        if self.routes.is_empty() || !cx.leads(shard) {
+        if !self.has_subscribers.load(Relaxed) || !cx.leads(shard) {
             return;
         }
         let is_short = match &saved.entry.body {
@@ -76,7 +86,17 @@ impl Relay {
         };
         let (entry, readers) = (is_short.then(|| saved.entry.clone()), readers.clone());
         let id = Some(u64::from_le_bytes(saved.hash.0));
-        self.messages.push_back(Message { at_ms: cx.now_ms, id, cause, entry, readers });
+        let message = Message { at_ms: cx.now_ms, id, cause, entry, readers };
+        if cx.host.lane().running > 1 {
+            self.for_other_lanes.push(message.clone());
+        }
+        self.keep(message, cx.now_ms);
+    }
+
+    pub fn keep(&mut self, message: Message, now_ms: u64) {
+        if !self.routes.is_empty() {
+            self.messages.push_back(Message { at_ms: now_ms, ..message });
+        }
     }
 
     /// Whether some shard's leader has yet to be told of the last message.

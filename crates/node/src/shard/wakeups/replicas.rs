@@ -21,7 +21,7 @@ pub(super) struct Replicas(BTreeMap<NodeId, BTreeSet<AccountId>>);
 
 /// The nodes that lead a shard, or may come to.
 pub(super) fn of(cx: &Context, shard: ShardId) -> Vec<NodeId> {
-    let placed = cx.host.map().and_then(|it| it.placement.get(usize::from(shard)));
+    let placed = cx.host.map_of_hosts().and_then(|it| it.placement.get(usize::from(shard)));
     let mut all = placed.cloned().unwrap_or_default();
     all.extend(cx.host.leader(shard).filter(|it| !all.contains(it)));
     all

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::control::NodeControl;
 use crate::links::Peer;
 use crate::stored::{Members, Position, ReplicaId, Swap, node_of, replica_id};
-use crate::{Machine, NodeId};
+use crate::{Machine, NodeId, node_of_host};
 
 #[derive(Default)]
 pub(crate) struct Membership {
@@ -35,6 +35,11 @@ pub(crate) struct Membership {
     pub removed: bool,
     /// The entry that removed it, if it knows that to be committed.
     pub removal: Option<Position>,
+}
+
+/// Whether two replicas are in lanes of the same node.
+fn are_on_one_node(a: ReplicaId, b: ReplicaId) -> bool {
+    node_of_host(node_of(a)) == node_of_host(node_of(b))
 }
 
 impl Membership {
@@ -290,7 +295,8 @@ impl Membership {
         id != replica.record.id && self.peer_replica(replica, cx.control, id).is_none_or(is_stuck)
     }
 
-    /// A leader that must go hands over first. A working voter stays while another is down.
+    /// A leader that must go hands over first. A working voter stays while another is down, and any
+    /// stays while two others are on one node, which would then be a majority alone.
     pub(super) fn may_leave<M: Machine>(
         &self,
         cx: &Context<M>,
@@ -299,7 +305,9 @@ impl Membership {
     ) -> bool {
         let voters = &replica.applied.members.voters;
         let mut rest = voters.iter().filter(|it| **it != id);
+        let has_sibling = |a: &ReplicaId| voters.iter().any(|b| a != b && are_on_one_node(*a, *b));
         voters.len() > cx.control.homes(replica.shard()).len()
+            && (has_sibling(&id) || !voters.iter().any(has_sibling))
             && !replica.is_home(cx, id)
             && id != replica.record.id
             && (self.is_down(cx, replica, id)
@@ -322,9 +330,13 @@ impl Membership {
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
             return Some(change(replica.salvaging_change(*id), *id));
         }
-        if let Some(id) =
-            members.learners.iter().find(|id| self.keeps_up(cx, replica, **id, self.changed_at))
-        {
+        // Only one node at a time has two voters, so that every majority spans enough nodes.
+        let is_doubled = |id: &ReplicaId| {
+            members.voters.iter().any(|other| other != id && are_on_one_node(*other, *id))
+        };
+        let must_wait = |id: &ReplicaId| is_doubled(id) && members.voters.iter().any(is_doubled);
+        let mut learners = members.learners.iter().filter(|id| !must_wait(id));
+        if let Some(id) = learners.find(|id| self.keeps_up(cx, replica, **id, self.changed_at)) {
             let leaver = self.leaver_for(cx, replica, *id).unwrap_or_default();
             return Some(ConfChange { id: leaver, ..change(ConfChangeType::AddNode, *id) });
         }

@@ -11,7 +11,7 @@ use raft::eraftpb::{
     Entry, EntryType,
 };
 
-use super::Membership;
+use super::{Membership, are_on_one_node};
 use crate::Machine;
 use crate::context::Context;
 use crate::group::replica::Replica;
@@ -25,7 +25,7 @@ impl Swap {
 }
 
 impl Membership {
-    /// The voter whose place a learner takes, if any: that of its own zone, if it has one.
+    /// The voter whose place a learner takes, if any: that of its own node, or else of its own zone.
     pub(crate) fn leaver_for<M: Machine>(
         &self,
         cx: &Context<M>,
@@ -38,7 +38,13 @@ impl Membership {
         let zone = |id| map.nodes.get(&node_of(id)).map(|it| &it.info.zone);
         let leavers = voters.iter().copied().filter(|id| !replica.is_home(cx, *id));
         leavers
-            .max_by_key(|id| (zone(*id) == zone(joiner), self.is_down(cx, replica, *id)))
+            .max_by_key(|id| {
+                (
+                    are_on_one_node(*id, joiner),
+                    zone(*id) == zone(joiner),
+                    self.is_down(cx, replica, *id),
+                )
+            })
             .filter(|_| gains)
     }
 

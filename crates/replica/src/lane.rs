@@ -1,0 +1,73 @@
+//! A host's place among its node's lanes, and the little that those tell each other.
+//!
+//! Each lane is a whole host, with its own disk, incarnation, fences and links. So every rule about
+//! saved data holds for a lane as it does for a node, and a replica changes lanes as it changes nodes.
+//! See `journal/lanes.md`.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::ids::lane_of;
+use crate::stored::Charter;
+use crate::{ClusterMap, ShardId, Version};
+
+/// The first version whose nodes can have several lanes.
+pub const LANES_VERSION: Version = 6;
+
+/// One of a node's lanes. The default is a node's only one.
+#[derive(Clone)]
+pub struct Lane {
+    /// Its number, from 0.
+    pub index: u8,
+    /// Among how many lanes the shards are divided. A lane whose number is not below that only hands
+    /// its replicas over.
+    pub count: u8,
+    /// How many lanes run.
+    pub running: u8,
+    board: Arc<Mutex<Board>>,
+}
+
+/// What a node's lanes share. Each looks at it at every tick, and nothing needs it sooner.
+#[derive(Default)]
+pub(crate) struct Board {
+    /// The newest that any of them has.
+    pub cluster: Option<Arc<(Charter, ClusterMap)>>,
+    pub active_version: Version,
+    pub era: u64,
+    pub lanes: Vec<LaneState>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneState {
+    /// Its disk's number, once it is open.
+    pub disk: Option<u32>,
+    /// It has a replica that belongs in another lane.
+    pub has_strays: bool,
+    pub is_hung: bool,
+    /// Each of its own shards has a leader.
+    pub is_served: bool,
+}
+
+impl Lane {
+    /// All the lanes of one process. At least `count` of them run.
+    pub fn all(count: u8, running: u8) -> Vec<Self> {
+        let running = running.max(count);
+        let lanes = vec![LaneState::default(); running.into()];
+        let board = Arc::new(Mutex::new(Board { lanes, ..Board::default() }));
+        (0..running).map(|index| Self { index, count, running, board: board.clone() }).collect()
+    }
+
+    /// Whether a shard belongs in this lane.
+    pub fn has(&self, shard: ShardId) -> bool {
+        lane_of(shard, self.count) == self.index
+    }
+
+    pub(crate) fn board(&self) -> MutexGuard<'_, Board> {
+        self.board.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self::all(1, 1).remove(0)
+    }
+}
