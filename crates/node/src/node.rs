@@ -379,7 +379,7 @@ impl Node {
         self.host.is_acting_on_trust() || self.shards(Shards::must_jump)
     }
 
-    /// Takes a follower's question.
+    /// Takes a follower's question. Every lane is to be asked, and the answers [joined](Answering::join).
     pub fn ask_for_backup(&mut self, ask: Ask) -> Answering {
         self.backups(|it, cx| it.ask(cx, ask))
     }

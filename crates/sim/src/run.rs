@@ -77,11 +77,15 @@ pub enum Mode {
     Ledger,
     /// The same as `ledger`, and the ledger is away for most of the story.
     Outages,
+    /// The same as `cluster`, on nodes with several lanes. Their number changes, and one lane alone
+    /// stalls, loses a link, or loses its folder.
+    Lanes,
 }
 
 impl Mode {
     fn has_node_faults(self) -> bool {
-        matches!(self, Self::Cluster | Self::Upgrades | Self::Files) || self.has_ledger()
+        matches!(self, Self::Cluster | Self::Upgrades | Self::Files | Self::Lanes)
+            || self.has_ledger()
     }
 
     fn has_ledger(self) -> bool {
@@ -160,6 +164,10 @@ impl Run {
         (setup.cores, setup.threads) = (1 + (seed % 5) as usize, seed % 3 == 1);
         if seed % 4 == 1 {
             setup.limits.round_questions_per_s = 0;
+        }
+        if mode == Mode::Lanes {
+            (setup.lanes, setup.shards) = (rng.random_range(1..=4), setup.shards + 3);
+            setup.nodes = [3, 3, 4, 5, 7][rng.random_range(0..5)];
         }
         if mode == Mode::Slow {
             (setup.zones, setup.shards) = (3, setup.shards + nodes);

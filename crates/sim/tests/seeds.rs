@@ -188,6 +188,17 @@ fn a_returning_device_misses_nothing_whatever_fails_meanwhile() {
 }
 
 #[test]
+fn every_promise_holds_while_lanes_fail_and_their_number_changes() {
+    let reached = [
+        "a lane stalled",
+        "a lane was wiped",
+        "a lane was rolled back",
+        "the number of lanes changed",
+    ];
+    all_pass(Mode::Lanes, 60, &reached);
+}
+
+#[test]
 fn a_gap_in_a_summary_is_noticed() {
     is_noticed(Rule::D11, Mode::Returns, &["D11", "D8", "P4"]);
 }
@@ -206,6 +217,7 @@ fn a_seed_replays_exactly() {
         Mode::Slow,
         Mode::Aftermath,
         Mode::Disasters,
+        Mode::Lanes,
     ] {
         for seed in 0..10 {
             assert_eq!(run(mode, seed), run(mode, seed), "{mode:?} seed {seed}");

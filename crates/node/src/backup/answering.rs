@@ -1,5 +1,7 @@
 //! Reads the logs that a follower has asked for.
 
+use std::cmp::Reverse;
+
 use lanternpost_replica::LogRead;
 
 use super::{Answer, Fetched, Stretch, Want};
@@ -15,6 +17,25 @@ pub struct Answering {
 }
 
 impl Answering {
+    /// Adds a later lane's answer to the same question.
+    pub fn join(mut self, lane: Self) -> Self {
+        match (&mut self.answer, lane.answer) {
+            (Answer::Marked(note), Answer::Marked(theirs)) => {
+                // While a replica changes lanes there are two, and the one that is ahead counts.
+                note.commits.extend(theirs.commits);
+                note.commits
+                    .sort_by_key(|it| (it.shard, Reverse((it.term, it.leads.is_some(), it.votes))));
+                note.commits.dedup_by_key(|it| it.shard);
+            }
+            (Answer::Fetched(own), Answer::Fetched(theirs)) => own.kept_note &= theirs.kept_note,
+            _ => unreachable!("each was asked the same"),
+        }
+        for ((_, own), (_, theirs)) in self.reads.iter_mut().zip(lane.reads) {
+            *own = own.take().or(theirs);
+        }
+        self
+    }
+
     /// Does the reading.
     pub fn run(mut self) -> Answer {
         if let Answer::Fetched(Fetched { stretches, lacks, .. }) = &mut self.answer {

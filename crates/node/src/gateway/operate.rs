@@ -122,7 +122,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
             | Plan::Followers(_)
             | Plan::Charge(..)
             | Plan::Frame(_)
-            | Plan::Wakeup(_)
+            | Plan::Wakeup(..)
             | Plan::File(..),
         ) => {
             unreachable!("only devices' calls need these")

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternpost_replica::{BackupFolder, Export, ShardId};
+use lanternpost_replica::{BackupFolder, Export, ShardId, node_of_host};
 use lanternpost_wire::{NodeId, Version};
 
 use super::Context;
@@ -213,7 +213,7 @@ impl Source {
             }
         });
         let commits = run.commits.clone().unwrap_or_else(|| commits(cx.host));
-        Note { node: cx.links.me, round: run.marker.round, commits, cluster }
+        Note { node: node_of_host(cx.links.me), round: run.marker.round, commits, cluster }
     }
 
     fn fetch(
@@ -235,10 +235,7 @@ impl Source {
                 self.list(cx, &name, true);
                 let has_saved = self.runs[&run].marker.saved.is_some();
                 // With a cut from this run, and no shard that waits for them, it has all that they had.
-                if has_saved
-                    && !self.has_replaced.contains(&name)
-                    && (0..cx.shards()).all(|shard| cx.host.leader(shard).is_some())
-                {
+                if has_saved && !self.has_replaced.contains(&name) && cx.host.is_cluster_served() {
                     let replaced = cx.host.followers().replaced_by(&name);
                     replaced.iter().for_each(|old| self.list(cx, old, false));
                     self.has_replaced.push(name.clone());
@@ -316,7 +313,7 @@ impl Source {
                 {
                     let shards =
                         (0..map.placement.len() as ShardId).filter(|it| !saved.behind.contains(it));
-                    if saved.punctual.contains(&cx.links.me) {
+                    if saved.punctual.contains(&node_of_host(cx.links.me)) {
                         let CutAge { with_ledger_ms, tiers_ms } = saved.age.unwrap_or_default();
                         self.coverage.date(shards.clone(), began_ms.saturating_sub(with_ledger_ms));
                         self.coverage.tiers_ms = tiers_ms;

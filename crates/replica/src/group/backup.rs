@@ -1,5 +1,7 @@
 //! One replica's log, as a backup reads it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use raft::GetEntriesContext;
 
@@ -14,12 +16,13 @@ impl<M: Machine> Group<M> {
         let voters = &self.replica.applied.members.voters;
         let leads = self.replica.is_leader() && self.replica.applied.at.term == self.replica.term();
         let machine = self.machine.as_ref().filter(|_| leads || !self.replica.is_behind());
+        let nodes = voters.iter().map(|id| crate::node_of_host(node_of(*id)));
         Commit {
             shard: self.replica.shard(),
             term: self.replica.term(),
             index: self.replica.raft.raft.raft_log.committed,
             votes: self.recovery.is_cleared() && voters.contains(&self.replica.record.id),
-            leads: leads.then(|| voters.iter().map(|id| node_of(*id)).collect()),
+            leads: leads.then(|| nodes.collect::<BTreeSet<_>>().into_iter().collect()),
             hash: machine.and_then(|machine| Some(hash(machine, &self.replica.unapplied()?))),
         }
     }

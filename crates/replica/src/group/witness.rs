@@ -51,7 +51,8 @@ impl<M: Machine> Group<M> {
 
     /// Takes a backup's word that `leader` lacks saved entries in `term`.
     pub(crate) fn hear_of_fork(&mut self, cx: &mut Context<M>, leader: NodeId, term: u64) {
-        if (node_of(self.replica.raft.raft.leader_id), self.replica.term()) == (leader, term) {
+        let followed = crate::node_of_host(node_of(self.replica.raft.raft.leader_id));
+        if (followed, self.replica.term()) == (leader, term) {
             self.stop_as_forked(cx);
             self.recovery.deaf_until_ms = cx.now_ms + WORD_SPREADS_MS;
         }

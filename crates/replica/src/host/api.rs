@@ -228,6 +228,11 @@ impl<M: Machine> Host<M> {
         self.control.leader(shard)
     }
 
+    /// Whether every shard has a leader that one of this node's lanes reaches.
+    pub fn is_cluster_served(&self) -> bool {
+        self.control.is_cluster_served()
+    }
+
     /// How many groups this node leads, or has yet to hear a successor for.
     pub fn leading(&self) -> usize {
         self.rafts.leading(&self.control)

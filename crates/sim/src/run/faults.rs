@@ -124,6 +124,9 @@ impl Run {
     pub(super) fn node_fault(&mut self) {
         let (ids, lasts_ms) = (self.world.node_ids(), self.duration_ms());
         let [id, other] = [(); 2].map(|()| ids[self.world.rng.random_range(0..ids.len())]);
+        if self.mode == super::Mode::Lanes && self.world.chance(0.4) {
+            return self.lane_fault(id, other, lasts_ms);
+        }
         let start = move |world: &mut World| world.start_node(id);
         match self.world.rng.random_range(0..25) {
             0..=2 => {
@@ -257,6 +260,34 @@ impl Run {
     }
 
     /// Once in a story, since three replicas promise to survive the loss of one.
+    fn lane_fault(&mut self, id: NodeId, other: NodeId, lasts_ms: u64) {
+        let lane = self.world.rng.random_range(0..self.world.lanes(id).len().max(1)) as u8;
+        match self.world.rng.random_range(0..8) {
+            0..=1 => {
+                self.mark("a lane stalled");
+                self.world.stall_lane(id, lane, lasts_ms);
+            }
+            2 if id != other => self.world.reset_lanes_link(id, other, lane),
+            3 => {
+                let Some((id, old)) = self.fragile.take() else { return };
+                let (lane, is_empty) = (lane % self.world.disk(id).lanes(), self.world.chance(0.5));
+                self.mark(if is_empty { "a lane was wiped" } else { "a lane was rolled back" });
+                self.world.put_lane_back(id, lane, &if is_empty { MemoryDisk::new() } else { old });
+            }
+            kind => {
+                self.mark("the number of lanes changed");
+                let (lanes, all) = (self.world.rng.random_range(1..=4), self.world.node_ids());
+                for (nth, id) in (0..).zip(if kind == 7 { vec![id] } else { all }) {
+                    self.world.after(nth * lasts_ms / 4, move |world| {
+                        world.set_lanes(id, lanes);
+                        world.kill_node(id);
+                        world.start_node(id);
+                    });
+                }
+            }
+        }
+    }
+
     fn lose_a_disk(&mut self, down_ms: u64) {
         let Some((id, old)) = self.fragile.take() else { return };
         let (is_empty, is_twin) = (self.world.chance(0.4), self.world.chance(0.4));

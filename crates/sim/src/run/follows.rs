@@ -338,7 +338,8 @@ impl Story {
         self.world.weather = Weather::default();
         // The faults that are under way must end before the new cluster starts.
         self.world.run_for(12_000);
-        let mut nodes = self.world.node_ids().into_iter().filter_map(|id| self.world.status(id));
+        let mut nodes =
+            self.world.node_ids().into_iter().filter_map(|id| self.world.node_status(id));
         let has_stopped = nodes.any(|it| !it.forked.is_empty());
         self.world.restore_with(&backup, Some(&*backup.place()).filter(|_| !self.is_cold));
         self.world.run_for(3_000);

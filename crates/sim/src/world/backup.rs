@@ -7,6 +7,7 @@ use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Sealed};
 use lanternpost_files::{PieceDisk, PieceName, Task};
 use lanternpost_identity::{AccountId, HolderKeys};
 use lanternpost_node::Node;
+use lanternpost_node::backup::Answering;
 use lanternpost_node::backup::{
     Action, Ask, Catalog, Follower, Goal, LedgerReplay, LogLimit, Point, Stretch,
 };
@@ -222,7 +223,7 @@ impl World {
 
     /// Tells one node to retire the followers that it has not heard lately.
     pub fn retire_followers(&mut self, id: NodeId) {
-        self.operate(id, |node| {
+        self.operate_lanes(id, |node| {
             for (folder, _) in node.followers().iter().filter(|(_, is_heard)| !is_heard) {
                 node.retire_follower(folder);
             }
@@ -540,10 +541,12 @@ impl World {
     fn ask_for_backup(&mut self, run: u64, node: NodeId, ask: Ask) {
         self.visit(
             node,
-            |node| node.ask_for_backup(ask),
+            move |lanes| {
+                lanes.iter_mut().map(|it| it.ask_for_backup(ask.clone())).reduce(Answering::join)
+            },
             move |world, answering| {
                 let now_ms = world.now_ms;
-                let answer = answering.map(|answering| answering.run());
+                let answer = answering.flatten().map(Answering::run);
                 world.feed_backup(run, |process| match answer {
                     Some(answer) => process.follower.answered(node, answer, now_ms),
                     None => process.follower.unanswered(node),
@@ -556,7 +559,7 @@ impl World {
         let reader = self.backups.running[&run].follower.reader();
         self.visit(
             node,
-            move |node| node.export(shard, reader, cut),
+            move |lanes| lanes.iter_mut().find_map(|it| it.export(shard, reader, cut)),
             move |world, export| {
                 let (export, pinned_by) = (export.flatten(), world.process(node).map(|it| it.run));
                 if let Some((pin, _)) = export {
@@ -581,7 +584,7 @@ impl World {
     fn visit<R: 'static>(
         &mut self,
         id: NodeId,
-        order: impl FnOnce(&mut Node) -> R + 'static,
+        order: impl FnOnce(&mut [Node]) -> R + 'static,
         then: impl FnOnce(&mut Self, Option<R>) + 'static,
     ) {
         let delay_ms = self.backups.delays_ms.get(&id).copied().unwrap_or(0);
@@ -594,18 +597,18 @@ impl World {
         &mut self,
         id: NodeId,
         deadline_ms: u64,
-        order: impl FnOnce(&mut Node) -> R + 'static,
+        order: impl FnOnce(&mut [Node]) -> R + 'static,
         then: impl FnOnce(&mut Self, Option<R>) + 'static,
     ) {
         let is_patient = self.now_ms < deadline_ms;
         let result = match &mut self.slot(id).process {
-            Some(process) if process.frozen.is_none() => Some(order(&mut process.lanes[0])),
+            Some(process) if process.frozen.is_none() => Some(order(&mut process.lanes)),
             Some(_) if is_patient => {
                 return self.after(20, move |world| world.obey(id, deadline_ms, order, then));
             }
             _ => None,
         };
-        self.operate(id, |_| ());
+        self.operate_lanes(id, |_| ());
         let back_ms = self.latency_ms(self.weather.late_inside);
         self.after(back_ms, move |world| then(world, result));
     }

@@ -35,7 +35,7 @@ impl World {
     }
 
     /// What a running node's lanes report together.
-    pub fn status(&self, id: NodeId) -> Option<Status> {
+    pub fn node_status(&self, id: NodeId) -> Option<Status> {
         let mut lanes = self.lanes(id).iter().map(|lane| lane.host().status());
         let mut status = lanes.next()?;
         lanes.for_each(|lane| status.add_lane(lane));

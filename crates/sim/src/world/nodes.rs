@@ -281,7 +281,7 @@ impl World {
         let trusted = Some(self.present_era).filter(|it| *it != self.era);
         self.present_era = era;
         self.note(format_args!("an operator trusts the disks"));
-        let nodes = self.node_ids().into_iter().filter_map(|id| self.status(id));
+        let nodes = self.node_ids().into_iter().filter_map(|id| self.node_status(id));
         let serving = nodes.flat_map(|it| it.shards).filter(|it| {
             let running = it.voters.iter().filter(|id| self.node(**id).is_some()).count();
             it.role == lanternpost_replica::Role::Leader

@@ -2,8 +2,9 @@
 
 use lanternpost_client::Command;
 use lanternpost_node::{PushServices, WakeupConfig, WakeupFate, WakeupJob};
-use lanternpost_wire::{NodeId, Subscription, Wakeup};
+use lanternpost_wire::{Subscription, Wakeup};
 
+use super::nodes::LaneRun;
 use super::{Who, World};
 
 #[derive(Default)]

@@ -294,6 +294,6 @@ impl Story {
 }
 
 fn has_follower_stopped_a_shard(world: &mut World) -> bool {
-    let mut nodes = world.node_ids().into_iter().filter_map(|id| world.status(id));
+    let mut nodes = world.node_ids().into_iter().filter_map(|id| world.node_status(id));
     nodes.any(|it| !it.forked.is_empty())
 }
