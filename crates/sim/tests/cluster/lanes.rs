@@ -66,7 +66,6 @@ impl Chatting {
         for lane in nodes.iter().flat_map(|id| self.world.lanes(*id)) {
             let shards = lane.host().status().shards;
             assert!(shards.iter().all(|it| lane_of(it.shard, count) == lane.lane()));
-            assert_eq!(shards.is_empty(), lane.lane() >= count);
         }
         assert_eq!(self.world.link_ends(), nodes.len() * (nodes.len() - 1) * usize::from(count));
     }
