@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use hyper::HeaderMap;
 use ipnet::IpNet;
 use lanternpost_wire::network;
+use prometheus_client::metrics::counter::Counter;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Open files that callers can't take.
@@ -19,6 +20,7 @@ const MOST_CONNECTIONS: u64 = 100_000;
 pub(crate) struct Callers {
     balancers: Vec<IpNet>,
     held: Mutex<Held>,
+    pub turned_away: Counter,
 }
 
 struct Held {
@@ -45,7 +47,11 @@ pub(crate) fn capacity() -> usize {
 impl Callers {
     pub fn new(capacity: usize, balancers: Vec<IpNet>) -> Arc<Self> {
         let held = Held { free: capacity, by_network: HashMap::new() };
-        Arc::new(Self { balancers, held: Mutex::new(held) })
+        Arc::new(Self { balancers, held: Mutex::new(held), turned_away: Counter::default() })
+    }
+
+    pub fn free(&self) -> usize {
+        self.held().free
     }
 
     /// A place for a new connection, if there is one for that address.
@@ -62,6 +68,7 @@ impl Callers {
         let (mut held, network) = (self.held(), address.map(network));
         let has = network.and_then(|it| held.by_network.get(&it)).copied().unwrap_or(0);
         if has >= held.free + usize::from(!is_connection) {
+            self.turned_away.inc();
             return None;
         }
         held.free -= usize::from(is_connection);

@@ -26,6 +26,11 @@ pub struct FrontArgs {
     /// Where to listen [default: [::]:443 with a certificate, else 127.0.0.1:7480]
     #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<SocketAddr>,
+    // It lets Prometheus watch the front. It is off because the figures are not for the public, and
+    // no port is sure to be free. Turn it on wherever nodes are monitored. See journal/edge.md.
+    /// Where to serve /metrics, in plain HTTP
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics: Option<SocketAddr>,
     /// The certificate chain for its public name, in PEM. A renewed one is taken up as it runs
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -60,6 +65,7 @@ impl FrontArgs {
             cluster: self.cluster,
             key: self.key,
             listen: self.listen.unwrap_or(usual.parse()?),
+            metrics: self.metrics,
             tls,
             balancers: self.balancer,
             site: self.serve_app.then_some(site),

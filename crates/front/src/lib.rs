@@ -6,9 +6,13 @@
 mod callers;
 mod certificate;
 mod command;
+mod liveness;
+mod metrics;
 mod nodes;
 mod routes;
 mod site;
+mod tunnel;
+mod tunnels;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
@@ -23,6 +27,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ipnet::IpNet;
 use lanternpost_wire::{AuthorityKey, FrontKey};
+use prometheus_client::metrics::counter::Counter;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -33,6 +38,7 @@ use crate::certificate::Certificate;
 pub use crate::command::FrontArgs;
 use crate::nodes::Nodes;
 pub use crate::site::Site;
+use crate::tunnels::Tunnels;
 
 const BACKLOG: u32 = 16_384;
 /// How long a caller has for its TLS handshake, and for each request's head.
@@ -57,6 +63,8 @@ pub struct Options {
     pub key: PathBuf,
     /// Where to listen.
     pub listen: SocketAddr,
+    /// Where to give its metrics, if anywhere.
+    pub metrics: Option<SocketAddr>,
     /// The files with the certificate chain and its key. Without them, it speaks plain HTTP.
     pub tls: Option<(PathBuf, PathBuf)>,
     /// The load balancers, whose word on a caller's address counts.
@@ -68,6 +76,7 @@ pub struct Options {
 /// A front that is listening, but not yet answering.
 pub struct Front {
     listener: TcpListener,
+    metrics: Option<TcpListener>,
     shared: Arc<Shared>,
 }
 
@@ -76,12 +85,22 @@ struct Shared {
     callers: Arc<Callers>,
     certificate: Option<Certificate>,
     site: Option<Site>,
+    tunnels: Arc<Tunnels>,
+    /// Tunnels whose node did not answer.
+    refused: Counter,
+    failed_handshakes: Counter,
+}
+
+impl Shared {
+    fn is_ready(&self) -> bool {
+        self.nodes.any_answers()
+    }
 }
 
 impl Front {
     /// Reads its files and listens. Needs a runtime.
     pub fn bind(options: Options) -> Result<Self> {
-        let Options { cluster, key, listen, tls, mut balancers, site } = options;
+        let Options { cluster, key, listen, metrics, tls, mut balancers, site } = options;
         if tls.is_none() {
             balancers.extend(callers::local_balancers(listen.ip()));
         }
@@ -95,9 +114,13 @@ impl Front {
             nodes,
             callers: Callers::new(callers::capacity(), balancers),
             certificate: tls.map(|(chain, key)| Certificate::load(chain, key)).transpose()?,
+            tunnels: Arc::default(),
+            refused: Counter::default(),
+            failed_handshakes: Counter::default(),
         };
-        let listener = open(listen).with_context(|| format!("can't listen on {listen}"))?;
-        Ok(Self { listener, shared: Arc::new(shared) })
+        let open = |addr| open(addr).with_context(|| format!("can't listen on {addr}"));
+        let (listener, metrics) = (open(listen)?, metrics.map(open).transpose()?);
+        Ok(Self { listener, metrics, shared: Arc::new(shared) })
     }
 
     /// Where it listens.
@@ -107,9 +130,12 @@ impl Front {
 
     /// Serves for as long as it is awaited. Calls `ready` once a node has given it the list of nodes.
     pub async fn serve(self, ready: impl FnOnce()) -> Infallible {
-        let Shared { nodes, certificate, .. } = &*self.shared;
+        let Shared { nodes, certificate, tunnels, .. } = &*self.shared;
         let renew = OptionFuture::from(certificate.as_ref().map(Certificate::follow));
+        let metrics = self.metrics.as_ref().map(|it| metrics::serve(&self.shared, it));
         tokio::select! {
+            never = tunnels.keep_time() => never,
+            Some(never) = OptionFuture::from(metrics) => never,
             never = nodes.follow(ready) => never,
             Some(never) = renew => never,
             never = self.accept() => never,
@@ -118,17 +144,21 @@ impl Front {
 
     async fn accept(&self) -> Infallible {
         loop {
-            match self.listener.accept().await {
-                Ok((socket, from)) => {
-                    let from = from.ip().to_canonical();
-                    if let Some(place) = self.shared.callers.admit(from) {
-                        tokio::spawn(greet(self.shared.clone(), socket, from, place));
-                    }
-                }
-                Err(error) => {
-                    tracing::warn!("can't accept a connection: {error}");
-                    sleep(Duration::from_millis(100)).await;
-                }
+            let (socket, from) = next_caller(&self.listener).await;
+            if let Some(place) = self.shared.callers.admit(from) {
+                tokio::spawn(greet(self.shared.clone(), socket, from, place));
+            }
+        }
+    }
+}
+
+async fn next_caller(listener: &TcpListener) -> (TcpStream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, from)) => return (socket, from.ip().to_canonical()),
+            Err(error) => {
+                tracing::warn!("can't accept a connection: {error}");
+                sleep(Duration::from_millis(100)).await;
             }
         }
     }
@@ -166,7 +196,9 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Plac
     match shared.certificate.as_ref().map(Certificate::acceptor) {
         Some(tls) => {
             // Boxed, so that the handshake's state is freed once it is over.
-            let secured = Box::pin(timeout(PATIENCE, tls.accept(socket))).await??;
+            let secured = Box::pin(timeout(PATIENCE, tls.accept(socket))).await;
+            let secured = secured.map_err(std::io::Error::from).flatten();
+            let secured = secured.inspect_err(|_| _ = shared.failed_handshakes.inc())?;
             converse(shared, secured, from, place).await
         }
         None => converse(shared, socket, from, place).await,
@@ -185,9 +217,13 @@ async fn converse(
         let answer = routes::answer(&shared, request, from, place.clone());
         async { Ok::<_, Infallible>(answer.await) }
     });
+    Ok(http().serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
+}
+
+fn http() -> http1::Builder {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
-    Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
+    http
 }
 
 #[cfg(test)]

@@ -98,6 +98,10 @@ impl Nodes {
         Ok(Self { authority, file, key, tls, known: Mutex::default() })
     }
 
+    pub fn count(&self) -> usize {
+        self.known().nodes.len()
+    }
+
     pub fn any_answers(&self) -> bool {
         self.known().nodes.values().any(|node| node.answers())
     }
@@ -108,7 +112,7 @@ impl Nodes {
         for addr in addresses {
             let dialling = direct(&addr, |socket| self.announce(socket, OnBehalf::Of(caller)));
             if let Ok(socket) = within(NODE_TIMEOUT, dialling).await {
-                return Some(socket);
+                return crate::tune(&socket, crate::STALL).ok().map(|()| socket);
             }
         }
         None

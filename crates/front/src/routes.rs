@@ -9,14 +9,12 @@ use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
-use lanternpost_dial::tunnel;
 use lanternpost_wire::TUNNEL_PATH;
-use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
-use tokio_tungstenite::tungstenite::protocol::Role;
 
 use crate::Shared;
 use crate::callers::Place;
+use crate::tunnel::Tunnel;
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
 
@@ -31,7 +29,7 @@ pub(crate) async fn answer(
             text(StatusCode::METHOD_NOT_ALLOWED, "a front takes only GET and HEAD")
         }
         path if path.starts_with(TUNNEL_PATH) => open_tunnel(shared, request, from, place).await,
-        "/health/ready" if shared.nodes.any_answers() => text(StatusCode::OK, "ready"),
+        "/health/ready" if shared.is_ready() => text(StatusCode::OK, "ready"),
         "/health/ready" => text(StatusCode::SERVICE_UNAVAILABLE, "no node answers"),
         _ => match &shared.site {
             Some(site) => site.answer(&request),
@@ -58,14 +56,13 @@ async fn open_tunnel(
         return text(StatusCode::TOO_MANY_REQUESTS, "your address holds its share of connections");
     };
     let Some(node) = shared.nodes.connect(id, caller).await else {
+        shared.refused.inc();
         return text(StatusCode::BAD_GATEWAY, "the node does not answer");
     };
-    let upgrade = hyper::upgrade::on(request);
+    let (upgrade, entry) = (hyper::upgrade::on(request), shared.tunnels.enter());
     tokio::spawn(async move {
         let _held = (place, share);
-        let stream = TokioIo::new(upgrade.await?);
-        let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(tunnel::config()));
-        anyhow::Ok(tunnel::carry(socket.await, node).await?)
+        anyhow::Ok(Tunnel::new(TokioIo::new(upgrade.await?), node, entry).await?)
     });
     response
 }

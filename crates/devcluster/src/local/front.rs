@@ -23,6 +23,7 @@ impl LocalCluster {
         let address: WebAddress = format!("http://{listen}").parse()?;
         let link = self.operator.set_front(address.clone(), address)?;
         let (cluster, key) = (self.operator.cluster_file(), self.operator.front_key_file());
-        Ok((Options { cluster, key, listen, tls: None, balancers: Vec::new(), site }, link))
+        let (metrics, tls, balancers) = Default::default();
+        Ok((Options { cluster, key, listen, metrics, tls, balancers, site }, link))
     }
 }

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use lanternpost_edge::websocket::{BINARY, CLOSE};
 use lanternpost_wire::{Bulk, FromNode, Notice, encode};
-
-use super::websocket::{BINARY, CLOSE};
 
 /// Pushes wait only if they are no longer than this together.
 const PUSH_BYTES: usize = 32 * 1024;

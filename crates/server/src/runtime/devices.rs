@@ -8,9 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternpost_edge::websocket::{self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
     Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
 };
+use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, encode};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -22,7 +24,6 @@ use super::bad_link::BadLink;
 use super::pings::Pings;
 use super::seats::Seat;
 use super::stream::{Scratch, Stream};
-use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 
 /// A [`ConnId`] holds a serial number, then 6 bits of core and 24 of slot.
 pub(super) const MAX_CORES: usize = 1 << 6;
@@ -46,8 +47,6 @@ const STALL: Duration = Duration::from_secs(60);
 const BEHIND: Duration = Duration::from_millis(500);
 const REARRANGE_EVERY: Duration = Duration::from_millis(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
-/// WebSocket's code for a normal closure.
-const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
 
 /// The core that has a connection.
 pub(super) fn core_of(conn: ConnId) -> usize {
@@ -71,7 +70,7 @@ pub(super) enum Input {
 pub(super) struct Device {
     id: ConnId,
     stream: Stream,
-    decoder: Decoder,
+    decoder: Decoder<MAX_FRAME_BYTES>,
     gate: Gate,
     pings: Pings,
     /// Whether it is in the set's queue to be read, and in that to be written.

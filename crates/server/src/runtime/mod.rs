@@ -52,7 +52,6 @@ mod staffing;
 mod stranded;
 mod stream;
 mod wakeups;
-mod websocket;
 mod workers;
 
 use std::os::fd::RawFd;

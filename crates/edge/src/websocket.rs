@@ -3,38 +3,50 @@
 use std::io::Cursor;
 
 use lanternpost_wire::Denial;
-use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-pub(super) const BINARY: u8 = 2;
-pub(super) const CLOSE: u8 = 8;
-pub(super) const PONG: u8 = 10;
+/// The opcode of a text message.
+pub const TEXT: u8 = 1;
+/// That of a binary one.
+pub const BINARY: u8 = 2;
+/// That of a goodbye.
+pub const CLOSE: u8 = 8;
+/// That of a ping.
+pub const PING: u8 = 9;
+/// That of its answer.
+pub const PONG: u8 = 10;
+/// What a goodbye holds when nothing is wrong.
+pub const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
 const MAX_CONTROL_BYTES: usize = 125;
 
 /// Appends the header of a whole, unmasked frame.
-pub(super) fn header(opcode: u8, length: usize, out: &mut Vec<u8>) {
+pub fn header(opcode: u8, length: usize, out: &mut Vec<u8>) {
     let header = FrameHeader { opcode: opcode.into(), ..FrameHeader::default() };
     header.format(length as u64, out).expect("a header is written to memory");
 }
 
 /// What one frame amounts to.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Message<'a> {
+pub enum Message<'a> {
+    /// A whole message.
     Binary(std::borrow::Cow<'a, [u8]>),
+    /// It is to be answered with the same bytes.
     Ping(&'a [u8]),
+    /// A goodbye.
     Close,
     /// A pong, or a part of a message.
     Nothing,
 }
 
-/// Joins one connection's frames into messages.
+/// Joins one connection's frames into messages of up to `MAX_BYTES`.
 #[derive(Default)]
-pub(super) struct Decoder {
+pub struct Decoder<const MAX_BYTES: usize> {
     fragments: Option<Vec<u8>>,
 }
 
-impl Decoder {
+impl<const MAX_BYTES: usize> Decoder<MAX_BYTES> {
+    /// How much it has of an unfinished message.
     pub fn held_bytes(&self) -> usize {
         self.fragments.as_ref().map_or(0, Vec::len)
     }
@@ -59,7 +71,7 @@ impl Decoder {
         match (header.opcode, &self.fragments) {
             (OpCode::Data(Data::Binary), None) | (OpCode::Data(Data::Continue), Some(_)) => {
                 let whole = length.saturating_add(self.held_bytes());
-                Denial::check_limit("a frame's size in bytes", whole, MAX_FRAME_BYTES)?;
+                Denial::check_limit("a frame's size in bytes", whole, MAX_BYTES)?;
             }
             (OpCode::Control(_), _) if header.is_final && length <= MAX_CONTROL_BYTES => {}
             (OpCode::Data(Data::Text), _) => {
@@ -98,6 +110,9 @@ mod tests {
     use tungstenite::protocol::frame::Frame;
 
     use super::*;
+
+    const MAX_FRAME_BYTES: usize = 100_000;
+    type Decoder = super::Decoder<MAX_FRAME_BYTES>;
 
     fn masked(mut frame: Frame) -> Vec<u8> {
         frame.header_mut().mask = Some([1, 22, 133, 244]);
