@@ -1,6 +1,6 @@
 //! What a device is told by its driver, and asks of it.
 
-use lanternpost_wire::{Binding, Call, FromNode, NodeAddress};
+use lanternpost_wire::{Binding, Call, FromNode, FrontNotice, NodeAddress};
 
 use crate::{CommandId, Error, Event, Reply};
 
@@ -20,6 +20,8 @@ pub enum Input {
     Closed(LinkId),
     /// Something answered a dial that is not yet complete, or part of a long frame arrived.
     Progress(LinkId),
+    /// The front that the connection passes through has said this. A driver need not report it.
+    Front(LinkId, FrontNotice),
 }
 
 /// What a device asks of its surroundings.
@@ -54,6 +56,7 @@ impl Input {
     pub fn link(&self) -> LinkId {
         let (Self::Connected(link, _)
         | Self::Frame(link, _)
+        | Self::Front(link, _)
         | Self::Closed(link)
         | Self::Progress(link)) = self;
         *link

@@ -11,6 +11,7 @@ mod currency;
 mod devices;
 mod drag;
 mod files;
+mod fronts;
 mod lanes;
 mod ledger;
 mod meter;

@@ -1,11 +1,13 @@
 //! A WebSocket to a front, in place of TCP. The device's own TLS runs inside it.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use js_sys::{Function, Uint8Array};
-use lanternpost_client::{ByteStream, Opening, Transport};
+use lanternpost_client::{ByteStream, OnNotice, Opening, Transport};
 use lanternpost_platform::{sleep, spawn};
+use lanternpost_wire::{FrontNotice, TunnelTerms};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::{mpsc, oneshot};
 use wasm_bindgen::prelude::*;
@@ -27,7 +29,12 @@ pub(crate) struct Tunnels;
 
 impl Transport for Tunnels {
     fn open(&self, addr: &str) -> Opening {
-        let (socket, (mut opened, opening)) = (Socket::open(addr), oneshot::channel());
+        self.open_with_notices(addr, Arc::new(drop))
+    }
+
+    fn open_with_notices(&self, addr: &str, on_notice: OnNotice) -> Opening {
+        let socket = Socket::open(&TunnelTerms::NOTICES.added_to(addr), on_notice);
+        let (mut opened, opening) = oneshot::channel();
         spawn(async move {
             let Some(mut socket) = socket else { return };
             let is_open = tokio::select! {
@@ -57,7 +64,7 @@ struct Socket {
 
 impl Socket {
     /// `None` unless `url` is a tunnel's. A browser would take a node's `host:port` for a relative one.
-    fn open(url: &str) -> Option<Self> {
+    fn open(url: &str, on_notice: OnNotice) -> Option<Self> {
         url.split_once("://").filter(|(scheme, _)| ["ws", "wss"].contains(scheme))?;
         let socket = WebSocket::new(url).ok()?;
         socket.set_binary_type(BinaryType::Arraybuffer);
@@ -66,6 +73,9 @@ impl Socket {
         let handler = Closure::<dyn FnMut(_)>::new(move |event: MessageEvent| {
             let bytes = match &*event.type_() {
                 "open" => Some(Vec::new()),
+                "message" if let Some(text) = event.data().as_string() => {
+                    return FrontNotice::parse(&text).into_iter().for_each(&*on_notice);
+                }
                 "message" => event
                     .data()
                     .dyn_into::<js_sys::ArrayBuffer>()

@@ -34,6 +34,7 @@ mod shards;
 mod signal;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 mod uptime;
 mod version;
 mod wakeup;
@@ -64,6 +65,7 @@ pub use request::*;
 pub use roll_call::{Attendance, CheckIn, Quarantine};
 pub use shards::*;
 pub use signal::*;
+pub use tunnel::{FrontId, FrontNotice, LINK_SILENCE_MS, TunnelTerms};
 pub use uptime::Uptime;
 pub use version::*;
 pub use wakeup::*;

@@ -202,8 +202,8 @@ impl<T> Connection<'_, T> {
         let (frames, outbound) = mpsc::unbounded_channel();
         let (retired, inbound) =
             (self.dialler.nodes.borrow().1.retired.clone(), self.inbound.clone());
-        let opening = self.dialler.options.transport.as_ref().map(|it| it.open(&addr));
-        let route = Route { addr, opening };
+        let route =
+            Route::new(id, addr, self.dialler.options.transport.as_deref(), inbound.clone());
         let task = link::run(id, route, Some(tls), retired, outbound, inbound, Default::default());
         while self.tasks.try_join_next().is_some() {}
         self.links.insert(id, (frames, self.tasks.spawn(task)));

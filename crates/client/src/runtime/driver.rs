@@ -337,10 +337,9 @@ impl Driver {
             self.device.set_operator_key(key.unwrap_or_default());
         }
         let (frames, outbound) = mpsc::unbounded_channel();
-        let opening = self.transport.as_ref().map(|transport| transport.open(&addr));
         let task = spawn(link::run(
             id,
-            Route { addr, opening },
+            Route::new(id, addr, self.transport.as_deref(), self.inbound.clone()),
             self.tls.clone().map(|tls| if is_standby { link::for_standby(tls) } else { tls }),
             self.device.retired_nodes().clone(),
             outbound,

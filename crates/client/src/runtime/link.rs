@@ -159,7 +159,8 @@ pub(super) async fn run(
     inbound: Sender<Box<Input>>,
     obstacle: Obstacle,
 ) {
-    let addr = route.addr.clone();
+    // A tunnel's terms differ from one dial to the next.
+    let addr = route.addr.split('?').next().unwrap_or_default().to_owned();
     obstacle.dialling(&addr);
     let carry = async {
         let tls = tls.ok_or("no certificate to trust")?;

@@ -28,4 +28,4 @@ pub use probe::Probe;
 pub use shaper::Filter;
 #[cfg(feature = "testing")]
 pub use shaping::Shaping;
-pub use transport::{ByteStream, Opening, Transport};
+pub use transport::{ByteStream, OnNotice, Opening, Transport};

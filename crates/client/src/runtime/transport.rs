@@ -2,9 +2,14 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use lanternpost_wire::FrontNotice;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc::Sender;
+
+use crate::{Input, LinkId};
 
 /// An ordered stream of bytes, in both directions.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -14,26 +19,51 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 /// A stream that is being opened.
 pub type Opening = BoxFuture<'static, io::Result<Box<dyn ByteStream>>>;
 
+/// Takes what a front says of a tunnel.
+pub type OnNotice = Arc<dyn Fn(FrontNotice) + Send + Sync>;
+
 /// A way to the nodes in place of TCP, such as a browser's WebSocket.
 pub trait Transport: Debug + Send + Sync {
     /// Begins to connect to the node at `addr`. Dropping the result gives that up.
     fn open(&self, addr: &str) -> Opening;
+
+    /// As [`open`](Self::open), for a transport that asks fronts for their notices and passes them on.
+    /// Without them, a device takes seconds to notice that a front has frozen.
+    fn open_with_notices(&self, addr: &str, _on_notice: OnNotice) -> Opening {
+        self.open(addr)
+    }
 }
 
 /// The way to one node.
 pub(super) struct Route {
     pub addr: String,
     /// What replaces TCP.
-    pub opening: Option<Opening>,
+    opening: Option<Opening>,
+    #[cfg_attr(target_family = "wasm", expect(dead_code, reason = "a browser has a transport"))]
+    on_notice: OnNotice,
 }
 
 impl From<String> for Route {
     fn from(addr: String) -> Self {
-        Self { addr, opening: None }
+        Self { addr, opening: None, on_notice: Arc::new(drop) }
     }
 }
 
 impl Route {
+    /// That of `link`, which a `transport` begins to open.
+    pub(super) fn new(
+        link: LinkId,
+        addr: String,
+        transport: Option<&dyn Transport>,
+        inbound: Sender<Box<Input>>,
+    ) -> Self {
+        // A device whose queue is full is hearing from a node.
+        let on_notice: OnNotice =
+            Arc::new(move |notice| drop(inbound.try_send(Box::new(Input::Front(link, notice)))));
+        let opening = transport.map(|it| it.open_with_notices(&addr, on_notice.clone()));
+        Self { addr, opening, on_notice }
+    }
+
     /// Connects, and returns what `handshake` makes of the first stream on which it succeeds.
     pub(super) async fn connect<T, F: Future<Output = io::Result<T>>>(
         self,
@@ -45,8 +75,9 @@ impl Route {
             None => {
                 let proxies = lanternpost_dial::Proxies::from_env();
                 if self.addr.contains(lanternpost_wire::TUNNEL_PATH) {
-                    let tunnel = lanternpost_dial::tunnel::open(proxies, &self.addr).await?;
-                    return handshake(Box::new(tunnel)).await;
+                    let tunnel =
+                        lanternpost_dial::tunnel::open(proxies, &self.addr, self.on_notice);
+                    return handshake(Box::new(tunnel.await?)).await;
                 }
                 lanternpost_dial::connect(proxies, &self.addr, |tcp| handshake(Box::new(tcp))).await
             }

@@ -139,7 +139,8 @@ impl<T> Session<T> {
         self.nodes.set_swept(node.id, urgent);
         self.last_link += 1;
         let id = LinkId(self.last_link);
-        self.outputs.push_back(Output::Dial { link: id, node: node.clone(), is_standby: !urgent });
+        let dial = Output::Dial { link: id, node: self.beside_active(&node), is_standby: !urgent };
+        self.outputs.push_back(dial);
         self.spares.push(Link {
             id,
             node,
@@ -156,6 +157,7 @@ impl<T> Session<T> {
             pinged_ms: None,
             watch: Watch::Unasked,
             avoided: Vec::new(),
+            passage: Default::default(),
         });
         self.due(now_ms, now_ms + DEAD_MS);
     }

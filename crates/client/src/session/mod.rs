@@ -7,6 +7,7 @@
 mod beside;
 mod calls;
 mod dialling;
+mod fronts;
 mod line;
 mod nodes;
 mod overload;
@@ -24,6 +25,7 @@ use lanternpost_wire::{
 
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
+use self::fronts::Passage;
 use self::line::Line;
 use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
@@ -92,6 +94,7 @@ struct Link {
     watch: Watch,
     /// The nodes that its node last said to avoid.
     avoided: Vec<NodeId>,
+    passage: Passage,
 }
 
 impl Link {
@@ -140,6 +143,8 @@ pub(crate) struct Session<T> {
     keep_standby_until_ms: u64,
     /// How many standbys in a row were replaced for that.
     misplaced_standbys: u32,
+    /// How many spares in a row have reached the active link's own front.
+    same_fronts: u32,
     /// Whether the last move took the standby although nothing had failed, so that no crowd moved too.
     moved_by_choice: bool,
     /// The nodes that have taken a connection and said nothing, since any last showed life.
@@ -176,6 +181,7 @@ impl<T> Session<T> {
             spare_sought_ms: 0,
             keep_standby_until_ms: 0,
             misplaced_standbys: 0,
+            same_fronts: 0,
             moved_by_choice: false,
             silent: BTreeSet::new(),
             wake_ms: None,
@@ -274,12 +280,17 @@ impl<T> Session<T> {
 
     pub(crate) fn handle(&mut self, now_ms: u64, input: Input) {
         let id = input.link();
+        // That is no sign of life from a node.
+        if let Input::Front(_, notice) = input {
+            return self.hear_front(now_ms, id, notice);
+        }
         let Some(link) = self.active.as_mut().filter(|link| link.id == id) else {
             return self.handle_spare(now_ms, input);
         };
         let is_late = |sent_ms: u64| now_ms >= sent_ms.max(link.heard_ms) + DOUBT_MS;
         link.was_slow |= self.calls.oldest_ms().is_some_and(is_late);
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
+        link.passage.is_blocked = false;
         let is_progress = matches!(input, Input::Progress(_));
         if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
             link.trickled_ms = Some(now_ms);
@@ -290,7 +301,7 @@ impl<T> Session<T> {
             self.outputs.push_back(Output::Send { link: id, frame: self.calls.untracked(request) });
         }
         match input {
-            Input::Connected(..) => {}
+            Input::Connected(..) | Input::Front(..) => {}
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, mut result }) => {
@@ -370,7 +381,7 @@ impl<T> Session<T> {
                 self.fail_spare(now_ms, at);
             }
             Input::Progress(_) => self.reached(now_ms, at),
-            Input::Frame(..) => {}
+            Input::Frame(..) | Input::Front(..) => {}
         }
     }
 

@@ -84,11 +84,14 @@ impl<T> Session<T> {
         }
     }
 
-    /// Whether the active link's node has asked devices to leave, or the standby's says to.
+    /// Whether the active link's node has asked devices to leave, or the standby's or a front says to.
     pub(super) fn is_leaving(&self) -> bool {
         self.active.as_ref().is_some_and(|active| {
             let accuses = |spare: &Link| spare.avoids(active.node.id) && !spare.is_unfit();
-            self.sent_away || active.is_unfit() || self.spares.iter().any(accuses)
+            self.sent_away
+                || active.is_unfit()
+                || active.passage.is_blocked
+                || self.spares.iter().any(accuses)
         })
     }
 

@@ -9,9 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use lanternpost_client::{ByteStream, Opening, Options, Transport};
+use lanternpost_client::{ByteStream, OnNotice, Opening, Options, Transport};
 use lanternpost_dial::tunnel;
-use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, TUNNEL_PATH, WebAddress};
+use lanternpost_wire::{TUNNEL_PATH, WebAddress};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpSocket, TcpStream};
@@ -70,8 +70,12 @@ impl Network {
 
 impl Transport for Loopback {
     fn open(&self, addr: &str) -> Opening {
+        self.open_with_notices(addr, Arc::new(drop))
+    }
+
+    fn open_with_notices(&self, addr: &str, on_notice: OnNotice) -> Opening {
         if addr.contains(TUNNEL_PATH) {
-            return Box::pin(self.clone().tunnel(addr.to_owned()));
+            return Box::pin(self.clone().tunnel(addr.to_owned(), on_notice));
         }
         let addr = addr.parse().map_err(io::Error::other);
         Box::pin(async move { Ok(Box::new(connect(addr?).await?) as _) })
@@ -79,16 +83,11 @@ impl Transport for Loopback {
 }
 
 impl Loopback {
-    async fn tunnel(self, url: String) -> io::Result<Box<dyn ByteStream>> {
+    async fn tunnel(self, url: String, on_notice: OnNotice) -> io::Result<Box<dyn ByteStream>> {
         let name = ServerName::try_from(FRONT_NAME).map_err(io::Error::other)?;
         let socket = self.any_front().await?;
         let secured = TlsConnector::from(self.tls).connect(name, socket).await?;
-        let upgrade =
-            tokio_tungstenite::client_async_with_config(url, secured, Some(tunnel::config()));
-        let (socket, _) = upgrade.await.map_err(io::Error::other)?;
-        let (near, far) = tokio::io::duplex(MAX_TUNNEL_MESSAGE_BYTES);
-        tokio::spawn(tunnel::carry(socket, far));
-        Ok(Box::new(near))
+        Ok(Box::new(tunnel::upgrade(&url, secured, on_notice).await?))
     }
 
     /// As a balancer with no health check does, it passes over a dead front but not over a frozen one.

@@ -11,6 +11,7 @@ use lanternpost_wire::{
 use rand::RngExt;
 
 use super::cpu::Cost;
+use super::fronts::Fronts;
 use super::{Who, World};
 
 /// A frame on its way, which a filter may change.
@@ -40,7 +41,7 @@ type Filter = Box<dyn FnMut(Who, Frame<'_>) -> Verdict>;
 #[derive(Default)]
 pub(super) struct Connections {
     all: BTreeMap<ConnId, Connection>,
-    by_link: BTreeMap<(Who, LinkId), ConnId>,
+    pub by_link: BTreeMap<(Who, LinkId), ConnId>,
     filter: Option<Filter>,
     held: Vec<super::Step>,
     dials: usize,
@@ -48,6 +49,7 @@ pub(super) struct Connections {
     one_way_ms: BTreeMap<Who, u64>,
     /// The nodes that devices can't reach, and the frames that wait for each.
     unreachable: BTreeMap<NodeId, Vec<super::Step>>,
+    pub fronts: Fronts,
 }
 
 struct Connection {
@@ -68,7 +70,7 @@ struct Connection {
 }
 
 const UP: usize = 0;
-const DOWN: usize = 1;
+pub(super) const DOWN: usize = 1;
 
 impl World {
     /// Shows every device's frames to `filter` from now on, in place of any earlier one.
@@ -392,14 +394,19 @@ impl World {
         }
     }
 
-    fn reset(&mut self, conn: ConnId) {
+    pub(super) fn reset(&mut self, conn: ConnId) {
         self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Closed));
         self.in_order(conn, UP, move |world| world.leave_node(conn));
         self.connection(conn).dead = true;
     }
 
     /// Does `step` once all that went the same way before it has arrived.
-    fn in_order(&mut self, conn: ConnId, way: usize, step: impl FnOnce(&mut World) + 'static) {
+    pub(super) fn in_order(
+        &mut self,
+        conn: ConnId,
+        way: usize,
+        step: impl FnOnce(&mut World) + 'static,
+    ) {
         let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late));
         let who = self.connection(conn).device.map(|(who, ..)| who);
         let latency_ms =
@@ -409,7 +416,8 @@ impl World {
             connection.last_ms[way] = connection.last_ms[way].max(now_ms + latency_ms);
             let (delay_ms, far_end) = (connection.last_ms[way] - now_ms, connection.far_end);
             self.after(delay_ms, move |world| {
-                match world.connections.unreachable.get_mut(&far_end) {
+                let Connections { unreachable, fronts, .. } = &mut world.connections;
+                match unreachable.get_mut(&far_end).or(fronts.held_on(conn)) {
                     Some(held) => held.push(Box::new(step)),
                     None => step(world),
                 }
@@ -473,7 +481,7 @@ impl World {
         }
     }
 
-    fn reach_device(&mut self, conn: ConnId, input: impl FnOnce(LinkId) -> Input) {
+    pub(super) fn reach_device(&mut self, conn: ConnId, input: impl FnOnce(LinkId) -> Input) {
         let Some((who, run, link)) = self.connection(conn).device else { return };
         if self.connections.by_link.get(&(who, link)) != Some(&conn) {
             return;

@@ -11,6 +11,7 @@ mod cut_link_leaders;
 mod edges;
 mod file_holds;
 mod files;
+mod fronts;
 mod group_guards;
 mod guards;
 mod guests;
