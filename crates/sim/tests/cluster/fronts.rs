@@ -32,7 +32,8 @@ fn a_standby_passes_through_another_front_if_there_is_one() {
     for fronts in [1, 3] {
         let (world, people) = club(1, fronts);
         for who in people {
-            let [active, standby] = world.fronts_of(who)[..] else { panic!("it has no standby") };
+            let all = world.fronts_of(who);
+            let [active, standby] = all[..] else { panic!("{who:?} has {all:?} of {fronts}") };
             assert_eq!(active == standby, fronts == 1);
         }
     }
