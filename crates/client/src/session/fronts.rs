@@ -37,6 +37,7 @@ impl<T> Session<T> {
                     self.same_fronts = 0;
                 }
             }
+            (FrontNotice::Through(front), None, Some(link)) => link.passage.front = Some(front),
             // That has cost no node anything, so the same one is dialled again at once.
             (FrontNotice::TryAnother, Some(at), _) if self.same_fronts < TRIES_FOR_ANOTHER => {
                 self.same_fronts += 1;

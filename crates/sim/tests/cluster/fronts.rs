@@ -30,8 +30,10 @@ fn delivery_ms(world: &mut World, from: Who, text: &str, readers: &[Who]) -> u64
 #[test]
 fn a_standby_passes_through_another_front_if_there_is_one() {
     for fronts in [1, 3] {
-        let (world, people) = club(1, fronts);
+        let (mut world, people) = club(1, fronts);
         for who in people {
+            // It may just be moving to its home node.
+            world.run_until(2_000, |world| world.fronts_of(who).len() == 2);
             let all = world.fronts_of(who);
             let [active, standby] = all[..] else { panic!("{who:?} has {all:?} of {fronts}") };
             assert_eq!(active == standby, fronts == 1);
