@@ -109,6 +109,6 @@ impl DevArgs {
 
 async fn start_front(options: lanternpost_front::Options) -> Result<()> {
     let (ready, is_ready) = tokio::sync::oneshot::channel();
-    tokio::spawn(Front::bind(options)?.serve(|| _ = ready.send(())));
+    tokio::spawn(Front::bind(options)?.serve(|| _ = ready.send(()), std::future::pending()));
     Ok(tokio::time::timeout(FRONT_TIMEOUT, is_ready).await.context("no node answers it")??)
 }

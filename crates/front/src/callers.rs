@@ -14,7 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Open files that callers can't take.
-const RESERVED_FILES: u64 = 128;
+const RESERVED_FILES: u64 = 256;
 const MOST_CONNECTIONS: u64 = 100_000;
 
 pub(crate) struct Callers {
@@ -36,12 +36,12 @@ pub(crate) struct Place {
     is_connection: bool,
 }
 
-/// How many connections this process has files for, once it has raised its limit. A tunnel takes two.
+/// How many connections this process has files for, once it has raised its limit.
 pub(crate) fn capacity() -> usize {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (files.saturating_sub(RESERVED_FILES) / 2).min(MOST_CONNECTIONS) as usize
+    files.saturating_sub(RESERVED_FILES).max(files / 2).min(MOST_CONNECTIONS) as usize
 }
 
 impl Callers {
@@ -57,6 +57,11 @@ impl Callers {
     /// A place for a new connection, if there is one for that address.
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Place> {
         self.take((!self.is_balancer(from)).then_some(from), true)
+    }
+
+    /// A place for a tunnel's own socket to a node that takes no link.
+    pub fn take_file(self: &Arc<Self>) -> Option<Place> {
+        self.take(None, true)
     }
 
     /// Counts a balancer's connection against the share of the `caller` whose tunnel it becomes.

@@ -60,6 +60,7 @@ fn acceptor(pem: &str, chain: &Path, key: &Path) -> Result<TlsAcceptor> {
             .with_no_client_auth()
             .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())?)?;
         config.alpn_protocols = vec![b"http/1.1".into()];
+        config.enable_secret_extraction = true;
         anyhow::Ok(Arc::new(config).into())
     };
     build().with_context(|| {

@@ -79,10 +79,21 @@ impl FrontArgs {
                 true => serde_json::json!({"event": "ready", "url": url}).to_string(),
                 false => format!("ready: {url}"),
             };
+            // A second signal ends the wait for devices.
+            let (stop, stopped) = tokio::sync::oneshot::channel();
+            let signals = async {
+                for stop in [Some(stop), None] {
+                    tokio::select! {
+                        _ = terminate.recv() => {}
+                        _ = tokio::signal::ctrl_c() => {}
+                    }
+                    stop.into_iter().for_each(|stop| _ = stop.send(()));
+                }
+            };
+            let ready = || _ = writeln!(std::io::stdout(), "{line}");
             tokio::select! {
-                never = front.serve(|| _ = writeln!(std::io::stdout(), "{line}")) => match never {},
-                _ = terminate.recv() => {}
-                _ = tokio::signal::ctrl_c() => {}
+                () = front.serve(ready, async { _ = stopped.await }) => {}
+                () = signals => {}
             }
             Ok(ExitCode::SUCCESS)
         });

@@ -1,11 +1,12 @@
 //! A cluster's one public address.
 //!
-//! A front carries each device's own TLS connection to a node inside a WebSocket, so it can read and
-//! change nothing. It keeps no state, and any number may run side by side.
+//! A front takes each device's own TLS connection out of a WebSocket, and carries it on its one link to
+//! that node, so it can read and change nothing. It keeps no state, and any number may run side by side.
 
 mod callers;
 mod certificate;
 mod command;
+mod links;
 mod liveness;
 mod metrics;
 mod nodes;
@@ -26,16 +27,19 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ipnet::IpNet;
+use lanternpost_edge::tls::{Secured, Tracked};
 use lanternpost_wire::{AuthorityKey, FrontKey};
 use prometheus_client::metrics::counter::Counter;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{sleep, timeout};
 
 use crate::callers::{Callers, Place};
 use crate::certificate::Certificate;
 pub use crate::command::FrontArgs;
+use crate::links::Links;
 use crate::nodes::Nodes;
 pub use crate::site::Site;
 use crate::tunnels::Tunnels;
@@ -51,6 +55,10 @@ const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_retries(3);
 /// A caller that takes nothing for this long is gone. Probes don't find one that only stops reading.
 const STALL: Duration = Duration::from_secs(120);
+
+/// How long a stopping front waits for its devices to leave. Nodes ask the last one sooner.
+const LONGEST_STOP: Duration = Duration::from_secs(25);
+const STOP_POLL: Duration = Duration::from_millis(50);
 
 /// Makes the web app's files for a front of the cluster with this key.
 pub type MakeSite = fn(AuthorityKey) -> Site;
@@ -77,11 +85,24 @@ pub struct Options {
 pub struct Front {
     listener: TcpListener,
     metrics: Option<TcpListener>,
+    handshakes: Handshakes,
     shared: Arc<Shared>,
+}
+
+/// Threads for callers until they have a tunnel, so that a storm of them holds up no message or link.
+struct Handshakes(Option<Runtime>);
+
+impl Drop for Handshakes {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 struct Shared {
     nodes: Nodes,
+    links: Arc<Links>,
+    /// Where tunnels run.
+    carrying: Handle,
     callers: Arc<Callers>,
     certificate: Option<Certificate>,
     site: Option<Site>,
@@ -93,7 +114,7 @@ struct Shared {
 
 impl Shared {
     fn is_ready(&self) -> bool {
-        self.nodes.any_answers()
+        self.nodes.any_answers() && !self.links.own().is_stopping
     }
 }
 
@@ -108,19 +129,29 @@ impl Front {
             tls.is_some() || !balancers.is_empty(),
             "browsers need HTTPS; give --tls-cert and --tls-key, or name with --balancer what ends TLS"
         );
-        let nodes = Nodes::new(cluster, read_key(&key)?)?;
+        let (tunnels, capacity) = (Arc::<Tunnels>::default(), callers::capacity());
+        let links = Links::new(tunnels.clone(), capacity.try_into()?);
+        let nodes = Nodes::new(cluster, read_key(&key)?, links.clone())?;
         let shared = Shared {
             site: site.map(|make| make(nodes.authority)),
             nodes,
-            callers: Callers::new(callers::capacity(), balancers),
+            links,
+            carrying: Handle::current(),
+            callers: Callers::new(capacity, balancers),
             certificate: tls.map(|(chain, key)| Certificate::load(chain, key)).transpose()?,
-            tunnels: Arc::default(),
+            tunnels,
             refused: Counter::default(),
             failed_handshakes: Counter::default(),
         };
         let open = |addr| open(addr).with_context(|| format!("can't listen on {addr}"));
         let (listener, metrics) = (open(listen)?, metrics.map(open).transpose()?);
-        Ok(Self { listener, metrics, shared: Arc::new(shared) })
+        let threads = Builder::new_multi_thread().thread_name("handshakes").enable_all().build()?;
+        Ok(Self {
+            listener,
+            metrics,
+            handshakes: Handshakes(Some(threads)),
+            shared: Arc::new(shared),
+        })
     }
 
     /// Where it listens.
@@ -128,26 +159,41 @@ impl Front {
         self.listener.local_addr()
     }
 
-    /// Serves for as long as it is awaited. Calls `ready` once a node has given it the list of nodes.
-    pub async fn serve(self, ready: impl FnOnce()) -> Infallible {
-        let Shared { nodes, certificate, tunnels, .. } = &*self.shared;
+    /// Calls `ready` once a node has given it the list of nodes. Once `stop` ends, it takes no more
+    /// callers, and returns when its devices have moved to other fronts, or at once if there are none.
+    pub async fn serve(self, ready: impl FnOnce(), stop: impl Future<Output = ()>) {
+        let Self { listener, metrics, handshakes, shared } = self;
+        let Shared { nodes, links, certificate, tunnels, .. } = &*shared;
         let renew = OptionFuture::from(certificate.as_ref().map(Certificate::follow));
-        let metrics = self.metrics.as_ref().map(|it| metrics::serve(&self.shared, it));
-        tokio::select! {
-            never = tunnels.keep_time() => never,
-            Some(never) = OptionFuture::from(metrics) => never,
-            never = nodes.follow(ready) => never,
-            Some(never) = renew => never,
-            never = self.accept() => never,
-        }
-    }
-
-    async fn accept(&self) -> Infallible {
-        loop {
-            let (socket, from) = next_caller(&self.listener).await;
-            if let Some(place) = self.shared.callers.admit(from) {
-                tokio::spawn(greet(self.shared.clone(), socket, from, place));
+        let metrics = OptionFuture::from(metrics.as_ref().map(|it| metrics::serve(&shared, it)));
+        let serving = async {
+            tokio::select! {
+                never = accept(&shared, listener, &handshakes) => match never {},
+                () = stop => links.stop(),
             }
+            let moving = async {
+                while tunnels.carried() > 0 && links.fronts() > 0 {
+                    sleep(STOP_POLL).await;
+                }
+            };
+            timeout(LONGEST_STOP, moving).await.ok();
+        };
+        let never = tokio::select! {
+            () = serving => return,
+            never = tunnels.keep_time() => never,
+            never = nodes.follow(ready) => never,
+            Some(never) = metrics => never,
+            Some(never) = renew => never,
+        };
+        match never {}
+    }
+}
+
+async fn accept(shared: &Arc<Shared>, listener: TcpListener, threads: &Handshakes) -> Infallible {
+    loop {
+        let (socket, from) = next_caller(&listener).await;
+        if let (Some(place), Some(threads)) = (shared.callers.admit(from), &threads.0) {
+            threads.spawn(greet(shared.clone(), socket, from, place));
         }
     }
 }
@@ -196,10 +242,10 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Plac
     match shared.certificate.as_ref().map(Certificate::acceptor) {
         Some(tls) => {
             // Boxed, so that the handshake's state is freed once it is over.
-            let secured = Box::pin(timeout(PATIENCE, tls.accept(socket))).await;
+            let secured = Box::pin(timeout(PATIENCE, tls.accept(Tracked::new(socket)))).await;
             let secured = secured.map_err(std::io::Error::from).flatten();
             let secured = secured.inspect_err(|_| _ = shared.failed_handshakes.inc())?;
-            converse(shared, secured, from, place).await
+            converse(shared, Secured::new(secured), from, place).await
         }
         None => converse(shared, socket, from, place).await,
     }

@@ -36,18 +36,22 @@ pub(crate) async fn serve(shared: &Arc<Shared>, listener: &TcpListener) -> Infal
 }
 
 fn render(shared: &Shared) -> Result<Response, std::fmt::Error> {
-    let Shared { nodes, callers, tunnels, refused, failed_handshakes, .. } = shared;
+    let Shared { nodes, links, callers, tunnels, refused, failed_handshakes, .. } = shared;
     #[rustfmt::skip]
     let gauges = [
         ("ready", "Whether devices should come here", shared.is_ready().into()),
         ("tunnels", "Open tunnels", tunnels.count()),
         ("connections_free", "How many more callers may connect", callers.free()),
         ("nodes", "Nodes that it knows of", nodes.count()),
+        ("nodes_heard", "Nodes that speak on a link", links.heard()),
+        ("fronts", "Fronts that the nodes hear, and that are not stopping", links.fronts() as usize),
+        ("held_bytes", "What waits for devices and nodes that are slow to read", links.budget.held_bytes()),
     ];
     #[rustfmt::skip]
     let counters = [
         ("tunnels_opened", "Tunnels that were opened", &tunnels.opened),
         ("vanished", "Tunnels closed because their device no longer answered", &tunnels.vanished),
+        ("notices", "Devices told of a silent node or a lost front", &tunnels.told),
         ("turned_away", "Callers refused for want of room, or for their address's share", &callers.turned_away),
         ("no_node", "Tunnels refused because their node did not answer", refused),
         ("failed_handshakes", "Handshakes that failed or timed out", failed_handshakes),

@@ -15,15 +15,19 @@ use http_body_util::{BodyExt, Empty, Limited};
 use hyper::Request;
 use hyper_util::rt::TokioIo;
 use lanternpost_dial::{direct, within};
+use lanternpost_edge::{Carried, Opener};
 use lanternpost_wire::{
-    AuthorityKey, ClusterFile, FrontKey, NODE_LIST_PATH, NodeAddress, NodeId, NodeList, OnBehalf,
-    Retired, TLS_SERVER_NAME, era_rank,
+    AuthorityKey, BINDING_LABEL, ClusterFile, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, NodeAddress,
+    NodeId, NodeList, OnBehalf, Retired, TLS_SERVER_NAME, era_rank,
 };
 use rand::seq::SliceRandom;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{interval, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::links::{Links, Way};
 
 /// Each node in turn is asked for the list, one in this time.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -35,8 +39,17 @@ pub(crate) struct Nodes {
     pub authority: AuthorityKey,
     file: PathBuf,
     key: FrontKey,
-    tls: TlsConnector,
+    /// For asking for the list, and for offering a link.
+    asking: TlsConnector,
+    linking: TlsConnector,
+    links: Arc<Links>,
     known: Mutex<Known>,
+}
+
+/// A tunnel's end at its node.
+pub(crate) enum Reached {
+    Carried(Carried, Opener),
+    Socket(TcpStream),
 }
 
 /// Lists have no order in time, and a node that is cut off gives an old one. So they are added up,
@@ -91,11 +104,12 @@ impl Known {
 }
 
 impl Nodes {
-    pub fn new(file: PathBuf, key: FrontKey) -> Result<Self> {
+    pub fn new(file: PathBuf, key: FrontKey, links: Arc<Links>) -> Result<Self> {
         let authority =
             read(&file)?.authority().context("the cluster file's certificate is damaged")?;
-        let tls = Arc::new(lanternpost_pin::trust(authority, &[b"http/1.1"])).into();
-        Ok(Self { authority, file, key, tls, known: Mutex::default() })
+        let offering = |protocols| Arc::new(lanternpost_pin::trust(authority, protocols)).into();
+        let (asking, linking) = (offering(&[b"http/1.1"]), offering(&[LINK_PROTOCOL, b"http/1.1"]));
+        Ok(Self { authority, file, key, asking, linking, links, known: Mutex::default() })
     }
 
     pub fn count(&self) -> usize {
@@ -106,16 +120,38 @@ impl Nodes {
         self.known().nodes.values().any(|node| node.answers())
     }
 
-    /// A socket to node `id`, which has been told who is calling.
-    pub async fn connect(&self, id: NodeId, caller: IpAddr) -> Option<TcpStream> {
+    /// A stream to node `id`, which has been told who is calling.
+    pub async fn connect(&self, id: NodeId, caller: IpAddr) -> Option<Reached> {
         let addresses = self.known().addresses_for(id);
         for addr in addresses {
-            let dialling = direct(&addr, |socket| self.announce(socket, OnBehalf::Of(caller)));
-            if let Ok(socket) = within(NODE_TIMEOUT, dialling).await {
-                return crate::tune(&socket, crate::STALL).ok().map(|()| socket);
+            if let Ok(Some(reached)) = within(NODE_TIMEOUT, self.reach(&addr, caller)).await {
+                return Some(reached);
             }
         }
         None
+    }
+
+    async fn reach(&self, addr: &str, caller: IpAddr) -> io::Result<Option<Reached>> {
+        Ok(match self.links.way_to(addr, self.offer_link(addr)).await? {
+            Way::Link(link) => link.open(caller).map(|stream| Reached::Carried(stream, link)),
+            Way::Silent => None,
+            Way::Socket(_) => {
+                let socket = direct(addr, |socket| self.announce(socket, OnBehalf::Of(caller)));
+                Some(Reached::Socket(Box::pin(socket).await?))
+            }
+        })
+    }
+
+    /// `None` if the node takes no link.
+    async fn offer_link(&self, addr: &str) -> io::Result<Option<TlsStream<TcpStream>>> {
+        let mut tls = Box::pin(self.call(addr, &self.linking)).await?;
+        if tls.get_ref().1.alpn_protocol() != Some(LINK_PROTOCOL) {
+            // It would count a caller who asks for nothing as a failed handshake.
+            return Box::pin(ask_for_list(tls)).await.map(|_| None).map_err(io::Error::other);
+        }
+        let binding = tls.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None);
+        tls.write_all(&self.key.prove(&binding.map_err(io::Error::other)?)).await?;
+        Ok(Some(tls))
     }
 
     async fn announce(&self, mut socket: TcpStream, who: OnBehalf) -> io::Result<TcpStream> {
@@ -124,6 +160,7 @@ impl Nodes {
 
     pub async fn follow(&self, ready: impl FnOnce()) -> Infallible {
         let (mut ready, mut asking) = (Some(ready), FuturesUnordered::new());
+        let mut linking = FuturesUnordered::new();
         let (mut beat, mut turn, mut has_warned) = (interval(ASK_EVERY), 0, false);
         beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -131,10 +168,15 @@ impl Nodes {
                 _ = beat.tick() => {
                     turn += 1;
                     asking.extend(self.to_ask(turn).into_iter().map(|addr| self.hear(addr)));
+                    linking.extend(self.to_link().into_iter().map(|addr| self.keep_linked(addr)));
                 }
+                Some(()) = linking.next() => {}
                 Some(heard) = asking.next() => match heard {
                     Ok(()) => {
                         has_warned = false;
+                        if ready.is_some() {
+                            beat.reset_immediately();
+                        }
                         ready.take().into_iter().for_each(|ready| ready());
                     }
                     Err(error) if asking.is_empty() && !has_warned && !self.any_answers() => {
@@ -145,6 +187,17 @@ impl Nodes {
                 },
             }
         }
+    }
+
+    fn to_link(&self) -> Vec<String> {
+        let all = Vec::from_iter(self.known().nodes.values().map(|it| it.addr.clone()));
+        self.links.keep(&all);
+        all
+    }
+
+    /// A link that carries no device still tells of other fronts.
+    async fn keep_linked(&self, addr: String) {
+        timeout(NODE_TIMEOUT, self.links.way_to(&addr, self.offer_link(&addr))).await.ok();
     }
 
     /// One node, or if none answers, all that are known and all that the file names by now.
@@ -172,31 +225,40 @@ impl Nodes {
     }
 
     async fn ask(&self, addr: &str) -> Result<NodeList> {
+        ask_for_list(self.call(addr, &self.asking).await?).await
+    }
+
+    /// Connects on its own behalf.
+    async fn call(&self, addr: &str, tls: &TlsConnector) -> io::Result<TlsStream<TcpStream>> {
         let greet = |socket| async {
             let socket = self.announce(socket, OnBehalf::OfItself).await?;
             let name = TLS_SERVER_NAME.try_into().map_err(io::Error::other)?;
-            let tls = self.tls.connect(name, socket).await.map_err(|error| {
+            let tls = tls.connect(name, socket).await.map_err(|error| {
                 io::Error::other(format!(
                     "{error}; are the cluster file and the key this cluster's?"
                 ))
             })?;
             lanternpost_pin::refuse_retired(tls.get_ref().1, &self.known().retired).map(|()| tls)
         };
-        let stream = TokioIo::new(direct(addr, greet).await?);
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
-        let exchange = async move {
-            let request = Request::get(NODE_LIST_PATH).body(Empty::<bytes::Bytes>::new())?;
-            let response = sender.send_request(request).await?;
-            ensure!(response.status().is_success(), "it answers {}", response.status());
-            let body = Limited::new(response.into_body(), ClusterFile::MAX_BYTES).collect().await;
-            Ok(serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes())?)
-        };
-        tokio::join!(exchange, connection).0
+        direct(addr, greet).await
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+async fn ask_for_list(tls: TlsStream<TcpStream>) -> Result<NodeList> {
+    let stream = TokioIo::new(tls);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    let exchange = async move {
+        let request = Request::get(NODE_LIST_PATH).body(Empty::<bytes::Bytes>::new())?;
+        let response = sender.send_request(request).await?;
+        ensure!(response.status().is_success(), "it answers {}", response.status());
+        let body = Limited::new(response.into_body(), ClusterFile::MAX_BYTES).collect().await;
+        Ok(serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes())?)
+    };
+    tokio::join!(exchange, connection).0
 }
 
 fn read(path: &Path) -> Result<ClusterFile> {

@@ -4,17 +4,22 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::upgrade::OnUpgrade;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
-use lanternpost_wire::TUNNEL_PATH;
+use lanternpost_edge::Opener;
+use lanternpost_wire::{FrontNotice, TUNNEL_PATH, TunnelTerms};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
-use crate::Shared;
 use crate::callers::Place;
+use crate::nodes::Reached;
 use crate::tunnel::Tunnel;
+use crate::{STALL, Shared, tune};
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
 
@@ -30,7 +35,9 @@ pub(crate) async fn answer(
         }
         path if path.starts_with(TUNNEL_PATH) => open_tunnel(shared, request, from, place).await,
         "/health/ready" if shared.is_ready() => text(StatusCode::OK, "ready"),
-        "/health/ready" => text(StatusCode::SERVICE_UNAVAILABLE, "no node answers"),
+        "/health/ready" => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "it is stopping, or no node answers")
+        }
         _ => match &shared.site {
             Some(site) => site.answer(&request),
             None => text(StatusCode::NOT_FOUND, "this is a Lanternpost front, and serves no app"),
@@ -55,16 +62,51 @@ async fn open_tunnel(
     let Some(share) = shared.callers.charge(&place, caller) else {
         return text(StatusCode::TOO_MANY_REQUESTS, "your address holds its share of connections");
     };
-    let Some(node) = shared.nodes.connect(id, caller).await else {
-        shared.refused.inc();
-        return text(StatusCode::BAD_GATEWAY, "the node does not answer");
-    };
-    let (upgrade, entry) = (hyper::upgrade::on(request), shared.tunnels.enter());
-    tokio::spawn(async move {
-        let _held = (place, share);
-        anyhow::Ok(Tunnel::new(TokioIo::new(upgrade.await?), node, entry).await?)
-    });
+    let terms = TunnelTerms::of(request.uri().query().unwrap_or_default());
+    let (own, upgrade) = (shared.links.own(), hyper::upgrade::on(request));
+    if own.is_stopping {
+        return text(StatusCode::SERVICE_UNAVAILABLE, "this front is stopping");
+    }
+    let held = (place, share);
+    if terms.rule_out(own.front, shared.links.fronts()) {
+        let notices = vec![FrontNotice::TryAnother];
+        carry(shared, (upgrade, notices), (tokio::io::empty(), None), terms, held);
+        return response;
+    }
+    let lost = terms.beside.filter(|it| shared.links.is_lost(*it)).map(FrontNotice::Lost);
+    let notices = [FrontNotice::Through(own.front)].into_iter().chain(lost);
+    let device = (upgrade, notices.filter(|_| terms.takes_notices).collect());
+    match shared.nodes.connect(id, caller).await {
+        Some(Reached::Carried(stream, link)) => {
+            carry(shared, device, (stream, Some(link)), terms, held)
+        }
+        Some(Reached::Socket(socket)) => match (shared.callers.take_file(), tune(&socket, STALL)) {
+            (Some(file), Ok(())) => carry(shared, device, (socket, None), terms, (held, file)),
+            _ => return text(StatusCode::SERVICE_UNAVAILABLE, "this front is full"),
+        },
+        None => {
+            shared.refused.inc();
+            return text(StatusCode::BAD_GATEWAY, "the node does not answer");
+        }
+    }
     response
+}
+
+/// Starts a tunnel whose device gets these notices first. It keeps what is `held` for as long as it lasts.
+fn carry(
+    shared: &Shared,
+    (upgrade, notices): (OnUpgrade, Vec<FrontNotice>),
+    (node, link): (impl AsyncRead + AsyncWrite + Unpin + Send + 'static, Option<Opener>),
+    terms: TunnelTerms,
+    held: impl Send + 'static,
+) {
+    let (entry, threads) = (shared.tunnels.enter(link, terms), shared.carrying.clone());
+    tokio::spawn(async move {
+        let Ok(device) = upgrade.await else { return };
+        let mut tunnel = Tunnel::new(TokioIo::new(device), node, entry);
+        notices.into_iter().for_each(|notice| tunnel.tell(notice));
+        threads.spawn(tunnel.map(move |_| drop(held)));
+    });
 }
 
 pub(crate) fn text(status: StatusCode, text: &str) -> Response {

@@ -6,9 +6,9 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use lanternpost_edge::websocket::{
-    self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PING, PONG,
+    self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PING, PONG, TEXT,
 };
-use lanternpost_wire::MAX_TUNNEL_MESSAGE_BYTES;
+use lanternpost_wire::{FrontNotice, MAX_TUNNEL_MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::liveness::{Liveness, Verdict};
@@ -50,6 +50,10 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
             carried_bytes: 0,
             is_ending: false,
         }
+    }
+
+    pub fn tell(&mut self, notice: FrontNotice) {
+        self.say(TEXT, notice.to_string().as_bytes());
     }
 
     /// It is ready once the tunnel is ending, and the node has all.
@@ -117,8 +121,10 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
     }
 
     fn say(&mut self, opcode: u8, payload: &[u8]) {
-        websocket::header(opcode, payload.len(), &mut self.to_device);
-        self.to_device.extend_from_slice(payload);
+        if !self.is_ending {
+            websocket::header(opcode, payload.len(), &mut self.to_device);
+            self.to_device.extend_from_slice(payload);
+        }
     }
 
     fn end(&mut self) {
@@ -148,6 +154,9 @@ where
                 self.entry.tunnels.vanished.inc();
                 return Poll::Ready(Err(ErrorKind::TimedOut.into()));
             }
+        }
+        while let Some(notice) = self.entry.notice() {
+            self.tell(notice);
         }
         let down = self.carry_down(cx, &mut buffer)?;
         self.entry.wake_at(self.liveness.due_s());
@@ -191,7 +200,7 @@ mod tests {
     async fn tunnel(bytes: usize) -> (WebSocketStream<DuplexStream>, DuplexStream) {
         let ((device, outer), (node, inner)) = (duplex(bytes), duplex(bytes));
         let tunnels = Arc::<Tunnels>::default();
-        tokio::spawn(Tunnel::new(outer, inner, tunnels.enter()));
+        tokio::spawn(Tunnel::new(outer, inner, tunnels.enter(None, Default::default())));
         tokio::spawn(async move { tunnels.keep_time().await });
         (WebSocketStream::from_raw_socket(device, Role::Client, None).await, node)
     }

@@ -241,12 +241,14 @@ impl Credentials {
             FILES_PROTOCOL,
             CONTROL_PROTOCOL,
             lanternpost_wire::DEVICE_PROTOCOL,
+            lanternpost_wire::LINK_PROTOCOL,
             b"http/1.1",
         ]
         .map(Vec::from)
         .into();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.enable_secret_extraction = true;
         Ok(Arc::new(config))
     }
 

@@ -8,7 +8,7 @@ use lanternpost_crypto::Hash;
 use subtle::ConstantTimeEq;
 use thiserror::Error;
 
-use crate::{NodeAddress, NodeId};
+use crate::{Binding, NodeAddress, NodeId};
 
 /// A front's WebSocket to a node is here, followed by the node's number.
 pub const TUNNEL_PATH: &str = "/tunnel/";
@@ -18,6 +18,9 @@ pub const MAX_TUNNEL_MESSAGE_BYTES: usize = 64 * 1024;
 pub const ANY_NODE: NodeId = 0;
 /// Where a node gives a front its [`NodeList`](crate::NodeList), as JSON.
 pub const NODE_LIST_PATH: &str = "/nodes";
+
+/// A front offers this in TLS (ALPN) for a link that carries many devices. A node of 0.5.0 passes over it.
+pub const LINK_PROTOCOL: &[u8] = b"lanternpost-front/1";
 
 /// An `https` or `http` address, perhaps with a path, and with no closing slash.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,6 +133,16 @@ impl FrontKey {
         let mac = Hash::of("lanternpost 1 front preamble", &[&self.0, &address.octets()]);
         let bytes = [&PREAMBLE_MARK[..], &address.octets(), &mac.0].concat();
         std::array::from_fn(|i| bytes[i])
+    }
+
+    /// What a front sends first on the link with this `binding`. Unlike a preamble, it can't be replayed.
+    pub fn prove(&self, binding: &Binding) -> [u8; 32] {
+        Hash::of("lanternpost 1 front link", &[&self.0, binding]).0
+    }
+
+    /// Whether `proof` was made for that link, with this key.
+    pub fn has_proved(&self, binding: &Binding, proof: &[u8; 32]) -> bool {
+        self.prove(binding).ct_eq(proof).into()
     }
 
     /// What `preamble` says, if it was made with this key.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Ran, Running, Stage};
 use lanternpost_devcluster::{LocalOptions, Ports};
 use lanternpost_dial::{Proxies, tunnel};
-use lanternpost_wire::{JoinLink, NODE_LIST_PATH, TLS_SERVER_NAME};
+use lanternpost_wire::{FrontNotice, JoinLink, NODE_LIST_PATH, TLS_SERVER_NAME};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 
@@ -24,7 +24,7 @@ struct Public {
     stage: Stage,
     addr: String,
     link: String,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Public {
@@ -36,14 +36,18 @@ impl Public {
         })?;
         let addr = ports.take()?;
         let named = operate(&stage, &["front", &format!("{scheme}://{addr}")])?;
-        Ok(Self { link: named.field("link")?.into(), stage, addr, _ports: ports })
+        Ok(Self { link: named.field("link")?.into(), stage, addr, ports })
     }
 
     /// It is given a copy of the cluster file, which nothing keeps up to date.
     fn start_front(&self, args: &[&str]) -> Result<Running> {
+        self.start_front_at(&self.addr, args)
+    }
+
+    fn start_front_at(&self, addr: &str, args: &[&str]) -> Result<Running> {
         let (file, mut command) = (self.stage.home("copy.json").dir, Command::new(PROGRAM));
         fs::copy(self.stage.cluster.cluster_file(), &file)?;
-        command.args(["--json", "front", "--listen", &self.addr, "--cluster"]).arg(file);
+        command.args(["--json", "front", "--listen", addr, "--cluster"]).arg(file);
         command.arg("--key").arg(self.stage.cluster.operator().front_key_file()).args(args);
         let front = Running::start(&mut command)?;
         front.until(|line| line["event"] == "ready")?;
@@ -71,6 +75,18 @@ impl Public {
         let status = head.collect::<Vec<_>>().first().context("no answer")?[9..12].to_owned();
         Ok((status, socket))
     }
+}
+
+/// The next of a tunnel's messages, which must be short. `None` unless it is a notice.
+fn notice(tunnel: &mut impl Read) -> Result<Option<FrontNotice>> {
+    let mut head = [0; 2];
+    tunnel.read_exact(&mut head)?;
+    let mut payload = vec![0; head[1].into()];
+    tunnel.read_exact(&mut payload)?;
+    if head[0] == 0x89 {
+        return notice(tunnel);
+    }
+    Ok(FrontNotice::parse(&String::from_utf8_lossy(&payload)))
 }
 
 fn operate(stage: &Stage, args: &[&str]) -> Result<Ran> {
@@ -108,6 +124,48 @@ fn a_link_is_all_that_a_device_needs_and_a_lost_front_or_node_costs_a_reconnect(
     let file = public.stage.cluster.cluster_file();
     alice.run(&["device", "use-cluster", &file.to_string_lossy()])?.done()?;
     alice.run(&["send", "@bob", "directly", "--timeout", "60"])?.done().map(drop)
+}
+
+#[test]
+fn a_standby_is_sent_to_another_front_and_hears_there_of_the_first_ones_death() -> Result<()> {
+    let mut public = Public::new("http", |options| {
+        (options.nodes, options.replicas) = (1, 1);
+        options.limits.handshake_timeout_ms = 600_000;
+    })?;
+    let (other, metrics) = (public.ports.take()?, public.ports.take()?);
+    let first = public.start_front(&[])?;
+    let _second = public.start_front_at(&other, &["--metrics", &metrics])?;
+    // A front refuses tunnels while its node is silent, and knows of the other only by a node's word.
+    let open = |public: &Public, terms: &str, is_wanted: fn(FrontNotice) -> bool| {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let (status, mut tunnel) =
+                public.upgrade(&format!("/tunnel/1?{terms}"), "192.0.2.1")?;
+            if status == "101"
+                && let Some(first) = notice(&mut tunnel)?.filter(|it| is_wanted(*it))
+            {
+                return Ok((first, tunnel));
+            }
+            ensure!(Instant::now() < deadline, "{terms} never has that answer");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let FrontNotice::Through(id) = open(&public, "notices", |_| true)?.0 else {
+        anyhow::bail!("a front does not name itself first")
+    };
+    let beside = format!("beside={id}&notices");
+    open(&public, &beside, |it| it == FrontNotice::TryAnother)?;
+    public.addr = other;
+    let (through, mut standby) = open(&public, &beside, |_| true)?;
+    assert!(matches!(through, FrontNotice::Through(second) if second != id));
+    drop(first);
+    while notice(&mut standby)?.context("the tunnel has ended")? != FrontNotice::Lost(id) {}
+
+    let (mut socket, mut page) = (TcpStream::connect(metrics)?, String::new());
+    socket.write_all(b"GET /metrics HTTP/1.1\r\nHost: front\r\n\r\n")?;
+    socket.read_to_string(&mut page)?;
+    assert!(page.contains("\nlanternpost_front_tunnels 1\n"), "{page}");
+    Ok(())
 }
 
 #[test]

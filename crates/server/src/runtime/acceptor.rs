@@ -9,16 +9,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
-use lanternpost_wire::{Binding, DEVICE_PROTOCOL, STANDBY_PROTOCOL};
+use lanternpost_edge::tls::Tracked;
+use lanternpost_wire::{Binding, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
-use tokio::io::Interest;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
-use tokio_rustls::server::TlsStream;
 
+use super::socket::{Accepted, Socket};
 use crate::pki::{CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, PEER_PROTOCOL};
 
 /// Well within the time that a device gives a node.
@@ -54,15 +53,18 @@ impl Acceptor {
     /// That is told whether the connection says that it is only a standby.
     pub async fn accept<T, F: Future<Output = Result<T>>>(
         &self,
-        socket: TcpStream,
+        socket: Socket,
         own_turns: &Semaphore,
         admit: impl FnOnce(bool) -> F,
-    ) -> Result<(TlsStream<TcpStream>, Option<T>)> {
+    ) -> Result<(Accepted, Option<T>)> {
+        let socket = Tracked::new(socket);
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
         let offers = |wanted| {
             start.client_hello().alpn().is_some_and(|mut offered| offered.any(|it| it == wanted))
         };
-        let is_ours = offers(PEER_PROTOCOL) || offers(FILES_PROTOCOL) || offers(CONTROL_PROTOCOL);
+        let is_ours = [PEER_PROTOCOL, FILES_PROTOCOL, CONTROL_PROTOCOL, LINK_PROTOCOL]
+            .into_iter()
+            .any(offers);
         let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
         let is_standby = offers(STANDBY_PROTOCOL);
         let admitted = if skips_upgrade { Some(admit(is_standby).await?) } else { None };
@@ -74,9 +76,7 @@ impl Acceptor {
         };
         // Handshakes that are further on go first, and the socket's state is brought up to date.
         tokio::task::yield_now().await;
-        let ready =
-            timeout(Duration::ZERO, start.io.ready(Interest::READABLE | Interest::WRITABLE)).await;
-        ensure!(!ready??.is_read_closed(), "it hung up before its turn");
+        ensure!(!start.io.socket.has_hung_up().await?, "it hung up before its turn");
         // The key exchange and the signature happen here, before anything is awaited.
         let finishing = start.into_stream(self.config.clone());
         drop(turn);
@@ -87,7 +87,7 @@ impl Acceptor {
 #[cfg(test)]
 mod tests {
     use lanternpost_wire::Certified;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::TlsConnector;
 
     use super::*;
@@ -105,7 +105,7 @@ mod tests {
             let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
             let (own_turns, accepted) = (Semaphore::new(1), listener.accept().await.unwrap().0);
             let (served, _client) = tokio::join!(
-                acceptor.accept(accepted, &own_turns, |_| async { Ok(()) }),
+                acceptor.accept(accepted.into(), &own_turns, |_| async { Ok(()) }),
                 connector.connect(Holder::AnyNode.name(), socket)
             );
             served.unwrap();

@@ -5,9 +5,11 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Wake;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternpost_edge::Opener;
 use lanternpost_edge::websocket::{self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
     Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
@@ -22,7 +24,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Shared;
 use super::bad_link::BadLink;
 use super::pings::Pings;
-use super::seats::Seat;
+use super::room::Place;
 use super::stream::{Scratch, Stream};
 
 /// A [`ConnId`] holds a serial number, then 6 bits of core and 24 of slot.
@@ -65,6 +67,19 @@ pub(super) enum Input {
     /// A newcomer has taken its seat.
     Evict(ConnId),
     Faults,
+    /// A connection that a front carries may be read or written.
+    News(ConnId),
+    /// The devices on this link are to leave within so many milliseconds.
+    FrontStops(Opener, u64),
+}
+
+/// What a connection that a front carries has in place of a socket's events.
+struct Bell(Arc<Shared>, ConnId);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.tell_core(core_of(self.1), Input::News(self.1));
+    }
 }
 
 pub(super) struct Device {
@@ -84,7 +99,7 @@ pub(super) struct Device {
     stalled: Option<Instant>,
     /// When its queue is next to be rearranged, unless it empties before.
     rearrange_at: Option<Instant>,
-    seat: Seat,
+    seat: Place,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -92,7 +107,7 @@ impl Device {
     pub fn new(
         stream: Stream,
         gate: Gate,
-        seat: Seat,
+        seat: Place,
         descriptor: OwnedSemaphorePermit,
     ) -> Box<Self> {
         Box::new(Self {
@@ -285,6 +300,12 @@ impl Sockets {
                 Input::Wake => self.core.wake(),
                 Input::Visit(visit) => visit(&mut self.core),
                 Input::Evict(conn) => self.evict(conn),
+                Input::News(conn) => self.note_news(conn),
+                Input::FrontStops(link, span_ms) => {
+                    let all = self.devices.iter().map(|(_, device)| device);
+                    let carried = all.filter(|it| !it.closed && it.stream.is_on(&link));
+                    self.core.send_away(carried.map(|it| it.id).collect(), span_ms);
+                }
                 Input::Faults => {
                     let faults = self.shared.faults.borrow();
                     (self.is_cut_off, self.bad_link.faults) = (faults.no_devices, faults.link);
@@ -296,6 +317,13 @@ impl Sockets {
             self.read(most_bytes, calls);
         }
         Ok(())
+    }
+
+    fn note_news(&mut self, conn: ConnId) {
+        if let Some(device) = self.devices.get_mut(slot_of(conn)).filter(|it| it.id == conn) {
+            device.stream.note_news();
+            self.schedule(slot_of(conn));
+        }
     }
 
     fn take_events(&mut self) -> io::Result<()> {
@@ -391,6 +419,7 @@ impl Sockets {
         let (slot, core) = (self.devices.vacant_key(), self.core.index() as u64);
         self.serial += 1;
         device.id = (self.serial * MAX_CORES as u64 + core) << SLOT_BITS | slot as u64;
+        device.stream.wake_with(|| Arc::new(Bell(self.shared.clone(), device.id)).into());
         if device.seat.occupy(device.id)
             && device.stream.register(self.poll.registry(), Token(slot)).is_ok()
         {

@@ -10,11 +10,10 @@ use lanternpost_node::Inquiry;
 use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::{FileLog, Outcome};
 use lanternpost_wire::{Answer, Failure};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio_rustls::server::TlsStream;
 
 use super::piece_links::{self, PieceLinks};
+use super::socket::Accepted;
 use super::{Shared, input, orders, process, workers};
 use crate::control;
 use crate::pieces::S3Bucket;
@@ -63,7 +62,7 @@ impl Files {
     }
 
     /// Takes over a peer's connection.
-    pub fn serve(&self, shared: Arc<Shared>, peer: NodeId, tls: TlsStream<TcpStream>) {
+    pub fn serve(&self, shared: Arc<Shared>, peer: NodeId, tls: Accepted) {
         self.threads.spawn(piece_links::serve(shared, self.service.clone(), peer, tls));
     }
 }

@@ -14,8 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::Gate;
 use lanternpost_replica::NodeId;
 use lanternpost_wire::{
-    BINDING_LABEL, Binding, FrontKey, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble,
-    SOCKET_PATH,
+    BINDING_LABEL, Binding, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK,
+    Preamble, SOCKET_PATH,
 };
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,14 +24,15 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::server::TlsStream;
 
 use super::acceptor::Acceptor;
 use super::devices::{self, Device};
-use super::gates::{Arrival, Gates, accept, first_byte};
+use super::edges::{self, Arrivals};
+use super::gates::{Arrival, Gates, accept, accept_carried, first_byte};
 use super::link::Link;
 use super::peer_check::{Own, Verdict};
-use super::seats::Seat;
+use super::room::Place;
+use super::socket::Accepted;
 use super::sources::{Share, Sources};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
@@ -75,7 +76,7 @@ impl Halves {
 
 enum Greeted {
     Done,
-    Operator(Box<TlsStream<TcpStream>>),
+    Operator(Box<Accepted>),
     /// A front has named the caller, whose share of the handshakes it must wait for.
     Vouched(Arrival, IpAddr),
 }
@@ -86,6 +87,7 @@ pub(super) fn start(
     credentials: &Credentials,
     front_key: FrontKey,
     threads: usize,
+    arrivals: Arrivals,
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
@@ -112,7 +114,7 @@ pub(super) fn start(
                     }
                     Some(_) => {}
                 }
-                let operator = greet(&shared, &acceptor, arrival, &share).await?;
+                let operator = greet(&shared, (&acceptor, &front_key), arrival, &share).await?;
                 Ok(operator.map_or(Greeted::Done, |tls| Greeted::Operator(Box::new(tls))))
             };
             let greeted = timeout(patience, greeting).await;
@@ -130,6 +132,7 @@ pub(super) fn start(
             None
         }
     };
+    tokio::spawn(accept_carried(arrivals, gates.clone(), serve.clone()));
     listen::start(&shared.settings, move |listener| {
         tokio::spawn(accept(listener, gates.clone(), serve.clone()));
     })?;
@@ -147,20 +150,27 @@ pub(super) fn start(
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
     shared: &Arc<Shared>,
-    acceptor: &Acceptor,
+    (acceptor, front_key): (&Acceptor, &FrontKey),
     Arrival { socket, file, vouched }: Arrival,
     share: &Share,
-) -> Result<Option<TlsStream<TcpStream>>> {
-    socket.set_nodelay(true)?;
+) -> Result<Option<Accepted>> {
+    let has_socket = socket.own().map(|it| it.set_nodelay(true)).transpose()?.is_some();
     let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
-        take_seat(shared, share, is_standby).map_err(anyhow::Error::msg)
+        take_seat(shared, share, (is_standby, has_socket)).map_err(anyhow::Error::msg)
     };
     let (mut tls, seat) = acceptor.accept(socket, &share.turns, admit).await?;
     if let Some(seat) = seat {
         return adopt(shared, tls, Vec::new(), None, seat, file).map(|()| None);
     }
     match tls.get_ref().1.alpn_protocol() {
+        Some(LINK_PROTOCOL) if vouched == Some(OnBehalf::OfItself) => {
+            let binding = tls.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
+            let mut proof = [0; 32];
+            tls.read_exact(&mut proof).await?;
+            ensure!(front_key.has_proved(&binding, &proof), "a front has a wrong key");
+            edges::adopt(shared, tls, file);
+        }
         _ if vouched == Some(OnBehalf::OfItself) => list_nodes(shared, &mut tls).await?,
         // A front is on the open internet, and must not put the rest of this port there.
         _ if vouched.is_some() => bail!("only devices may come through a front"),
@@ -187,7 +197,8 @@ async fn greet(
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
             let (socket, tls) = tls.into_inner();
-            let stream = Stream::new(socket, tls, Vec::new())?.closing_first(shared.peers_fd);
+            let stream =
+                Stream::new(socket.socket, tls, Vec::new())?.closing_first(shared.peers_fd);
             if let Some(link) = shared.halves.join(peer, number, stream) {
                 shared.hub.send(Input::Link(peer, Box::new(link)));
             }
@@ -207,7 +218,7 @@ async fn greet(
     Ok(None)
 }
 
-async fn list_nodes(shared: &Shared, tls: &mut TlsStream<TcpStream>) -> Result<()> {
+async fn list_nodes(shared: &Shared, tls: &mut Accepted) -> Result<()> {
     let request = http::read_request(tls).await?;
     ensure!(request.path == NODE_LIST_PATH, "a front asks for something unknown");
     let list = input::visit(shared, |node| node.node_list()).await?;
@@ -221,7 +232,7 @@ async fn list_nodes(shared: &Shared, tls: &mut TlsStream<TcpStream>) -> Result<(
 async fn greet_device(
     shared: &Shared,
     acceptor: &Acceptor,
-    mut tls: TlsStream<TcpStream>,
+    mut tls: Accepted,
     share: &Share,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
@@ -234,7 +245,7 @@ async fn greet_device(
         let how = "open a WebSocket (version 13) here".into();
         return Ok(request.answer(&mut tls, (http::UPGRADE_REQUIRED, how)).await?);
     };
-    let seat = match take_seat(shared, share, false) {
+    let seat = match take_seat(shared, share, (false, true)) {
         Ok(seat) => seat,
         Err(why) => return Ok(request.answer(&mut tls, (http::UNAVAILABLE, why.into())).await?),
     };
@@ -244,14 +255,10 @@ async fn greet_device(
     adopt(shared, tls, request.rest, binding, seat, file)
 }
 
-fn take_seat(shared: &Shared, share: &Share, is_standby: bool) -> Result<Seat, &'static str> {
-    let take = || {
-        let (seat, evicted) = shared.seats.take(share.address, is_standby)?;
-        if let Some(conn) = evicted {
-            shared.tell_core(devices::core_of(conn), devices::Input::Evict(conn));
-        }
-        Some(seat)
-    };
+/// `kind` says whether it is a standby, and whether it has a socket of its own.
+fn take_seat(shared: &Shared, share: &Share, kind: (bool, bool)) -> Result<Place, &'static str> {
+    let evict = |conn| shared.tell_core(devices::core_of(conn), devices::Input::Evict(conn));
+    let take = || shared.room.take(share.address, kind, evict);
     let seat = match shared.stopping.load(Relaxed) {
         true => Err("this node is stopping; use another"),
         false => take().ok_or("this node has as many connections as it takes; use another"),
@@ -262,21 +269,21 @@ fn take_seat(shared: &Shared, share: &Share, is_standby: bool) -> Result<Seat, &
 /// Passes a device to any core, with what has been read past its handshakes.
 fn adopt(
     shared: &Shared,
-    tls: TlsStream<TcpStream>,
+    tls: Accepted,
     inbound: Vec<u8>,
     binding: Option<Binding>,
-    seat: Seat,
+    seat: Place,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
     static NEXT_CORE: AtomicUsize = AtomicUsize::new(0);
-    let (socket, tls) = tls.into_inner();
-    keep_alive(&socket)?;
+    let (socket, connection) = tls.get_ref();
+    socket.socket.own().map(keep_alive).transpose()?;
     pace::note_handshake();
     let gate = Gate::new(match binding {
         Some(binding) => binding,
-        None => tls.export_keying_material([0; 32], BINDING_LABEL, None)?,
+        None => connection.export_keying_material([0; 32], BINDING_LABEL, None)?,
     });
-    let device = Device::new(Stream::new(socket, tls, inbound)?.paced()?, gate, seat, file);
+    let device = Device::new(Stream::of_device(tls, inbound)?, gate, seat, file);
     let core = NEXT_CORE.fetch_add(1, Relaxed) % shared.crew.cores();
     shared.tell_core(core, devices::Input::Adopt(device, None));
     Ok(())

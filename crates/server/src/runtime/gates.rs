@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lanternpost_wire::OnBehalf;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use super::socket::Socket;
 use super::sources::{Share, Source, Sources};
 
 /// How long a connection may stay silent while others wait for its place.
@@ -67,8 +69,8 @@ impl Gates {
 
 /// A connection that has yet to begin its handshake.
 pub(super) struct Arrival {
-    pub socket: TcpStream,
-    /// The permit for its descriptor.
+    pub socket: Socket,
+    /// The permit for its descriptor, or for its stream on a front's link.
     pub file: OwnedSemaphorePermit,
     /// What a front has said of it.
     pub vouched: Option<OnBehalf>,
@@ -92,7 +94,7 @@ pub(super) async fn accept<F>(
             Ok((socket, from)) => {
                 let Some(mut source) = gates.line_up(from.ip()) else { continue };
                 let mut permit = (!source.is_surplus()).then_some(permit);
-                let mut arrival = Arrival { socket, file, vouched: None };
+                let mut arrival = Arrival { socket: socket.into(), file, vouched: None };
                 let (gates, serve) = (gates.clone(), serve.clone());
                 tokio::spawn(async move {
                     loop {
@@ -108,6 +110,22 @@ pub(super) async fn accept<F>(
                 tracing::warn!("can't accept a connection: {error}");
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
+        }
+    }
+}
+
+/// As [`accept`], for the devices that fronts carry. Each lines up under its own address.
+pub(super) async fn accept_carried<F>(
+    mut arrivals: UnboundedReceiver<(Arrival, IpAddr)>,
+    gates: Arc<Gates>,
+    serve: impl Fn(Arrival, Arc<Share>) -> F,
+) where
+    F: Future<Output: Send> + Send + 'static,
+{
+    while let Some((arrival, caller)) = arrivals.recv().await {
+        if let Some(source) = gates.line_up(caller) {
+            let served = serve(arrival, source.share.clone());
+            tokio::spawn(in_turn(gates.clone(), source, None, served));
         }
     }
 }
@@ -134,14 +152,13 @@ async fn in_turn<T>(
 
 /// Waits for a connection to speak, and gives its first byte. A balancer's check just hangs up.
 pub(super) async fn first_byte(
-    socket: &TcpStream,
+    socket: &Socket,
     gates: &Gates,
     share: &Share,
 ) -> Result<Option<u8>> {
-    let mut first = [0];
     loop {
-        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut first)).await {
-            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0).then_some(first[0])),
+        match timeout(SILENT_IN_A_CROWD, socket.peek()).await {
+            Ok(first) => return Ok(first),
             Err(_) => ensure!(!gates.is_crowded(share), "it is silent, and others wait"),
         }
     }

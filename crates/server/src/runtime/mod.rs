@@ -5,6 +5,7 @@
 //! | front | Accepting, dialling and handshakes; operators, the ledger, metrics and health checks |
 //! | hub | The [`Node`](lanternpost_node::Node), the links to its peers, and every core while it has the time |
 //! | core | Some [`Core`](lanternpost_node::Core)s, with their devices' sockets and signature checks |
+//! | edge | The links that carry fronts' devices |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | wakeups | Requests to push services |
 //! | log, state, bulk, load, read, page | Whatever waits for the disk |
@@ -20,6 +21,7 @@ mod clock;
 mod crew;
 mod devices;
 mod driver;
+mod edges;
 mod file_service;
 mod front;
 mod gates;
@@ -29,6 +31,7 @@ mod health;
 mod http;
 mod input;
 mod ledger;
+mod line;
 mod link;
 mod links;
 mod listen;
@@ -45,8 +48,10 @@ mod piece_links;
 mod pings;
 mod process;
 mod queue;
+mod room;
 mod seats;
 mod shift;
+mod socket;
 mod sources;
 mod staffing;
 mod stranded;
@@ -96,7 +101,8 @@ struct Shared {
     crew: crew::Crew,
     /// Devices' unfinished frames in and unsent frames out.
     held_bytes: AtomicUsize,
-    seats: Arc<seats::Seats>,
+    room: room::Room,
+    edges: edges::Edges,
     /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
     sockets: Arc<Semaphore>,
     /// Where peers' descriptors begin: above those that devices get.
@@ -176,13 +182,16 @@ fn serve(dir: &Path) -> Result<()> {
     let (hub, hub_poll) = Mailbox::new()?;
     let (crew, polls) = crew::Crew::new(cores.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
+    let room = room::Room::new(settings.limits.connections, seats);
+    let (edges, edge, arrivals) = edges::Edges::new(&settings.limits, front_threads)?;
     let shared = Arc::new(Shared {
         settings,
         started: Instant::now(),
         hub,
         crew,
         held_bytes: AtomicUsize::new(0),
-        seats: seats::Seats::new(seats),
+        room,
+        edges,
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
@@ -214,16 +223,22 @@ fn serve(dir: &Path) -> Result<()> {
         .set(file_service::Files::start(&shared, &credentials, &InvitationKey::load(dir)?.0, cpus)?)
         .ok();
     let front_key = crate::front_key::load(dir)?;
-    let dialler = front::start(&shared, &credentials, front_key, front_threads)?;
+    let dialler = front::start(&shared, &credentials, front_key, front_threads, arrivals)?;
     process::watch_for_stop(&shared, signals)?;
     front.spawn(stranded::watch(shared.clone()));
     let me = &shared.settings.node;
-    tracing::info!("node {} ({}) has room for {seats} devices", me.id, me.name);
+    let carried = shared.room.free(false);
+    tracing::info!(
+        "node {} ({}) has room for {seats} devices, or {carried} through fronts",
+        me.id,
+        me.name
+    );
 
     let driver = Driver::new(shared.clone(), node, hub_poll, workers, dialler);
     let hub = std::thread::Builder::new().name("hub".into()).spawn(|| driver.run())?;
     let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
     drop(_entered);
     front.shutdown_background();
+    edge.shutdown_background();
     shared.peer_check.bar_if_outdated(dir).and(result)
 }

@@ -8,14 +8,13 @@ use anyhow::{Result, anyhow, bail};
 use lanternpost_node::{Inquiry, Node};
 use lanternpost_store::Closure;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use tokio_rustls::server::TlsStream;
 
 use super::backup::Backup;
 use super::health::{probe_disk, report, wait_until};
 use super::input::visit;
+use super::socket::Accepted;
 use super::{Input, Shared, ledger};
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
 use crate::pki::node_behind;
@@ -24,7 +23,7 @@ use crate::pki::node_behind;
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Serves a connection that has proved to be an operator's.
-pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Result<()> {
+pub(super) async fn serve(shared: Arc<Shared>, tls: Accepted) -> Result<()> {
     let mut tls = BufReader::new(tls);
     let (mut backup, mut closures) = (Backup::default(), Vec::new());
     loop {
@@ -48,10 +47,7 @@ pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Res
 }
 
 /// Answers a caller that is no operator. A node's empty line is a look, and all else is refused.
-pub(super) async fn answer_other(
-    shared: &Shared,
-    tls: &mut TlsStream<TcpStream>,
-) -> io::Result<()> {
+pub(super) async fn answer_other(shared: &Shared, tls: &mut Accepted) -> io::Result<()> {
     // Closing with the order unread would reset the connection, and lose the answer.
     let mut line = String::new();
     BufReader::new(&mut *tls).take(4096).read_line(&mut line).await?;

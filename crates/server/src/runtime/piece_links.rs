@@ -3,7 +3,6 @@
 //! A call and its reply are each four big-endian bytes of length, and a CBOR value.
 
 use std::collections::BTreeMap;
-use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
-use tokio_rustls::{TlsConnector, client, server};
+use tokio_rustls::{TlsConnector, client};
 
 use super::Shared;
 use super::peer_check::Own;
@@ -105,11 +104,10 @@ pub(super) async fn serve(
     shared: Arc<Shared>,
     service: Arc<FileService>,
     peer: NodeId,
-    mut tls: server::TlsStream<TcpStream>,
+    mut tls: super::socket::Accepted,
 ) -> Result<()> {
     // Otherwise the threads that shook hands would go on waking for it.
-    let socket = tls.get_mut().0;
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    tls.get_mut().0.socket.reopen(0)?;
     loop {
         let length = timeout(IDLE, tls.read_u32()).await??;
         let exchange = async {

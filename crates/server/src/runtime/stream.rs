@@ -1,14 +1,20 @@
 //! An established TLS connection on a non-blocking socket. An idle one holds no buffer of its own.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::RawFd;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternpost_edge::Opener;
+use lanternpost_edge::tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+
+use super::line::Line;
+use super::socket::{Accepted, Socket};
 
 /// How much plaintext is gathered for one write.
 const WRITE_BYTES: usize = 256 * 1024;
@@ -34,8 +40,8 @@ impl Scratch {
 }
 
 pub(super) struct Stream {
-    socket: TcpStream,
-    tls: rustls::Connection,
+    line: Line,
+    tls: Tls,
     /// Plaintext that has yet to be consumed.
     pub inbound: Vec<u8>,
     queue: VecDeque<(u8, Bytes)>,
@@ -53,18 +59,31 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// Takes over from the handshake, with any plaintext that it read too far.
+    /// Takes over from a peer's handshake, with any plaintext that it read too far.
     pub fn new(
-        socket: tokio::net::TcpStream,
+        socket: impl Into<Socket>,
         tls: impl Into<rustls::Connection>,
         inbound: Vec<u8>,
     ) -> io::Result<Self> {
-        let mut tls = tls.into();
-        tls.set_buffer_limit(None);
-        let socket = TcpStream::from_std(socket.into_std()?);
+        Self::over(socket.into(), Tls::lasting(tls.into()), inbound)
+    }
+
+    /// The same for a device. What its line can't take soon stays in the queue, where it can still be
+    /// rearranged.
+    pub fn of_device(accepted: Accepted, inbound: Vec<u8>) -> io::Result<Self> {
+        let (socket, tls) = Tls::shrinking(accepted);
+        #[cfg(target_os = "linux")]
+        if let Some(socket) = socket.own() {
+            socket2::SockRef::from(socket).set_tcp_notsent_lowat(PACED_BYTES as u32)?;
+        }
+        let stream = Self::over(socket, tls, inbound)?;
+        Ok(Self { write_bytes: PACED_BYTES, sealed_at: Some(Instant::now()), ..stream })
+    }
+
+    fn over(socket: Socket, tls: Tls, inbound: Vec<u8>) -> io::Result<Self> {
         let queue = VecDeque::new();
         Ok(Self {
-            socket,
+            line: Line::new(socket)?,
             tls,
             inbound,
             queue,
@@ -78,31 +97,42 @@ impl Stream {
         })
     }
 
-    /// Keeps what the line can't take soon in the queue, where it can still be rearranged.
-    pub fn paced(mut self) -> io::Result<Self> {
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(PACED_BYTES as u32)?;
-        (self.write_bytes, self.sealed_at) = (PACED_BYTES, Some(Instant::now()));
-        Ok(self)
-    }
-
     /// Renumbers its descriptor to `least` or above, if one is free. Call it before registering.
     ///
     /// Linux closes a dead process's sockets from the highest down, about 80 a millisecond. So this
     /// is how a peer hears of a crash, and starts elections, before thousands of devices have.
     pub fn closing_first(mut self, least: RawFd) -> Self {
-        if let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(&self.socket, least) {
-            self.socket = TcpStream::from_std(copy.into());
+        if let Some(socket) = self.line.own()
+            && let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(&socket, least)
+        {
+            *socket = TcpStream::from_std(copy.into());
         }
         self
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        let both = Interest::READABLE | Interest::WRITABLE;
+        self.line.own().map_or(Ok(()), |socket| registry.register(socket, token, both))
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+        self.line.own().map_or(Ok(()), |socket| registry.deregister(socket))
+    }
+
+    /// One that a front carries has no events. It wakes this in their place, for [`Stream::note_news`].
+    pub fn wake_with(&mut self, new: impl FnOnce() -> Waker) {
+        if let Line::Carried(_, waker) = &mut self.line {
+            *waker = new();
+            self.note_news();
+        }
+    }
+
+    pub fn note_news(&mut self) {
+        (self.readable, self.writable) = (true, true);
+    }
+
+    pub fn is_on(&self, link: &Opener) -> bool {
+        matches!(&self.line, Line::Carried(stream, _) if link.carries(stream))
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -123,37 +153,17 @@ impl Stream {
     /// Reads once, onto [`Stream::inbound`], and returns how many bytes came. The end of the
     /// stream is an error.
     pub fn read(&mut self, scratch: &mut Scratch) -> io::Result<usize> {
-        self.decrypt()?;
-        let length = match self.socket.read(&mut scratch.read) {
+        // The handshake may have read ahead.
+        self.tls.open(&mut [], &mut self.inbound)?;
+        let length = match self.line.read(&mut scratch.read) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             other => other?,
         };
         // A short read has emptied the socket, which saves asking again.
         self.readable = length == scratch.read.len() || (self.closing && length > 0);
-        let mut ciphertext = &scratch.read[..length];
         self.inbound.reserve(length);
-        while !ciphertext.is_empty() {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            self.decrypt()?;
-        }
-        Ok(length)
-    }
-
-    fn decrypt(&mut self) -> io::Result<()> {
-        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
-        let mut left = state.plaintext_bytes_to_read();
-        let mut reader = self.tls.reader();
-        while left > 0 {
-            let chunk = reader.fill_buf()?;
-            self.inbound.extend_from_slice(chunk);
-            let length = chunk.len();
-            reader.consume(length);
-            left -= length;
-        }
-        if state.peer_has_closed() { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+        self.tls.open(&mut scratch.read[..length], &mut self.inbound).map(|()| length)
     }
 
     /// Forgets the first `length` bytes of [`Stream::inbound`].
@@ -186,7 +196,7 @@ impl Stream {
                 }
                 self.seal(&mut scratch.write, header)?;
             }
-            match self.tls.write_tls(&mut Sender(&self.socket)) {
+            match self.tls.write_to(&mut self.line) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 other => progress |= other? > 0,
             }
@@ -196,7 +206,7 @@ impl Stream {
 
     /// Ends what is written. Closing at once would reset a sender, which then never reads why.
     pub fn finish(&mut self) {
-        self.socket.shutdown(std::net::Shutdown::Write).ok();
+        self.line.finish();
     }
 
     fn note_written(&mut self) {
@@ -222,27 +232,7 @@ impl Stream {
         if self.sealed_bytes >= PACED_BYTES {
             self.sealed_at = self.sealed_at.map(|_| Instant::now());
         }
-        self.tls.writer().write_all(plaintext)
-    }
-}
-
-/// Writes a lone record with `send`, which skips the file layer that `writev` goes through.
-struct Sender<'a>(&'a TcpStream);
-
-impl Write for Sender<'_> {
-    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        self.0.write(record)
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        match records {
-            [record] => self.0.write(record),
-            _ => self.0.write_vectored(records),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.tls.seal(plaintext)
     }
 }
 

@@ -1,0 +1,67 @@
+//! What the two ends of a link tell each other ten times a second, as lines of JSON on its first stream.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use lanternpost_wire::FrontId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, ReadBuf};
+
+use crate::carried::Carried;
+
+const MAX_LINE_BYTES: usize = 64 * 1024;
+
+/// What a front says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrontBeat {
+    /// Which it is.
+    pub front: FrontId,
+    /// The node is to ask the link's devices to leave.
+    pub is_stopping: bool,
+}
+
+/// What a node says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeBeat {
+    /// How many fronts it hears that are not stopping.
+    pub fronts: u32,
+    /// Those that are silent, or whose links have just ended.
+    pub lost: Vec<FrontId>,
+}
+
+pub(crate) struct Beats {
+    stream: Carried,
+    partial: Vec<u8>,
+}
+
+impl Beats {
+    pub fn new(stream: Carried) -> Self {
+        Self { stream, partial: Vec::new() }
+    }
+
+    /// It is left out if the last has yet to leave.
+    pub fn say(&self, beat: &impl Serialize) -> io::Result<()> {
+        let mut line = serde_json::to_vec(beat)?;
+        line.push(b'\n');
+        self.stream.offer(line);
+        Ok(())
+    }
+
+    pub fn poll_next<B: DeserializeOwned>(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<B>> {
+        loop {
+            if let Some(end) = self.partial.iter().position(|it| *it == b'\n') {
+                let beat = serde_json::from_slice(self.partial.drain(..=end).as_slice());
+                return Poll::Ready(Ok(beat?));
+            }
+            let mut buffer = [0; 256];
+            let mut buffer = ReadBuf::new(&mut buffer);
+            std::task::ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
+            if buffer.filled().is_empty() || self.partial.len() > MAX_LINE_BYTES {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            self.partial.extend_from_slice(buffer.filled());
+        }
+    }
+}

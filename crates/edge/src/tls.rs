@@ -1,0 +1,124 @@
+//! A server's TLS connection after its handshake, in little memory.
+//!
+//! `rustls` keeps 6 KiB for an idle connection beside its keys, most of it a buffer. For such cases it
+//! hands the keys over, as it does for a kernel's TLS, and its own encrypters then go on protecting
+//! each record. Only the cutting of records is done here, and only for TLS 1.3.
+//!
+//! A key can't be renewed then. So a connection ends if its peer renews one, or after the 16 million
+//! records that AES-GCM allows, and its device dials again.
+
+mod boundary;
+mod records;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, BufRead, ErrorKind, Write};
+
+use rustls::{Connection, ProtocolVersion};
+
+use self::boundary::Boundary;
+pub use self::boundary::Tracked;
+use self::records::Records;
+pub use self::stream::Secured;
+
+/// It has no socket. Its configuration needs `enable_secret_extraction` if it is to shrink.
+pub struct Tls(State);
+
+enum State {
+    /// With how far into a record it has been fed, if it is to shrink.
+    Whole(Box<Connection>, Option<Boundary>),
+    Keys(Records),
+    Failed,
+}
+
+impl Tls {
+    /// One that stays whole, and so can last for ever.
+    pub fn lasting(mut connection: Connection) -> Self {
+        connection.set_buffer_limit(None);
+        Self(State::Whole(Box::new(connection), None))
+    }
+
+    /// One that keeps only its keys from the first moment at which it holds no part of a record.
+    pub fn shrinking<S>(stream: tokio_rustls::server::TlsStream<Tracked<S>>) -> (S, Self) {
+        let (Tracked { socket, boundary }, mut connection) = stream.into_inner();
+        connection.set_buffer_limit(None);
+        let shrinks = connection.protocol_version() == Some(ProtocolVersion::TLSv1_3);
+        (socket, Self(State::Whole(Box::new(connection.into()), shrinks.then_some(boundary))))
+    }
+
+    /// Appends what has come to `plaintext`. The end of the stream is [`ErrorKind::UnexpectedEof`].
+    pub fn open(&mut self, ciphertext: &mut [u8], plaintext: &mut Vec<u8>) -> io::Result<()> {
+        let (connection, boundary) = match &mut self.0 {
+            State::Whole(connection, boundary) => (connection, boundary),
+            State::Keys(records) => return records.open(ciphertext, plaintext),
+            State::Failed => return Err(ErrorKind::BrokenPipe.into()),
+        };
+        boundary.iter_mut().for_each(|it| it.pass(ciphertext));
+        let mut rest = &*ciphertext;
+        decrypt(connection, plaintext)?;
+        while !rest.is_empty() {
+            if connection.read_tls(&mut rest)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            decrypt(connection, plaintext)?;
+        }
+        if boundary.as_ref().is_some_and(Boundary::is_reached)
+            && !connection.wants_write()
+            && let State::Whole(connection, _) = std::mem::replace(&mut self.0, State::Failed)
+        {
+            self.0 = State::Keys(Records::of(*connection)?);
+        }
+        Ok(())
+    }
+
+    /// Encrypts all of `plaintext`, for [`write_to`](Self::write_to).
+    pub fn seal(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        match &mut self.0 {
+            State::Whole(connection, _) => connection.writer().write_all(plaintext),
+            State::Keys(records) => records.seal(plaintext),
+            State::Failed => Err(ErrorKind::BrokenPipe.into()),
+        }
+    }
+
+    /// Whether it has records to write.
+    pub fn wants_write(&self) -> bool {
+        match &self.0 {
+            State::Whole(connection, _) => connection.wants_write(),
+            State::Keys(records) => records.wants_write(),
+            State::Failed => false,
+        }
+    }
+
+    /// Writes once, and returns how much.
+    pub fn write_to(&mut self, socket: &mut impl Write) -> io::Result<usize> {
+        match &mut self.0 {
+            State::Whole(connection, _) => connection.write_tls(socket),
+            State::Keys(records) => records.write_to(socket),
+            State::Failed => Err(ErrorKind::BrokenPipe.into()),
+        }
+    }
+
+    fn seal_end(&mut self) -> io::Result<()> {
+        match &mut self.0 {
+            State::Whole(connection, _) => connection.send_close_notify(),
+            State::Keys(records) => records.seal_end()?,
+            State::Failed => {}
+        }
+        Ok(())
+    }
+}
+
+fn decrypt(connection: &mut Connection, plaintext: &mut Vec<u8>) -> io::Result<()> {
+    let state = connection.process_new_packets().map_err(io::Error::other)?;
+    let mut left = state.plaintext_bytes_to_read();
+    let mut reader = connection.reader();
+    while left > 0 {
+        let chunk = reader.fill_buf()?;
+        plaintext.extend_from_slice(chunk);
+        let length = chunk.len();
+        reader.consume(length);
+        left -= length;
+    }
+    if state.peer_has_closed() { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+}

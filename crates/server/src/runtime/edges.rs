@@ -1,0 +1,105 @@
+//! The links that fronts keep to this node, each of which carries many devices.
+//!
+//! They have threads of their own, which neither a storm of handshakes nor a busy core holds up. A
+//! device's stream passes the same gates as a socket would, and then goes to a core as one does.
+
+mod fronts;
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat};
+use lanternpost_wire::OnBehalf;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+use self::fronts::{Fronts, Standing};
+use super::gates::Arrival;
+use super::socket::{Accepted, Socket};
+use super::{Shared, devices};
+use crate::settings::Limits;
+
+/// How many streams may wait for a handshake or a seat, as sockets would in the kernel.
+const BACKLOG: usize = 16_384;
+/// Devices that were still in their handshakes are asked to leave a stopping front this much later.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+pub(super) type Arrivals = mpsc::UnboundedReceiver<(Arrival, IpAddr)>;
+
+pub(super) struct Edges {
+    threads: tokio::runtime::Handle,
+    pub budget: Arc<Budget>,
+    /// A permit for each stream that may yet be taken.
+    streams: Arc<Semaphore>,
+    arrivals: mpsc::UnboundedSender<(Arrival, IpAddr)>,
+    fronts: Mutex<Fronts>,
+    pub beat: watch::Sender<NodeBeat>,
+}
+
+impl Edges {
+    /// Also gives the links' threads, and the devices that come by them.
+    pub fn new(limits: &Limits, threads: usize) -> io::Result<(Self, Runtime, Arrivals)> {
+        let mut runtime = Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(threads).thread_name("edge").enable_all().build()?;
+        let streams = limits.connections.saturating_add(limits.handshakes).saturating_add(BACKLOG);
+        let (arrivals, arrived) = mpsc::unbounded_channel();
+        let edges = Self {
+            threads: runtime.handle().clone(),
+            budget: Budget::new(limits.socket_bytes()),
+            streams: Arc::new(Semaphore::new(streams.min(Semaphore::MAX_PERMITS))),
+            arrivals,
+            fronts: Mutex::default(),
+            beat: watch::Sender::default(),
+        };
+        Ok((edges, runtime, arrived))
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Fronts) -> Option<NodeBeat>) {
+        let mut fronts = self.fronts.lock().unwrap_or_else(PoisonError::into_inner);
+        change(&mut fronts).into_iter().for_each(|beat| drop(self.beat.send_replace(beat)));
+    }
+}
+
+/// Takes over a link whose front has proved that it has the key.
+pub(super) fn adopt(shared: &Arc<Shared>, tls: Accepted, file: OwnedSemaphorePermit) {
+    let own = shared.clone();
+    shared.edges.threads.spawn(async move {
+        let (_file, Ok(why) | Err(why)) = (file, carry(&own, tls).await);
+        tracing::debug!("a front's link has ended: {why}");
+    });
+}
+
+async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
+    let Shared { edges, settings, .. } = shared;
+    tls.get_mut().0.socket.reopen(shared.peers_fd)?;
+    let opening = Link::to_front(tls, edges.budget.clone());
+    let patience = Duration::from_millis(settings.limits.handshake_timeout_ms);
+    let link = tokio::time::timeout(patience, opening).await??;
+    let (opener, number, mut ask_at) = (link.opener(), rand::random(), Instant::now());
+    let hear = |heard: Option<(FrontBeat, usize)>| {
+        let now = Instant::now();
+        let Some((FrontBeat { front, is_stopping }, streams)) = heard else {
+            return edges.change(|fronts| fronts.mark(number, Standing::Silent, now));
+        };
+        let standing = if is_stopping { Standing::Stopping } else { Standing::Serving };
+        edges.change(|fronts| fronts.hear(number, front, standing, now));
+        if is_stopping && now >= ask_at {
+            let span_ms = settings.load.leaving_ms(streams as u64);
+            ask_at = now + Duration::from_millis(span_ms) + ASK_AGAIN;
+            for core in 0..shared.crew.cores() {
+                shared.tell_core(core, devices::Input::FrontStops(opener.clone(), span_ms));
+            }
+        }
+    };
+    let accept = |caller, stream| {
+        if let Ok(file) = edges.streams.clone().try_acquire_owned() {
+            let (socket, vouched) = (Socket::Carried(stream), Some(OnBehalf::Of(caller)));
+            edges.arrivals.send((Arrival { socket, file, vouched }, caller)).ok();
+        }
+    };
+    let why = link.run(edges.beat.subscribe(), hear, accept).await;
+    edges.change(|fronts| fronts.mark(number, Standing::Gone, Instant::now()));
+    Ok(why)
+}
