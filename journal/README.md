@@ -50,6 +50,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 ## The device and the app
 - [One commit for a home's two files](one-commit-for-two-files.md)
 - [The front, the link, and the page on a phone](front.md)
+- [The front as an edge](edge.md)
 - [Nothing leaves a device before its commit](device-commits.md)
 - [Encrypting a home](encryption-at-rest.md)
 - [Several processes on one home](sharing-a-home.md)

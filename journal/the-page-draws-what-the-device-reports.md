@@ -21,9 +21,8 @@ Each choice below was made by reading and by browser tests. None was timed.
 ## A phone that vanishes
 
 A browser was put behind a proxy that stopped passing bytes and kept its own connection to the front open, as a balancer may.
-A message to that phone woke it in none of the next 330 s. The front and the node find a vanished caller only by the kernel's probes,
-which the proxy answers, and a device that seems connected is not woken. The cure belongs at the edge: wake a device that
-has not acknowledged a push within some seconds. That is not built, so the test is not in the suite.
+A message to that phone woke it in none of the next 330 s. The front and the node found a vanished caller only by the kernel's probes,
+which the proxy answers, and a device that seems connected is not woken. So [the front now asks](edge.md#a-phone-that-vanishes).
 
 ## Wrong guesses
 

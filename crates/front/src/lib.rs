@@ -19,7 +19,7 @@ use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::OptionFuture;
@@ -58,6 +58,8 @@ const STALL: Duration = Duration::from_secs(120);
 
 /// How long a stopping front waits for its devices to leave. Nodes ask the last one sooner.
 const LONGEST_STOP: Duration = Duration::from_secs(25);
+/// Once none has left for this long, the rest will not.
+const LONGEST_LULL: Duration = Duration::from_secs(3);
 const STOP_POLL: Duration = Duration::from_millis(50);
 
 /// Makes the web app's files for a front of the cluster with this key.
@@ -172,8 +174,12 @@ impl Front {
                 () = stop => links.stop(),
             }
             let moving = async {
-                while tunnels.carried() > 0 && links.fronts() > 0 {
+                let (mut left, mut moved_at) = (tunnels.carried(), Instant::now());
+                while left > 0 && links.fronts() > 0 && moved_at.elapsed() < LONGEST_LULL {
                     sleep(STOP_POLL).await;
+                    if std::mem::replace(&mut left, tunnels.carried()) > left {
+                        moved_at = Instant::now();
+                    }
                 }
             };
             timeout(LONGEST_STOP, moving).await.ok();
