@@ -5,8 +5,9 @@
 //! order, and each sees what it would have seen had it waited, so a miss changes no result. Nor does
 //! a read that fails: the entry goes on waiting, and is tried again at each tick.
 //!
-//! A replica that has missed lately also makes a dry run of each new entry. What that misses is
-//! loaded while the entry is on its way to a majority's disks.
+//! A leader that has missed lately also makes a dry run of each new entry. What that misses is
+//! loaded while the entry is on its way to a majority's disks. No one waits for a follower, so that
+//! makes dry runs only once entries queue up.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -109,6 +110,7 @@ impl<M: Machine> Group<M> {
         // without them a replica gets one read a round, and one that is behind would stay so.
         let is_cold = self.replica.applied.commands < self.backlog.cold_until;
         if is_cold
+            && (self.replica.is_leader() || self.backlog.entries.len() > 1)
             && (!cx.control.speeds.is_busy() || self.replica.is_behind())
             && !self.kv.is_lost()
         {
