@@ -76,6 +76,28 @@ pub(crate) enum Item {
     AskKeys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] KeyRead),
     #[n(13)]
     Keys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] Lent),
+    /// From the leaders of all groups that have just fallen quiet.
+    #[n(30)]
+    Commits(#[n(0)] Vec<CommitNotice>),
+}
+
+/// The first version with [`Item::Commits`].
+pub(crate) const COMMITS_VERSION: Version = 6;
+
+/// A heartbeat of Raft's that is not answered.
+#[derive(Clone, Copy, Encode, Decode)]
+pub(crate) struct CommitNotice {
+    #[n(0)]
+    pub shard: ShardId,
+    #[n(1)]
+    pub to: ReplicaId,
+    #[n(2)]
+    pub from: ReplicaId,
+    #[n(3)]
+    pub term: u64,
+    /// The receiver has acknowledged the log up to here.
+    #[n(4)]
+    pub commit: u64,
 }
 
 /// A frame's header, and those of its items that this program knows.
@@ -87,6 +109,14 @@ pub(crate) fn parse(frame: &[u8]) -> Result<(Header, Vec<Item>), cbor::Error> {
 impl Item {
     pub(crate) fn records(shard: ShardId, asked: Damage, records: Vec<(u64, Bytes)>) -> Self {
         Self::Records(shard, asked, records.into_iter().map(|(at, it)| (at, Blob(it))).collect())
+    }
+
+    /// Whether no one waits for it.
+    pub(crate) fn is_routine(&self) -> bool {
+        match self {
+            Self::Raft(_, message) => message.is_routine(),
+            other => matches!(other, Self::Commits(_)),
+        }
     }
 
     /// Whether it can be large, and may come late.
@@ -385,7 +415,7 @@ impl RaftMessage {
     }
 
     /// Whether it is a heartbeat, or the answer to one, that no read waits for.
-    pub(crate) fn is_routine(&self) -> bool {
+    fn is_routine(&self) -> bool {
         let kind = KINDS.get(usize::from(self.kind));
         self.context.is_empty()
             && matches!(kind, Some(MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse))

@@ -189,7 +189,7 @@ impl Outboxes {
     pub(crate) fn send(&mut self, links: &Links, to: NodeId, item: &Item) {
         if links.peers.get(&to).is_some_and(|peer| peer.heard_ms.is_some()) {
             let outbox = self.of(to);
-            outbox.urgent |= !matches!(item, Item::Raft(_, message) if message.is_routine());
+            outbox.urgent |= !item.is_routine();
             outbox.push(item);
         }
     }

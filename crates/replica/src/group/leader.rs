@@ -1,11 +1,16 @@
 //! The steps of leading that span a group's parts: claims, ticks, hand-overs and changes of members.
 
+use raft::eraftpb::{Message, MessageType::MsgHeartbeat};
 use raft::{Progress, ProgressState};
 
 use super::Group;
 use crate::context::Context;
+use crate::frame::{COMMITS_VERSION, CommitNotice};
 use crate::stored::{MAP_GROUP, ReplicaId, node_of};
 use crate::{Machine, Refusal};
+
+/// How long a [`CommitNotice`] stands in for a heartbeat.
+const NOTICE_MS: u64 = 1_000;
 
 impl<M: Machine> Group<M> {
     /// Why a serving leader can't take a write now, if it can't.
@@ -40,7 +45,12 @@ impl<M: Machine> Group<M> {
     }
 
     /// Timer work. Routine heartbeats are made only when the node's own are about to leave.
-    pub(crate) fn tick(&mut self, cx: &mut Context<M>, is_round: bool) {
+    pub(crate) fn tick(
+        &mut self,
+        cx: &mut Context<M>,
+        is_round: bool,
+        notices: &mut Vec<CommitNotice>,
+    ) {
         self.requests.expire(cx, &self.replica, cx.now_ms);
         let (was_idle, last) =
             (self.election.tick_election(&mut self.replica, cx.now_ms), self.replica.last().index);
@@ -55,11 +65,13 @@ impl<M: Machine> Group<M> {
         }
         // Appends carry the commit index and reveal losses, so a busy group needs no heartbeats.
         let committed = self.replica.raft.raft.raft_log.committed;
+        let is_told = is_round && was_idle && self.tell_commit(cx, notices);
         let needs_heartbeat = self.replica.raft.raft.prs().iter().any(|(id, progress)| {
             let stuck = progress.state != ProgressState::Replicate
                 || progress.is_paused()
                 || progress.next_idx <= last;
-            let behind = progress.matched < last || progress.committed_index < committed;
+            let behind =
+                progress.matched < last || !is_told && progress.committed_index < committed;
             (stuck || was_idle && behind)
                 && self.membership.peer_replica(&self.replica, cx.control, *id).is_some_and(
                     |peer| {
@@ -72,6 +84,37 @@ impl<M: Machine> Group<M> {
         if is_round && needs_heartbeat || self.requests.awaits_heartbeats() {
             self.replica.raft.ping();
         }
+    }
+
+    /// Has the followers of a group that has fallen quiet told what is committed, and says whether that
+    /// will do for now. No one learns whether a notice has come, so a heartbeat follows if the quiet lasts.
+    fn tell_commit(&mut self, cx: &Context<M>, notices: &mut Vec<CommitNotice>) -> bool {
+        let (shard, raft) = (self.replica.shard(), &self.replica.raft.raft);
+        let (from, term, commit) = (raft.id, raft.term, raft.raft_log.committed);
+        let (told, told_ms) = self.commit_told;
+        // A damaged leader waits for its followers' word.
+        if cx.control.active_version < COMMITS_VERSION || self.voting_damaged {
+            return false;
+        } else if told == commit {
+            return cx.now_ms < told_ms + NOTICE_MS;
+        }
+        let is_up = |id| self.membership.peer_replica(&self.replica, cx.control, id).is_some();
+        let followers = || raft.prs().iter().filter(|(id, _)| **id != from && is_up(**id));
+        if followers().any(|(_, it)| it.matched < commit) {
+            return false;
+        }
+        let untold = followers().filter(|(_, it)| it.committed_index < commit);
+        notices.extend(untold.map(|(&to, _)| CommitNotice { shard, to, from, term, commit }));
+        self.commit_told = (commit, cx.now_ms);
+        true
+    }
+
+    /// Takes its leader's notice.
+    pub(crate) fn hear_commit(&mut self, cx: &mut Context<M>, notice: CommitNotice) {
+        let (CommitNotice { to, from, term, commit, .. }, msg_type) = (notice, MsgHeartbeat);
+        let queued = self.replica.raft.raft.msgs.len();
+        self.step(cx, Message { msg_type, to, from, term, commit, ..Message::default() }, 0);
+        self.replica.raft.raft.msgs.truncate(queued);
     }
 
     /// Starts passing leadership to a better node, if there is one.

@@ -19,9 +19,10 @@ use self::storage::{Retired, Storage};
 pub use self::terms::{Confirmed, Terms};
 use crate::context::Context;
 use crate::control::{MapGroup, NodeControl, Order, Replicas};
+use crate::frame::Item;
 use crate::group::Group;
 use crate::shared::Shared;
-use crate::stored::{self, MAP_GROUP, Position, ReplicaId};
+use crate::stored::{self, MAP_GROUP, Position, ReplicaId, node_of};
 use crate::{Disk, Kv, Lane, Load, Loaded, Machine, NodeId, Refusal, ShardId, Token};
 
 pub(crate) struct RaftHost<M: Machine> {
@@ -192,8 +193,9 @@ impl<M: Machine> RaftHost<M> {
         // Each hand-over pauses its shard for a moment, so those that aren't urgent take turns.
         let must_leave = cx.control.unfit || cx.control.speeds.is_slow(cx.control.me());
         let mut hand_overs = if must_leave { usize::MAX } else { 2 };
+        let mut notices = Vec::new();
         for group in self.groups.values_mut() {
-            group.tick(cx, cx.control.ticks.is_multiple_of(2));
+            group.tick(cx, cx.control.ticks.is_multiple_of(2), &mut notices);
             group.reconcile(cx);
             group.stop_voting_damaged(cx);
             group.tick_loans(cx);
@@ -206,6 +208,10 @@ impl<M: Machine> RaftHost<M> {
             {
                 hand_overs -= 1;
             }
+        }
+        notices.sort_by_key(|it| node_of(it.to));
+        for same in notices.chunk_by(|a, b| node_of(a.to) == node_of(b.to)) {
+            cx.send(node_of(same[0].to), &Item::Commits(same.into()));
         }
     }
 

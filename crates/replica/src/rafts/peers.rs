@@ -72,6 +72,15 @@ impl<M: Machine> RaftHost<M> {
                 }
             }
             Item::Raft(..) => {}
+            Item::Commits(notices) => {
+                for notice in notices.into_iter().filter(|it| node_of(it.from) == from) {
+                    self.with_group(cx, notice.shard, |group, cx| {
+                        if group.replica.record.id == notice.to {
+                            group.hear_commit(cx, notice);
+                        }
+                    });
+                }
+            }
             Item::Missing(shard, id) if node_of(id) != from => {
                 self.with_group(cx, shard, |group, _| group.note_overruled(id));
             }

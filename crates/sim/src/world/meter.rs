@@ -100,6 +100,7 @@ fn kind(channel: Channel, mut from: Decoder) -> Result<String, Error> {
             2 | 3 => "Raft's heartbeats",
             _ => "Raft's elections",
         },
+        (Channel::Replica, 30) => "Raft's commit notices",
         (Channel::Gateway, 0 | 1) => "questions and answers",
         (Channel::Gateway, 2) => "presence",
         (Channel::Gateway, 5) => match tag_after(2, &mut from)? {
