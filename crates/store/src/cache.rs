@@ -31,17 +31,21 @@ pub(crate) struct Cache<T: Cached> {
     slots: IndexMap<T::Id, Slot<T>, foldhash::fast::RandomState>,
     /// Counts uses, to tell which slots were used least recently.
     clock: u64,
-    /// Growth of a value in place is counted at the next flush.
+    /// Growth of a value in place is counted once it is kept.
     held_bytes: usize,
     pub budget_bytes: usize,
     /// The slots that have been lent since changes were last kept or undone.
     lent: Vec<T::Id>,
+    /// Those whose kept changes are not written back, and perhaps some that have been evicted.
+    dirty: Vec<T::Id>,
 }
 
 pub(crate) struct Slot<T> {
     value: T,
     dirty: bool,
     used: u64,
+    /// Its part of [`Cache::held_bytes`].
+    counted_bytes: u32,
     /// Set while it has a change that may be undone.
     earlier: Option<Box<Earlier<T>>>,
 }
@@ -61,8 +65,10 @@ impl<T: Cached> Slot<T> {
         &mut self.value
     }
 
-    fn bytes(&self) -> usize {
-        size_of::<(T::Id, Self)>() * 9 / 8 + INDEX_BYTES + self.value.heap_bytes()
+    fn recount(&mut self, held_bytes: &mut usize) {
+        let bytes = size_of::<(T::Id, Self)>() * 9 / 8 + INDEX_BYTES + self.value.heap_bytes();
+        *held_bytes = *held_bytes + bytes - self.counted_bytes as usize;
+        self.counted_bytes = bytes as u32;
     }
 
     fn write_back(&mut self, id: &T::Id, kv: &mut Kv) {
@@ -88,6 +94,7 @@ impl<T: Cached> Cache<T> {
             held_bytes: 0,
             budget_bytes: 0,
             lent: Vec::new(),
+            dirty: Vec::new(),
         }
     }
 
@@ -110,7 +117,10 @@ impl<T: Cached> Cache<T> {
             Some(at) => at,
             None => {
                 let value = T::key(id).get(kv)?;
-                self.add(*id, Slot { value, dirty: false, used: 0, earlier: None })
+                self.add(
+                    *id,
+                    Slot { value, dirty: false, used: 0, counted_bytes: 0, earlier: None },
+                )
             }
         };
         let slot = &mut self.slots[at];
@@ -128,23 +138,25 @@ impl<T: Cached> Cache<T> {
             }
             None => Box::new(Earlier::Absent),
         };
-        let slot = Slot { value, dirty: true, used: self.clock, earlier: Some(earlier) };
+        let slot =
+            Slot { value, dirty: true, used: self.clock, counted_bytes: 0, earlier: Some(earlier) };
         let at = self.add(id, slot);
         &mut self.slots[at]
     }
 
-    fn add(&mut self, id: T::Id, slot: Slot<T>) -> usize {
+    fn add(&mut self, id: T::Id, mut slot: Slot<T>) -> usize {
         // Left alone, the map would double.
         if self.slots.len() == self.slots.capacity() {
             self.slots.reserve_exact(self.slots.len() / 8 + 1);
         }
-        self.held_bytes += slot.bytes();
+        slot.recount(&mut self.held_bytes);
         self.slots.insert_full(id, slot).0
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
-        self.slots.iter_mut().for_each(|(id, slot)| slot.write_back(id, kv));
-        self.held_bytes = self.slots.values().map(Slot::bytes).sum();
+        for id in self.dirty.drain(..) {
+            self.slots.get_mut(&id).into_iter().for_each(|slot| slot.write_back(&id, kv));
+        }
     }
 
     /// Takes back the changes since the last [`Cache::keep`]. What was only loaded stays.
@@ -152,7 +164,10 @@ impl<T: Cached> Cache<T> {
         while let Some(id) = self.lent.pop() {
             let Some(slot) = self.slots.get_mut(&id) else { continue };
             match slot.earlier.take().map(|earlier| *earlier) {
-                Some(Earlier::Held { value, dirty }) => (slot.value, slot.dirty) = (value, dirty),
+                Some(Earlier::Held { value, dirty }) => {
+                    (slot.value, slot.dirty) = (value, dirty);
+                    slot.recount(&mut self.held_bytes);
+                }
                 Some(Earlier::Absent) => drop(self.remove(&id)),
                 None => {}
             }
@@ -162,7 +177,12 @@ impl<T: Cached> Cache<T> {
     /// Makes the changes final. Past the budget, it then evicts the least recently used quarter.
     pub(crate) fn keep(&mut self, kv: &mut Kv) {
         for id in self.lent.drain(..) {
-            self.slots.entry(id).and_modify(|slot| slot.earlier = None);
+            let Some(slot) = self.slots.get_mut(&id) else { continue };
+            let Some(earlier) = slot.earlier.take() else { continue };
+            slot.recount(&mut self.held_bytes);
+            if !matches!(*earlier, Earlier::Held { dirty: true, .. }) {
+                self.dirty.push(id);
+            }
         }
         while self.held_bytes > self.budget_bytes && !self.slots.is_empty() {
             let mut uses: Vec<_> = self.slots.values().map(|slot| slot.used).collect();
@@ -176,13 +196,13 @@ impl<T: Cached> Cache<T> {
             });
             // The budget falls as the node takes on replicas.
             self.slots.shrink_to(count + count / 8 + 1);
-            self.held_bytes = self.slots.values().map(Slot::bytes).sum();
+            self.held_bytes = self.slots.values().map(|slot| slot.counted_bytes as usize).sum();
         }
     }
 
     fn remove(&mut self, id: &T::Id) -> Option<Slot<T>> {
         let slot = self.slots.swap_remove(id)?;
-        self.held_bytes = self.held_bytes.saturating_sub(slot.bytes());
+        self.held_bytes -= slot.counted_bytes as usize;
         Some(slot)
     }
 }

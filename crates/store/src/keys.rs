@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use lanternpost_replica::Kv;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::legacy::v1_rows::{Fields, Row};
 
@@ -212,7 +213,7 @@ spaces! {
 
 /// A key, or a prefix of keys.
 #[derive(Clone)]
-pub(crate) struct Key(Vec<u8>);
+pub(crate) struct Key(SmallVec<[u8; 88]>);
 
 impl Space {
     /// That of a stored key, with how the ledger holds it.
@@ -221,9 +222,7 @@ impl Space {
     }
 
     pub(crate) fn key(self) -> Key {
-        let mut bytes = Vec::with_capacity(96);
-        bytes.push(self as u8);
-        Key(bytes)
+        Key(SmallVec::from_slice(&[self as u8]))
     }
 
     pub(crate) fn of(self, part: impl AsRef<[u8]>) -> Key {
