@@ -40,8 +40,9 @@ pub fn to_vec<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
         let unused = rest.len();
         return stack[..stack.len() - unused].to_vec();
     }
-    let mut heap = Vec::with_capacity(4096);
-    append(&mut heap, value);
+    // Counting copies nothing, where a vector that grows copies all that it has each time.
+    let mut heap = Vec::with_capacity(encoded_len(value));
+    minicbor::encode(value, &mut heap).expect("these types always encode to memory");
     heap
 }
 

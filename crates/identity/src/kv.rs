@@ -15,6 +15,10 @@ use crate::AccountId;
 pub trait Kv {
     /// The value last put under `key`.
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+    /// Shows `look` that value, if there is one. A map that can lend it saves the copy.
+    fn view(&self, key: &[u8], look: &mut dyn FnMut(&[u8])) {
+        self.get(key).inspect(|value| look(value));
+    }
     /// Sets `key`.
     fn put(&mut self, key: &[u8], value: Vec<u8>);
 }
@@ -69,7 +73,20 @@ impl Table {
         account: AccountId,
         name: &[u8],
     ) -> Option<T> {
-        postcard::from_bytes(&kv.get(&self.key(account, name))?).ok()
+        self.read(kv, account, name, |value| postcard::from_bytes(value).ok())?
+    }
+
+    /// What `read` makes of a value, if there is one.
+    pub fn read<T>(
+        self,
+        kv: &(impl Kv + ?Sized),
+        account: AccountId,
+        name: &[u8],
+        read: impl Fn(&[u8]) -> T,
+    ) -> Option<T> {
+        let mut found = None;
+        kv.view(&self.key(account, name), &mut |value| found = Some(read(value)));
+        found
     }
 
     pub fn put(

@@ -35,7 +35,7 @@ impl EncodedFacts {
     pub fn frame(&self, id: u64, receipts: Vec<(FactId, Receipt)>, current: bool) -> Bytes {
         let Self { next, more, .. } = *self;
         let empty = Facts { facts: Vec::new(), receipts, next, more, current };
-        let page_bytes = cbor::to_vec(&empty).len();
+        let page_bytes = cbor::encoded_len(&empty);
         let frame = encode(&FromNode::Answer { id, result: Ok(Answer::Facts(empty)) });
         // The page ends the frame. Its first byte counts its fields, and its second is the empty list.
         let list_at = frame.len() - page_bytes + 1;
@@ -46,7 +46,11 @@ impl EncodedFacts {
         let Some(facts) = unpacked.collect::<Option<Vec<_>>>() else {
             return encode(&FromNode::Answer { id, result: Err(Failure::Unknown) });
         };
-        [&frame[..list_at], &cbor::to_vec(&facts), &frame[list_at + 1..]].concat().into()
+        let mut whole = Vec::with_capacity(frame.len() - 1 + cbor::encoded_len(&facts));
+        whole.extend(&frame[..list_at]);
+        minicbor::encode(&facts, &mut whole).expect("a vector takes any bytes");
+        whole.extend(&frame[list_at + 1..]);
+        whole.into()
     }
 }
 

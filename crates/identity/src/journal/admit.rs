@@ -225,7 +225,9 @@ impl Journal {
 
     /// Whether the fact `id` has come back without its secrets, and still lacks them.
     pub fn lacks_secrets(&self, kv: &(impl Kv + ?Sized), id: FactId) -> bool {
-        Table::Secrets.get(kv, self.account, &id.0).is_some_and(|it: FactSecrets| it.are_missing())
+        // Every sign-in asks this of several facts, whose seals are not worth parsing.
+        let missing = crate::encode(&FactSecrets::default());
+        Table::Secrets.read(kv, self.account, &id.0, |it| it == missing) == Some(true)
     }
 
     /// Whether `full` brings the secrets of a fact that came back without them.

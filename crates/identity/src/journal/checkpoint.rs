@@ -31,9 +31,11 @@ impl Journal {
     /// from another party.
     pub fn load(kv: &(impl Kv + ?Sized), account: AccountId) -> Result<Self, Corrupt> {
         let mut journal = Self::new(account);
-        let Some(bytes) = kv.get(&Table::Checkpoint.key(account, &[])) else { return Ok(journal) };
-        let checkpoint =
-            postcard::from_bytes::<Checkpoint>(&bytes).ok().filter(|c| c.format == FORMAT);
+        let parse = |it: &[u8]| postcard::from_bytes::<Checkpoint>(it).ok();
+        let Some(checkpoint) = Table::Checkpoint.read(kv, account, &[], parse) else {
+            return Ok(journal);
+        };
+        let checkpoint = checkpoint.filter(|it| it.format == FORMAT);
         let Checkpoint { segments, summary, tail, .. } = checkpoint.ok_or(Corrupt)?;
         // The count is bounded, so that a damaged one fails below and not for want of memory.
         let expected = (segments as usize).min(1 << 14) * SEGMENT_RECORDS + tail.len() + 1;

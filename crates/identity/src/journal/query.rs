@@ -76,9 +76,9 @@ impl Journal {
         self.position(id).and_then(|_| Table::Fact.get(kv, self.account, &id.0))
     }
 
-    /// The same, as it is stored and sent.
-    pub fn encoded_fact(&self, kv: &(impl Kv + ?Sized), id: FactId) -> Option<Vec<u8>> {
-        self.position(id).and_then(|_| kv.get(&Table::Fact.key(self.account, &id.0)))
+    /// The key under which the fact `id` is stored, for passing it on unparsed.
+    pub fn fact_key(&self, id: FactId) -> Vec<u8> {
+        Table::Fact.key(self.account, &id.0)
     }
 
     /// The facts that no other descends from, ascending.

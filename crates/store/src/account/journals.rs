@@ -1,5 +1,6 @@
 //! Opening accounts' journals from a shard's store.
 
+use bytes::Bytes;
 use lanternpost_identity::{AccountId, Journal};
 use lanternpost_replica::Kv;
 
@@ -64,9 +65,19 @@ pub(super) struct Reading<'a>(pub &'a Kv);
 /// The same, for commands.
 pub(super) struct Writing<'a>(pub &'a mut Kv);
 
+impl Reading<'_> {
+    pub fn share(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(Space::Journal.of(key).bytes())
+    }
+}
+
 impl lanternpost_identity::Kv for Reading<'_> {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(Space::Journal.of(key).bytes()).map(Vec::from)
+        self.share(key).map(Vec::from)
+    }
+
+    fn view(&self, key: &[u8], look: &mut dyn FnMut(&[u8])) {
+        self.share(key).inspect(|value| look(value));
     }
 
     fn put(&mut self, _: &[u8], _: Vec<u8>) {

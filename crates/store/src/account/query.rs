@@ -117,7 +117,7 @@ impl Accounts {
         let end = journal.ids_after(0, audience).len() as u64;
         let start = after.min(end);
         let ids = journal.ids_after(start, audience);
-        let facts = ids.map_while(|id| Some((id, journal.encoded_fact(&Reading(kv), id)?.into())));
+        let facts = ids.map_while(|id| Some((id, Reading(kv).share(&journal.fact_key(id))?)));
         let facts = fill(facts, JOURNAL_PAGE_BYTES, |(_, fact): &(_, Bytes)| fact.len());
         let next = start + facts.len() as u64;
         let invitation = (own && start == 0).then(|| Space::Invitation.of(id).get(kv)).flatten();
