@@ -11,7 +11,7 @@ use crate::message::{Asker, Ended};
 /// Reads the disk, away from the thread that drives the node.
 #[derive(Debug)]
 pub struct ReadJob {
-    pub(crate) read: Read,
+    pub(crate) read: Box<Read>,
     pub(crate) recipient: Recipient,
     pub(crate) urgency: Urgency,
 }
@@ -76,7 +76,7 @@ impl ReadJob {
 
     /// Does the reading.
     pub fn run(self) -> ReadDone {
-        let result = match self.read {
+        let result = match *self.read {
             Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
             Read::Keys(queue, load) => Done::Keys(queue, load.run()),
             Read::History(read) => Done::Ended(match isolate(|| read.run()) {

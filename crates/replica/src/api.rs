@@ -139,7 +139,7 @@ pub enum Event<O> {
         /// The command's index, as the machine saw it.
         index: u64,
         /// What the machine returned.
-        output: O,
+        output: Box<O>,
         /// Set on the node that proposed it, unless the token has already failed.
         token: Option<Token>,
     },

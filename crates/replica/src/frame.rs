@@ -44,7 +44,7 @@ pub(crate) struct Header {
 #[derive(Encode, Decode)]
 pub(crate) enum Item {
     #[n(0)]
-    Heartbeat(#[n(0)] Heartbeat),
+    Heartbeat(#[n(0)] Box<Heartbeat>),
     #[n(1)]
     Raft(#[n(0)] ShardId, #[n(1)] RaftMessage),
     /// The sender has no such replica. If that is another node's, an operator has given it up.

@@ -32,8 +32,9 @@ pub enum JobQueue {
 
 /// Blocking disk work.
 pub struct Job {
-    pub(crate) disk: Disk,
-    pub(crate) work: Work,
+    disk: Disk,
+    /// Boxed, since every event and output is as large as a job.
+    work: Box<Work>,
 }
 
 /// A job's result.
@@ -131,9 +132,13 @@ pub(crate) enum Outcome {
 }
 
 impl Job {
+    pub(crate) fn new(disk: &Disk, work: Work) -> Self {
+        Self { disk: disk.clone(), work: Box::new(work) }
+    }
+
     /// The thread that it belongs on.
     pub fn queue(&self) -> JobQueue {
-        match self.work {
+        match *self.work {
             Work::Log(..) => JobQueue::Log,
             Work::Load(..) | Work::Retry(_) | Work::OldLog(..) => JobQueue::Load,
             Work::Answer { .. }
@@ -148,15 +153,15 @@ impl Job {
     /// Whether it waits for the disk to take a write.
     pub fn writes(&self) -> bool {
         match self.queue() {
-            JobQueue::Bulk | JobQueue::Load => matches!(self.work, Work::Compact),
-            _ => !matches!(self.work, Work::Survey | Work::Free(..)),
+            JobQueue::Bulk | JobQueue::Load => matches!(*self.work, Work::Compact),
+            _ => !matches!(*self.work, Work::Survey | Work::Free(..)),
         }
     }
 
     /// Does the work.
     pub fn run(self) -> Done {
         let Disk { log, state, .. } = self.disk;
-        Done(match self.work {
+        Done(match *self.work {
             Work::Log(ops, count) => {
                 let raise = |()| count.map_or(Ok(()), |(counter, count)| count.write(&*counter));
                 Outcome::Log(log.write(&ops).and_then(raise).map_err(|error| (error, ops)))

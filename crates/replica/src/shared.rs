@@ -104,7 +104,7 @@ impl<M: Machine> Shared<M> {
     }
 
     pub fn start(&mut self, work: Work) {
-        self.events.push_back(Event::Job(Job { disk: self.disk.clone(), work }));
+        self.events.push_back(Event::Job(Job::new(&self.disk, work)));
     }
 
     /// Stops the node, and writes nothing more.

@@ -187,7 +187,7 @@ impl Shards {
     pub fn handle(&mut self, cx: &mut Context, event: Event<Applied>) {
         match event {
             Event::Applied { shard, index, output, token } => {
-                self.applied(cx, (shard, index), output, token);
+                self.applied(cx, (shard, index), *output, token);
                 if self.keepers.settled(cx, shard, token, true) {
                     self.tend_ledger(cx, shard, false);
                 }

@@ -289,7 +289,7 @@ impl Server {
 
     fn start(&mut self, read: Read, recipient: Recipient, urgency: Urgency, cx: &mut Context) {
         self.open_reads += 1;
-        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, urgency }));
+        cx.outputs.push_back(Output::Read(ReadJob { read: read.into(), recipient, urgency }));
     }
 
     fn answer(

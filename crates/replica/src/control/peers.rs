@@ -256,7 +256,9 @@ impl NodeControl {
             if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
                 let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
                 let saw = peer.earlier.clone();
-                outbox.push(&Item::Heartbeat(Heartbeat { hears, saw, ..self.heartbeat.clone() }));
+                outbox.push(&Item::Heartbeat(
+                    Heartbeat { hears, saw, ..self.heartbeat.clone() }.into(),
+                ));
             }
             let live = if urgent { Priority::Urgent } else { Priority::Lazy };
             let bulk = outbox.bulk.drain(..).map(|body| (body, Priority::Bulk));

@@ -194,7 +194,7 @@ impl<M: Machine> Group<M> {
             cx.shared.events.push_back(Event::Applied {
                 shard,
                 index,
-                output,
+                output: Box::new(output),
                 token: tokens.next(),
             });
         }
@@ -279,7 +279,7 @@ impl<M: Machine> Group<M> {
         for reads in reads.chunks(JOB_READS) {
             let load = self.kv.load(reads.into(), Loaded::default());
             let work = Work::Load(self.replica.shard(), load);
-            cx.shared.events.push_back(Event::Job(Job { disk: cx.shared.disk.clone(), work }));
+            cx.shared.events.push_back(Event::Job(Job::new(&cx.shared.disk, work)));
         }
     }
 }

@@ -82,7 +82,7 @@ pub fn peers_seeds() -> Vec<Vec<u8>> {
             Item::Records(0, damage, vec![(1, Blob("a".into()))]),
         ],
         vec![
-            Item::Heartbeat(heartbeat),
+            Item::Heartbeat(heartbeat.into()),
             Item::Ask(0, 1, ORIGIN),
             Item::Missing(0, replica_id(1, 1)),
         ],

@@ -210,7 +210,7 @@ impl<M: Machine> Host<M> {
     /// Has a failed read tried again, and says whether one had hung or kept failing by `then_ms`.
     fn watch_reads(&mut self, then_ms: u64) -> bool {
         let (disk, now_ms) = (&self.shared.disk, self.control.now_ms);
-        let job = |retry| Event::Job(Job { disk: disk.clone(), work: Work::Retry(retry) });
+        let job = |retry| Event::Job(Job::new(disk, Work::Retry(retry)));
         self.shared.events.extend(disk.reads.take_retry().map(job));
         let has_lasted = |since_ms: Option<u64>, ms| since_ms.is_some_and(|it| then_ms >= it + ms);
         has_lasted(disk.reads.running_since_ms(now_ms), 5 * STALL_MS)
@@ -250,7 +250,7 @@ impl<M: Machine> Host<M> {
     fn take_item(&mut self, from: NodeId, item: Item) {
         match item {
             Item::Heartbeat(heartbeat) => {
-                self.control(|it, cx| it.take_heartbeat(cx, from, heartbeat))
+                self.control(|it, cx| it.take_heartbeat(cx, from, *heartbeat))
             }
             Item::Cluster(cluster) => {
                 self.control(|it, cx| it.adopt_cluster(cx, cluster.0, cluster.1))

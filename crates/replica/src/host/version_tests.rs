@@ -69,7 +69,7 @@ fn frame(active: Version, items: &[Vec<u8>]) -> Bytes {
 }
 
 fn heartbeat() -> Vec<u8> {
-    to_vec(&Item::Heartbeat(Heartbeat { stopping: true, ..Heartbeat::default() }))
+    to_vec(&Item::Heartbeat(Heartbeat { stopping: true, ..Heartbeat::default() }.into()))
 }
 
 const TOO_OLD: DiskError = DiskError::Newer { needed: 6, own: 5 };

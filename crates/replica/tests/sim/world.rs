@@ -522,7 +522,7 @@ impl World {
                     );
                 }
                 Event::Applied { shard, index, output, token } => {
-                    self.checker.applied(id, shard, index, output, token)
+                    self.checker.applied(id, shard, index, *output, token)
                 }
                 Event::Failed { token, fate, .. } => self.checker.failed(id, token, fate),
                 Event::Readable { shard, token } => {
