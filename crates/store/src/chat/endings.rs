@@ -3,31 +3,20 @@
 //! A recovery can take a chain end out of a log, together with the entries before it. Only its account can
 //! write another. Until it does, an ending lets readers prove the entries that are left.
 
-use lanternpost_crypto::Hash;
 use lanternpost_identity::DeviceId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{Body, ChatId, Entry, Tip, chain_hash};
-use minicbor::{Decode, Encode};
 
 use super::Chats;
 use super::reader::Reader;
 use crate::keys::{Space, decode};
+use crate::ledger::record::Ending;
 
 /// An ending bridges the loss of so many of a chain's entries, or of so long a time. Every replica reads
 /// them from history, which may be cold, before it goes on to the next command.
 const MAX_LINKS: usize = 256;
 const MAX_AGE_MS: u64 = 3 * 24 * 3_600_000;
-
-/// A chain end, and what leads to it.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Ending {
-    #[n(0)]
-    pub cut: Entry,
-    /// Those of the chain's last entries, oldest first.
-    #[n(1)]
-    pub digests: Vec<Hash>,
-}
 
 impl Ending {
     pub fn keep(&self, kv: &mut Kv) {

@@ -12,8 +12,9 @@ use lanternpost_wire::{
 use super::device_set::seats;
 use super::reader::Reader;
 use super::state::{Access, KeyState, Log, Status, Writer};
-use super::{Chats, Ending, group};
+use super::{Chats, group};
 use crate::keys::Space;
+use crate::ledger::record::Ending;
 use crate::{Caller, Outcome, ReadJob};
 
 /// The most missing chain ends in one shard's answer.

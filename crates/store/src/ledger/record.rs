@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
+use lanternpost_crypto::Hash;
 use lanternpost_group::Signer;
 use lanternpost_identity::{AccountId, Fact};
 use lanternpost_wire::{ChatId, Entry};
@@ -9,7 +10,6 @@ use minicbor::{Decode, Encode};
 
 use super::{LedgerClaim, LedgerStep, OpeningDate};
 use crate::Caller;
-use crate::chat::Ending;
 use crate::quota::Restrictions;
 
 /// A replay's command is full once it has this much.
@@ -61,6 +61,16 @@ pub(crate) struct GroupPart {
     /// The devices that have written there, with their vouchers, and whose chain ends are to name facts.
     #[cbor(n(5), default)]
     pub authors: Vec<(Caller, u64)>,
+}
+
+/// A chain end, and what leads to it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Ending {
+    #[n(0)]
+    pub cut: Entry,
+    /// Those of the chain's last entries, oldest first.
+    #[n(1)]
+    pub digests: Vec<Hash>,
 }
 
 /// A stored key, and its value unless it is deleted.

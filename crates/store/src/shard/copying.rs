@@ -13,9 +13,9 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ChatId, Entry};
 use serde::{Deserialize, Serialize};
 
-use crate::chat::{Chats, Ending};
+use crate::chat::Chats;
 use crate::keys::{InLedger, Space, Suffix, decode};
-use crate::ledger::record::{GroupPart, Part, Row, Span};
+use crate::ledger::record::{Ending, GroupPart, Part, Row, Span};
 use crate::{Caller, FileQuota, Quota};
 
 /// Every replica reads a page between two commands, so it is small.
