@@ -99,7 +99,7 @@ impl<M: Machine> Group<M> {
             }
             bytes += entry.data.len();
             self.backlog.failing_since_ms = None;
-            self.backlog.loans.note_applied();
+            self.backlog.loans.note_applied(cx.now_ms);
             let is_used = entry.index >= self.backlog.dry_run_index;
             if is_used || entry.index == self.replica.last().index {
                 self.backlog.loaded.clear();

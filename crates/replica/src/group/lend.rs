@@ -20,6 +20,8 @@ use crate::{Kv, Machine};
 
 /// How long a replica flushes nothing once a peer replica may need its earlier state.
 const HOLD_MS: u64 = 5_000;
+/// A flush outdates the loans under way, so a borrower waits this long, which is well within that hold.
+const FLUSH_AFTER_MS: u64 = 250;
 const ASK_EVERY_MS: u64 = 250;
 /// A replica is set aside again if its shard has served for this long, and no one has lent it the key.
 const BORROW_MS: u64 = 2_000;
@@ -31,8 +33,9 @@ pub(super) struct Loans {
     pub must_reopen: bool,
     /// The next entry goes by keys that a peer replica has lent.
     has_borrowed: bool,
-    /// Such an entry has been applied, and could not be again once that peer replica has flushed.
-    owes_flush: bool,
+    /// When a flush is due, since such an entry has been applied, and could not be again once that peer
+    /// replica has flushed.
+    flush_due_ms: Option<u64>,
     /// Until when a peer replica that has asked may ask again, and one that is set aside may come back.
     lends_until_ms: u64,
     awaits_until_ms: u64,
@@ -65,20 +68,23 @@ impl Loans {
         self.borrowing.is_some()
     }
 
-    pub(super) fn note_applied(&mut self) {
-        self.owes_flush |= std::mem::take(&mut self.has_borrowed);
+    pub(super) fn note_applied(&mut self, now_ms: u64) {
+        if std::mem::take(&mut self.has_borrowed) {
+            self.flush_due_ms.get_or_insert(now_ms + FLUSH_AFTER_MS);
+        }
     }
 
     /// Whether the replica may flush now, after which it can't lend from its earlier state.
     pub(super) fn take_flush_turn(&mut self, now_ms: u64) -> bool {
         now_ms >= self.lends_until_ms
-            && (std::mem::take(&mut self.owes_flush) || now_ms >= self.awaits_until_ms)
+            && (self.flush_due_ms.take().is_some() || now_ms >= self.awaits_until_ms)
     }
 }
 
 impl<M: Machine> Group<M> {
     pub(crate) fn owes_flush(&self, now_ms: u64) -> bool {
-        self.backlog.loans.owes_flush && now_ms >= self.backlog.loans.lends_until_ms
+        let Loans { flush_due_ms, lends_until_ms, .. } = self.backlog.loans;
+        flush_due_ms.is_some_and(|due_ms| now_ms >= due_ms.max(lends_until_ms))
     }
 
     /// Keeps a replica whose machine has met damage as it opened, so that it can borrow those keys.
