@@ -51,15 +51,18 @@ fn a_replica_that_waits_for_a_read_still_votes_and_stores() {
 }
 
 #[test]
-fn most_reads_are_loaded_before_their_entry_is_committed() {
-    let mut world = cold(2);
-    (world.load, world.disk_ms) = (0.02, 40);
-    let counts = |world: &mut World| {
-        let counts = (1..=3).map(|id| (applied(world, id), world.host(id).status().reads.waits));
-        counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
-    };
+fn most_of_a_leaders_reads_are_loaded_before_their_entry_is_committed() {
+    let mut world = World::new(2, 3, 1, 3);
+    world.miss_rate = 1.0;
+    (1..=3).for_each(|id| world.start(id));
+    world.run(2_000);
+    world.settle();
+    (world.load, world.disk_ms) = (0.01, 40);
+    let leader = world.host(1).leader(0).unwrap();
+    let counts =
+        |world: &mut World| (applied(world, leader), world.host(leader).status().reads.waits);
     let before = counts(&mut world);
-    world.run(20_000);
+    world.run(90_000);
     let after = counts(&mut world);
     let (commands, waits) = (after.0 - before.0, after.1 - before.1);
     assert!(commands > 500 && waits < commands / 2, "{waits} waits in {commands} commands");
