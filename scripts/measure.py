@@ -33,7 +33,7 @@ CLUSTERS = {
 ROWS = {
     "half-peak": ("peak-on-one-machine", f"{PEAK} --scale 0.5", None),
     "half-peak-calm": ("peak-on-one-machine", f"{PEAK} --scale 0.5 --phases 2", None),
-    "peak": ("peak-on-one-machine", f"{PEAK} --generators 4", None),
+    "peak": ("peak-on-one-machine", PEAK, None),
     "gateways": ("crowded-gateways", CROWD, "six"),
     "death": ("crowded-gateways", f"{CROWD} --phases 3", "six"),
     "restart": ("crowded-restart", CROWD, "six"),
@@ -104,7 +104,8 @@ class Setup:
         (workload, size), folder = CLUSTERS[cluster], self.clusters / cluster
         options = [*size.split(), "--dir", str(folder)]
         if not folder.exists():
-            subprocess.run(self.command(workload, "--phases 0") + options, check=True)
+            argv = self.command(workload, "--phases 0 --generators 4") + options
+            subprocess.run(argv, check=True)
         return options
 
 
@@ -113,12 +114,15 @@ def play(row: str, setup: Setup, extra: str = "") -> bool:
     workload, options, cluster = ROWS[row]
     argv = setup.command(workload, f"{options} {extra}") + setup.provide(cluster)
     began = time.monotonic()
-    ended = subprocess.run(argv, capture_output=True, text=True, check=False)
+    setup.clusters.mkdir(exist_ok=True)
+    log = setup.clusters / "lab.log"
+    with log.open("w") as errors:
+        ended = subprocess.run(argv, stdout=subprocess.PIPE, stderr=errors, text=True, check=False)
     print(f"{row}, in {time.monotonic() - began:.0f} s:")
     lines = ended.stdout.splitlines()
     report = json.loads(lines[-1]) if lines else None
     if ended.returncode != 0:
-        print((json.dumps(report["violation_kinds"]) if report else ended.stderr)[-LAST_WORDS:])
+        print((json.dumps(report["violation_kinds"]) if report else log.read_text())[-LAST_WORDS:])
     print(*(summarise(report) if report else [" no report"]), sep="\n", flush=True)
     return ended.returncode == 0
 

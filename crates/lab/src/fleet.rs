@@ -108,6 +108,11 @@ impl Fleet {
         self.index == 0
     }
 
+    /// How many generators there are.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     /// Whether this generator is dealt the user or circle with this number.
     pub fn owns(&self, number: u32) -> bool {
         number as usize % self.count == self.index

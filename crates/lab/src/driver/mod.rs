@@ -165,7 +165,8 @@ impl Crowd {
         };
         let light = is_light.contains(&true).then(|| {
             let (cluster, options) = (cluster.clone(), way(options(0)));
-            LightCrowd::new(stage.clone(), cluster, options, shaping, |user| plays(user, true))
+            let plays = |user| plays(user, true);
+            LightCrowd::new(stage.clone(), cluster, options, shaping, fleet.count(), plays)
         });
         let (mut puppets, mut people) = (BTreeMap::new(), BTreeMap::<_, Person>::new());
         for (device, planned) in

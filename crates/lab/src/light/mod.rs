@@ -31,8 +31,10 @@ use crate::record::{Arrival, Record};
 use crate::schedule::{Action, Schedule, Start, draw};
 use crate::{DeviceNo, MessageNo, Micros, NEVER, User};
 
-/// How many devices catch up at once, in setup and in the drain.
+/// How many devices catch up at once, in setup and in the drain: on one generator, and on all together.
+/// More would be a storm, which nodes put off.
 const AT_ONCE: usize = 256;
+const AT_ONCE_IN_ALL: usize = 1_536;
 
 /// For each user, whether it is light. Real devices play `real_share` of them, and also all who carry out an
 /// operation, have a sleeper, or write a sleeper's backlog.
@@ -65,6 +67,7 @@ pub(crate) struct LightCrowd {
     /// The devices that the schedule ever has online. The others are only enrolled.
     slots: HashMap<DeviceNo, Arc<Slot>>,
     commons: OnceLock<Arc<Commons>>,
+    at_once: usize,
 }
 
 impl LightCrowd {
@@ -74,6 +77,7 @@ impl LightCrowd {
         cluster: Arc<ClusterFile>,
         options: Options,
         shaping: Shaping,
+        generators: usize,
         plays: impl Fn(User) -> bool,
     ) -> Self {
         let Schedule { devices, steps, .. } = &stage.schedule;
@@ -91,7 +95,8 @@ impl LightCrowd {
                 slots.entry(device).or_default();
             }
         }
-        Self { stage, cluster, options, shaping, people, slots, commons: OnceLock::new() }
+        let at_once = AT_ONCE_IN_ALL.div_ceil(generators).min(AT_ONCE);
+        Self { stage, cluster, options, shaping, people, slots, commons: OnceLock::new(), at_once }
     }
 
     pub fn plays(&self, user: User) -> bool {
@@ -130,7 +135,7 @@ impl LightCrowd {
                 online.push(Ok(slot));
             }
         }
-        let arrivals = stream::iter(online).try_for_each_concurrent(AT_ONCE, |slot| {
+        let arrivals = stream::iter(online).try_for_each_concurrent(self.at_once, |slot| {
             slot.order(self.commons(), Order::Arrive(Arrival::Setup, -NEVER));
             in_time(slot.wait(self.commons(), Order::Sync))
         });
@@ -141,7 +146,7 @@ impl LightCrowd {
     pub async fn hand_out(&self, messages: impl Iterator<Item = MessageNo>) -> Result<()> {
         let sender = |it: MessageNo| self.stage.schedule.messages[it as usize].device;
         let own = messages.filter_map(|it| Some(Ok((it, self.slots.get(&sender(it))?))));
-        let sends = stream::iter(own).try_for_each_concurrent(AT_ONCE, |(message, slot)| {
+        let sends = stream::iter(own).try_for_each_concurrent(self.at_once, |(message, slot)| {
             slot.order(self.commons(), Order::Send(message, self.stage.clock.now_us()));
             in_time(slot.wait(self.commons(), Order::Flush))
         });
@@ -172,7 +177,9 @@ impl LightCrowd {
     pub async fn catch_up(&self) {
         let expected = self.expected();
         let slots = stream::iter(self.slots.values().filter(|slot| !slot.has_all(&expected)));
-        slots.for_each_concurrent(AT_ONCE, |slot| slot.wait(self.commons(), Order::Sync)).await;
+        slots
+            .for_each_concurrent(self.at_once, |slot| slot.wait(self.commons(), Order::Sync))
+            .await;
     }
 
     /// Stops the devices, and adds their logs to `record`.

@@ -11,10 +11,10 @@ use lanternpost_wire::{Answer, ChatId, Request};
 use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
+use super::LightCrowd;
 use super::commons::{Accounts, Commons};
 use super::device::{Device, Order};
 use super::inbox::Known;
-use super::{AT_ONCE, LightCrowd};
 use crate::dormant::{Founder, LINES, Line, Seed, on_lines};
 use crate::driver::{Stage, in_time};
 use crate::schedule::{Chat, ChatKind};
@@ -124,25 +124,26 @@ impl LightCrowd {
         let commons = Commons::new(self.stage.clone(), accounts, &self.options, self.shaping)?;
         let commons = self.commons.get_or_init(|| Arc::new(commons));
         let people = stream::iter(&self.people);
-        let work = people.map(Ok).try_for_each_concurrent(AT_ONCE, |(&user, devices)| async move {
-            let slots = devices.iter().enumerate();
-            let slots = slots.filter_map(|(nth, it)| Some((nth, *it, self.slots.get(it)?)));
-            let Some((nth, number, slot)) = slots.clone().next() else { return Ok(()) };
-            slot.put(Device::new(number, user, nth, Known::default()));
-            in_time(slot.wait(commons, Order::Sync)).await?;
-            let mut first = slot.take(commons).await;
-            let mut chains = std::mem::take(&mut first.known.chains);
-            let me = &commons.ledger.accounts.light[&self.stage.account(user)];
-            for (nth, number, slot) in slots {
-                let mut device = Device::new(number, user, nth, first.known.clone());
-                device.log.shows.clone_from(&first.log.shows);
-                device.log.evidence.clone_from(&first.log.evidence);
-                let own = chains.extract_if(.., |((_, device), _)| *device == me.device(nth));
-                device.outbox.tips = own.map(|((chat, _), tip)| (chat, tip)).collect();
-                slot.put(device);
-            }
-            Ok(())
-        });
+        let work =
+            people.map(Ok).try_for_each_concurrent(self.at_once, |(&user, devices)| async move {
+                let slots = devices.iter().enumerate();
+                let slots = slots.filter_map(|(nth, it)| Some((nth, *it, self.slots.get(it)?)));
+                let Some((nth, number, slot)) = slots.clone().next() else { return Ok(()) };
+                slot.put(Device::new(number, user, nth, Known::default()));
+                in_time(slot.wait(commons, Order::Sync)).await?;
+                let mut first = slot.take(commons).await;
+                let mut chains = std::mem::take(&mut first.known.chains);
+                let me = &commons.ledger.accounts.light[&self.stage.account(user)];
+                for (nth, number, slot) in slots {
+                    let mut device = Device::new(number, user, nth, first.known.clone());
+                    device.log.shows.clone_from(&first.log.shows);
+                    device.log.evidence.clone_from(&first.log.evidence);
+                    let own = chains.extract_if(.., |((_, device), _)| *device == me.device(nth));
+                    device.outbox.tips = own.map(|((chat, _), tip)| (chat, tip)).collect();
+                    slot.put(device);
+                }
+                Ok(())
+            });
         work.await
     }
 }

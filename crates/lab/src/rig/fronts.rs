@@ -61,7 +61,7 @@ impl Front {
 }
 
 impl Fronts {
-    /// Starts the layout's fronts, with a certificate that only the lab's devices trust.
+    /// Starts the layout's fronts, with a certificate that they sign themselves.
     pub fn start(layout: &Layout, cluster: &LocalCluster) -> Result<(Self, Network)> {
         let (mut fronts, mut network) = (Self::default(), Network::default());
         if layout.fronts == 0 {
@@ -72,7 +72,6 @@ impl Fronts {
         let (chain, key) = (cluster.dir().join("front.pem"), cluster.dir().join("front-key.pem"));
         fs::write(&chain, issued.cert.pem())?;
         fs::write(&key, issued.signing_key.serialize_pem())?;
-        network.certificate = issued.cert.der().to_vec();
         for index in 0..layout.fronts {
             let listen = fronts.ports.take()?;
             let argv = vec![

@@ -24,7 +24,7 @@ impl Sockets {
         let visitors = workload.turns().map_or(0.0, |circles| {
             workload.reconnects_per_s * (1.0 - workload.online_share) * circles.visit_s
         });
-        Self((online + visitors as usize) * each)
+        Self(if workload.phases.is_empty() { 0 } else { (online + visitors as usize) * each })
     }
 
     /// Whether so many generators can hold them, if each may open `files`.

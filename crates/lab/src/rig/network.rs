@@ -16,8 +16,8 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, client::Resumption};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{ClientConfig, client::Resumption};
 
 /// The fronts' public name. It is never looked up.
 pub(super) const FRONT_NAME: &str = "front.lanternpost.invalid";
@@ -27,8 +27,6 @@ pub(super) const FRONT_NAME: &str = "front.lanternpost.invalid";
 pub struct Network {
     /// Where the fronts listen. With none, devices dial the nodes.
     pub(super) fronts: Vec<SocketAddr>,
-    /// The fronts' certificate, in DER.
-    pub(super) certificate: Vec<u8>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,11 +47,10 @@ impl Network {
 
     /// A function that puts a device on this network. One that joins through a front knows only tunnels.
     pub fn way(&self) -> Result<impl Fn(Options) -> Options + use<>> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates([CertificateDer::from(&self.certificate[..])]);
         let mut tls = ClientConfig::builder_with_provider(tunnel::provider())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(crate::credulous::verifier())
             .with_no_client_auth();
         // Devices would share their tickets.
         tls.resumption = Resumption::disabled();
