@@ -372,6 +372,7 @@ impl Device {
             }
             cx.send_lookups();
             cx.session.hurried = !cx.open_commands.is_empty();
+            cx.session.has_work = chats.has_work();
             cx.session.wanted =
                 self.wanted && self.paused_until_ms.is_none() && account.needs_network(cx);
             cx.session.step(cx.now_ms);

@@ -96,6 +96,7 @@ pub(crate) fn welcome() -> Answer {
     Answer::Welcome(Welcome {
         attendance: None,
         bare: None,
+        standby: None,
         active: lanternpost_wire::VERSION,
         role: Role::Member,
         current: true,

@@ -33,6 +33,8 @@ pub enum Rule {
     D10,
     /// A gateway that changes its source takes the summary as whole, whatever it has missed.
     D11,
+    /// A standby keeps its role, whatever becomes of its key.
+    T1,
     /// A shard applies a change before its ledger has it.
     L1,
     /// A restore without a ledger takes accounts and names from no later moment than messages.

@@ -285,7 +285,7 @@ impl Core {
                     self.gateway(|it, cx| it.refuse_as_too_many(cx, conn, &call));
                 }
             }
-            (None, Ok(Request::SignIn(proof)))
+            (None, Ok(Request::SignIn(proof) | Request::SignInStandby(proof)))
                 if self.post.core_of(&proof.account) != self.index =>
             {
                 self.leaving.insert(conn, (self.post.core_of(&proof.account), vec![call]));

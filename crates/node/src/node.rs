@@ -309,9 +309,7 @@ impl Node {
 
     /// Counters and sizes, as of each core's last turn.
     pub fn stats(&self) -> Stats {
-        let own =
-            Stats { accounts_online: self.relay.accounts_online() as u64, ..Stats::default() };
-        self.post.progress().fold(own, |sum, core| sum + core.stats)
+        self.post.progress().fold(Stats::default(), |sum, core| sum + core.stats)
     }
 
     /// The replication host, for status.

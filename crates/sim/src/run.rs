@@ -21,6 +21,7 @@ mod safety;
 mod signals;
 mod sleepers;
 mod slow;
+mod takeovers;
 mod thief;
 mod thieves;
 mod upgrades;
@@ -61,6 +62,8 @@ pub enum Mode {
     Thieves,
     /// Devices return just as nodes and links fail, and each is told of all that it lacks.
     Returns,
+    /// Devices rest on their standbys, amid removals, a block, lost pushes and restores.
+    Takeovers,
     /// The same as `devices`, on three to nine nodes that turn slow, in zones that are lost whole.
     Slow,
     /// An account changes its devices and shares between restores, while caches and nodes fail.
@@ -118,6 +121,7 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
         Mode::Rollbacks => rollbacks::play(seed),
         Mode::Thieves => thieves::play(seed),
         Mode::Returns => returns::play(seed),
+        Mode::Takeovers => takeovers::play(seed),
         Mode::Disasters => disasters::play(seed),
         Mode::Follows => follows::play(seed),
         Mode::Cold => follows::play_cold(seed),

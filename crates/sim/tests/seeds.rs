@@ -199,6 +199,23 @@ fn every_promise_holds_while_lanes_fail_and_their_number_changes() {
 }
 
 #[test]
+fn a_standby_that_takes_over_misses_nothing_and_serves_no_one_who_is_out() {
+    let reached = [
+        "a resting device was pushed news",
+        "a takeover was asked for",
+        "a removal was confirmed",
+        "a sender was blocked",
+        "the cluster was restored",
+    ];
+    all_pass(Mode::Takeovers, 60, &reached);
+}
+
+#[test]
+fn a_standby_that_outlasts_its_removal_is_noticed() {
+    is_noticed(Rule::T1, Mode::Takeovers, &["P6"]);
+}
+
+#[test]
 fn a_gap_in_a_summary_is_noticed() {
     is_noticed(Rule::D11, Mode::Returns, &["D11", "D8", "P4"]);
 }

@@ -103,8 +103,18 @@ pub enum Notice {
     /// [`PUSH_LEASE_MS`]. A session is told so once after each time that it has opened that chat.
     #[n(150)]
     LeaseLapsed,
+    /// This standby is pushed the last moments' entries, and all that follow. Some may be missing or
+    /// repeated, so the device is not current until it has signed in here and asked what has changed.
+    #[n(160)]
+    TakenOver {
+        /// How long a device that has nothing else to do should wait with that.
+        #[n(0)]
+        wait_ms: u32,
+    },
 }
 
+/// From this version on, a standby can sign in and [take over](Notice::TakenOver).
+pub const TAKEOVER_VERSION: Version = 6;
 /// From this version on, nodes send [`Notice::LeaseLapsed`].
 pub const PUSH_LEASE_VERSION: Version = 6;
 /// Until that notice, an entry is pushed only after all that the reader's chat with itself had saved
@@ -208,6 +218,14 @@ pub enum Answer {
     /// The latest receipt of each device of the other members, as far as the cluster remembers.
     #[n(131)]
     Signals(#[n(0)] Vec<crate::Signal>),
+    /// A standby has signed in.
+    #[n(160)]
+    StandingBy {
+        /// If it is lost, this node's other standbys may be too. Its successor should then be dialled
+        /// at a random time within this long.
+        #[n(0)]
+        spread_ms: u32,
+    },
 }
 
 /// What a signed-in key may do.
@@ -292,6 +310,10 @@ pub struct Welcome {
     #[n(17)]
     #[serde(skip)]
     pub bare: Option<Box<Vec<FactId>>>,
+    /// The best place for a standby: another of the first two replicas of the account's shard.
+    #[n(18)]
+    #[serde(skip)]
+    pub standby: Option<NodeId>,
 }
 
 /// A sender session of an account's facts.

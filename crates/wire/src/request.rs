@@ -379,6 +379,13 @@ pub enum Request {
     /// Has a conversation's signals pushed on this connection. Answered `Signals`.
     #[n(131)]
     WatchSignals(#[n(0)] ChatId),
+    /// Signs a [standby](Self::Standby) in as a member, which is pushed nothing until it has
+    /// [taken over](crate::Notice::TakenOver). Answered `StandingBy`.
+    #[n(160)]
+    SignInStandby(#[n(0)] SignIn),
+    /// Has such a standby take over, since the device has lost its other connection. Answered `Done`.
+    #[n(161)]
+    TakeOver,
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),
@@ -387,6 +394,14 @@ pub enum Request {
 impl Request {
     /// The version that brought [`Self::WithdrawResignation`].
     pub const WITHDRAW_RESIGNATION_VERSION: crate::Version = 6;
+
+    /// The proof with which it signs a connection in.
+    pub fn sign_in(&self) -> Option<&SignIn> {
+        match self {
+            Self::SignIn(proof) | Self::SignInStandby(proof) => Some(proof),
+            _ => None,
+        }
+    }
 
     /// The entry that it adds to a log.
     pub fn append(&self) -> Option<&Append> {

@@ -252,6 +252,7 @@ impl Account {
             | Notice::Closing(_)
             | Notice::Active(_)
             | Notice::LeaseLapsed
+            | Notice::TakenOver { .. }
             | Notice::Unknown(_) => {}
         }
     }

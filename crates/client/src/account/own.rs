@@ -331,6 +331,7 @@ impl Own {
     pub(super) fn sign_out(&mut self, cx: &mut Ctx) {
         self.turn += 1;
         self.secret_pages.reset();
+        cx.session.set_signer(None);
         (self.role, self.asking, self.current, self.retry_ms) = (None, false, false, 0);
         if std::mem::take(&mut cx.session_state.online) {
             cx.signals.push_back(Signal::Offline);
@@ -578,6 +579,7 @@ impl Own {
         }
         if welcome.role == Role::Member {
             cx.session.signed_in(cx.now_ms, welcome.home);
+            cx.session.set_signer(Some((account, self.keys().signing().clone())));
         }
         if welcome.role == Role::Member && super::losses::lacks_receipts(cx, account) {
             cx.rewind_facts(account);

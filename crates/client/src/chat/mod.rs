@@ -178,6 +178,12 @@ impl Chats {
         })
     }
 
+    /// Whether there is anything to ask the store for or to send, but for what has changed.
+    pub(crate) fn has_work(&self) -> bool {
+        let load = self.scheduler.load();
+        load.unfinished + load.outboxes > 0
+    }
+
     /// Whether a message may be saved without the device's knowing.
     pub(crate) fn is_sending(&self) -> bool {
         self.scheduler.load().messages > 0

@@ -78,6 +78,7 @@ impl Dialler {
         let mut session = Session::new(self.options.config.failover, rand::random());
         self.list_nodes(&mut session);
         session.set_home(home);
+        session.versions.own = self.options.config.version();
         let mut shaper = Shaper::new(&self.options);
         shaper.filter = Some(self.filter.clone());
         let (inbound, inputs) = mpsc::channel(INBOUND_FRAMES);
@@ -129,9 +130,15 @@ impl<T> Connection<'_, T> {
         self.shaper.shaping = shaping;
     }
 
-    /// The call that signs in, if a link is open.
-    pub fn sign_in(&self, account: AccountId, key: &SigningKey) -> Option<Request> {
+    /// Says whether calls wait for a link, so that the device is not to rest on its standby.
+    pub fn set_has_work(&mut self, has_work: bool) {
+        self.session.has_work = has_work;
+    }
+
+    /// The call that signs in, if a link is open. Standbys then sign in with the same key.
+    pub fn sign_in(&mut self, account: AccountId, key: &SigningKey) -> Option<Request> {
         let ((binding, _), nodes_version) = (self.session.link()?, self.dialler.nodes.borrow().0);
+        self.session.set_signer(Some((account, key.clone())));
         Some(Request::SignIn(SignIn { nodes_version, ..SignIn::new(account, key, &binding) }))
     }
 

@@ -121,6 +121,10 @@ impl<T> Calls<T> {
         self.in_line.values().next().map(|(_, since_ms)| *since_ms)
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.sent.is_empty() && self.in_line.is_empty() && self.queued.is_empty()
+    }
+
     /// When the longest-waiting call left.
     pub(super) fn oldest_ms(&self) -> Option<u64> {
         self.sent.values().next().map(|(_, sent_ms)| *sent_ms)

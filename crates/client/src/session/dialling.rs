@@ -10,6 +10,7 @@
 use super::line::Line;
 use super::nodes::Need;
 use super::standby::{Member, STANDBY_AFTER_MS, Watch};
+use super::takeover::Cover;
 use super::{DEAD_MS, Link, Session};
 use crate::{LinkId, Output};
 
@@ -156,6 +157,7 @@ impl<T> Session<T> {
             line: Line::new(),
             pinged_ms: None,
             watch: Watch::Unasked,
+            cover: Cover::None,
             avoided: Vec::new(),
             passage: Default::default(),
         });
@@ -200,6 +202,9 @@ impl<T> Session<T> {
                 let doublings =
                     member.failed_standbys.saturating_sub(FREE_STANDBYS).min(FREE_STANDBYS);
                 member.standby_ms = now_ms + self.nodes.jitter((2 * STANDBY_AFTER_MS) << doublings);
+                if let Cover::Ready { spread_ms } = link.cover {
+                    member.standby_ms += self.nodes.jitter(2 * spread_ms) - spread_ms;
+                }
             }
             _ if queued || link.binding.is_some() => self.nodes.failed(now_ms, link.node.id),
             _ => {}

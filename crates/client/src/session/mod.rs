@@ -13,12 +13,15 @@ mod nodes;
 mod overload;
 mod refusals;
 mod standby;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod versions;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use lanternpost_crypto::SigningKey;
+use lanternpost_identity::AccountId;
 use lanternpost_wire::{
     Answer, Binding, Denial, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Request,
 };
@@ -31,6 +34,7 @@ use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
 use self::standby::{Member, Watch};
+use self::takeover::Cover;
 use self::versions::Versions;
 use crate::{Failover, Input, LinkId, Output};
 
@@ -92,6 +96,7 @@ struct Link {
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
     watch: Watch,
+    cover: Cover,
     /// The nodes that its node last said to avoid.
     avoided: Vec<NodeId>,
     passage: Passage,
@@ -112,6 +117,11 @@ pub(crate) struct Session<T> {
     pub(crate) wanted: bool,
     /// Whether someone is waiting on a command.
     pub(crate) hurried: bool,
+    /// Whether the device has calls to make, as soon as it has signed in.
+    pub(crate) has_work: bool,
+    /// Whether the last link left calls open, or its standby has told of something to ask for.
+    is_needed: bool,
+    signer: Option<Box<(AccountId, SigningKey)>>,
     pub(crate) versions: Versions,
     failover: Failover,
     nodes: Nodes,
@@ -160,6 +170,9 @@ impl<T> Session<T> {
             happenings: VecDeque::new(),
             wanted: true,
             hurried: false,
+            has_work: false,
+            is_needed: false,
+            signer: None,
             versions: Versions::default(),
             failover,
             idle_ping_ms: IDLE_PING_MS * 3 / 4 + nodes.jitter(IDLE_PING_MS / 4),
@@ -308,7 +321,9 @@ impl<T> Session<T> {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
                 let (tag, lane) = self.calls.answered(id, now_ms).unzip();
-                self.is_welcomed |= matches!(result, Ok(Answer::Welcome(_)));
+                if let Ok(Answer::Welcome(welcome)) = &result {
+                    (self.is_welcomed, self.nodes.second) = (true, welcome.standby);
+                }
                 // That speaks of the link, whose sign-in has failed or is yet to come, and not of the device.
                 if !self.is_welcomed && matches!(result, Err(Failure::Denied(Denial::NotSignedIn)))
                 {
@@ -373,6 +388,9 @@ impl<T> Session<T> {
             {
                 link.watch = Watch::Watching;
             }
+            Input::Frame(_, FromNode::Answer { id, result }) if link.is_answered_by(id) => {
+                link.on_standby_sign_in(result)
+            }
             Input::Closed(_)
             | Input::Frame(
                 _,
@@ -381,6 +399,7 @@ impl<T> Session<T> {
                 self.fail_spare(now_ms, at);
             }
             Input::Progress(_) => self.reached(now_ms, at),
+            Input::Frame(_, FromNode::Notice(notice)) => self.hear_standby(now_ms, at, notice),
             Input::Frame(..) | Input::Front(..) => {}
         }
     }
@@ -402,6 +421,9 @@ impl<T> Session<T> {
         }
         self.watch_active(now_ms);
         self.watch_spares(now_ms);
+        if self.rests(now_ms) {
+            return;
+        }
         self.promote(now_ms);
         self.stand_by(now_ms);
         self.dial(now_ms);
@@ -491,7 +513,11 @@ impl<T> Session<T> {
             let unproven = unproven && self.unanswered(now_ms) && !self.is_leaving();
             if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + STANDBY_PING_MS)) {
                 asked_ms = Some(self.ping(id, now_ms));
-                self.spares[at].pinged_ms = asked_ms;
+                let spare = &mut self.spares[at];
+                spare.pinged_ms = asked_ms;
+                if spare.cover == Cover::Refused {
+                    spare.cover = Cover::None;
+                }
             }
             if asked_ms.is_some_and(|asked_ms| self.due(now_ms, asked_ms + DEAD_MS)) {
                 self.fail_spare(now_ms, at);
@@ -514,6 +540,15 @@ impl<T> Session<T> {
             invited || (is_open && (self.active.is_none() || unanswered || refused || homeward))
         };
         let Some(at) = self.spares.iter().position(better) else { return };
+        let is_planned = |active: &Link| {
+            let spare = &self.spares[at];
+            let has_failed =
+                active.is_unfit() || active.passage.is_blocked || spare.avoids(active.node.id);
+            !(has_failed || unanswered || refused)
+        };
+        if self.active.as_ref().is_some_and(is_planned) && self.awaits_cover(now_ms, at) {
+            return;
+        }
         let mut link = self.spares.remove(at);
         let doubted = leaving || unanswered;
         if doubted {
@@ -528,6 +563,7 @@ impl<T> Session<T> {
         self.close_spares();
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         (self.active, self.is_link_new, self.is_welcomed) = (Some(link), true, false);
+        self.is_needed = false;
         self.nodes.drop_sweep();
         self.silent.clear();
         self.happenings.push_back(Happening::Up);
@@ -541,6 +577,7 @@ impl<T> Session<T> {
     fn close_active(&mut self) {
         let Some(link) = self.active.take() else { return };
         self.outputs.push_back(Output::Close(link.id));
+        self.is_needed |= !self.calls.is_idle();
         let lost = self.calls.abandon().map(|((tag, _), lost)| Happening::Answer(tag, Err(lost)));
         self.happenings.extend(lost.chain([Happening::Down]));
         (self.sent_away, self.member, self.rest_until_ms) = (false, None, 0);

@@ -39,6 +39,8 @@ pub(super) struct Nodes {
     pub(super) zones: Vec<Vec<NodeId>>,
     /// The node that led the account's shard when last heard.
     pub(super) home: Option<NodeId>,
+    /// The node that was last named as the best for a standby.
+    pub(super) second: Option<NodeId>,
     avoided_until_ms: BTreeMap<NodeId, u64>,
     /// Nodes that another has said to avoid: which one, and until when that counts.
     reported: BTreeMap<NodeId, (NodeId, u64)>,
@@ -58,6 +60,7 @@ impl Nodes {
             zones: Vec::new(),
             reported: BTreeMap::new(),
             home: None,
+            second: None,
             avoided_until_ms: BTreeMap::new(),
             swept: BTreeSet::new(),
             last_swept: 0,
@@ -69,7 +72,7 @@ impl Nodes {
     }
 
     /// A fit node: by preference one that no node has reported, then one in a zone where none is
-    /// `taken`, then the home node.
+    /// `taken`, then the home node, and then the second.
     pub(super) fn pick(
         &mut self,
         now_ms: u64,
@@ -97,7 +100,12 @@ impl Nodes {
         let rank = |node: &NodeAddress| {
             let is_home = Some(node.id) == self.home;
             let shares_zone = used.contains(&node.id) && !(is_home && need == Need::Home);
-            (self.reported.contains_key(&node.id), shares_zone, !is_home)
+            (
+                self.reported.contains_key(&node.id),
+                shares_zone,
+                !is_home,
+                Some(node.id) != self.second,
+            )
         };
         let best = fit.clone().map(rank).min()?;
         fit.filter(|node| rank(node) == best).choose(&mut self.rng).cloned()

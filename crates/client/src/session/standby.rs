@@ -39,7 +39,7 @@ pub(super) enum Watch {
 
 impl Link {
     /// Whether this link's node said last that `node` should be avoided.
-    fn avoids(&self, node: NodeId) -> bool {
+    pub(super) fn avoids(&self, node: NodeId) -> bool {
         self.avoided.contains(&node)
     }
 
@@ -87,7 +87,9 @@ impl<T> Session<T> {
     /// Whether the active link's node has asked devices to leave, or the standby's or a front says to.
     pub(super) fn is_leaving(&self) -> bool {
         self.active.as_ref().is_some_and(|active| {
-            let accuses = |spare: &Link| spare.avoids(active.node.id) && !spare.is_unfit();
+            let accuses = |spare: &Link| {
+                (spare.avoids(active.node.id) || spare.is_pushing()) && !spare.is_unfit()
+            };
             self.sent_away
                 || active.is_unfit()
                 || active.passage.is_blocked
@@ -144,6 +146,9 @@ impl<T> Session<T> {
                 (spare.watch, spare.pinged_ms) = (Watch::Asked(frame.id), Some(now_ms));
                 self.outputs.push_back(Output::Send { link: spare.id, frame });
             }
+        }
+        if self.sent_away || !self.is_leaving() {
+            self.sign_standbys_in(now_ms);
         }
     }
 

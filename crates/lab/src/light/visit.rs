@@ -132,6 +132,8 @@ impl<'a> Visit<'a> {
             {
                 self.call(Purpose::SignIn, request);
             }
+            self.connection
+                .set_has_work(!self.inbox.behind.is_empty() || !self.inbox.wants.is_empty());
             if !self.connection.step(!self.device.outbox.is_empty()) {
                 return;
             }

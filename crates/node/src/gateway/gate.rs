@@ -119,7 +119,11 @@ impl Gate {
 
     fn well_formed(&self, request: &Request) -> Result<(), Denial> {
         match request {
-            Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
+            Request::SignIn(proof) | Request::SignInStandby(proof)
+                if !proof.is_signed(&self.binding) =>
+            {
+                Err(Denial::BadSignature)
+            }
             Request::SignUp(sign_up) => well_signed(&sign_up.fact),
             Request::GiveUpLink(withdrawal) if !withdrawal.is_signed() => Err(Denial::BadSignature),
             Request::Cast(cast) if let Act::Ask(devices) = &cast.act => {
@@ -228,7 +232,7 @@ impl Parsed {
 
     /// Whether this makes the connection a standby, which a full runtime may close.
     pub fn is_standby(&self) -> bool {
-        matches!(self.call.request, Ok(Request::Standby(_)))
+        matches!(self.call.request, Ok(Request::Standby(_) | Request::SignInStandby(_)))
     }
 
     /// The call's id, for a runtime that refuses it unchecked when overloaded.

@@ -189,9 +189,18 @@ impl Gateway {
             Event::LivenessChanged(.., Liveness::Up) => {}
             Event::LivenessChanged(lane, host, _) => self.router.lost(lane, host, cx),
             Event::MapChanged => self.notices.map_changed(cx, &self.sessions),
-            Event::EraBegan => self.close(cx, self.sessions.matching(|it| it.user.is_some()), None),
-            Event::Gap => self.sessions.hear_gap(),
-            Event::Avoid(nodes) => self.notices.avoid(cx, &mut self.sessions, nodes),
+            Event::EraBegan => {
+                self.pushes.takeovers.forget();
+                self.close(cx, self.sessions.matching(|it| it.user.is_some()), None)
+            }
+            Event::Gap => {
+                self.pushes.takeovers.forget();
+                self.sessions.hear_gap()
+            }
+            Event::Avoid(nodes) => {
+                self.pushes.takeovers.avoid(cx, &mut self.sessions, &mut self.router, &nodes);
+                self.notices.avoid(cx, &mut self.sessions, nodes)
+            }
             Event::Leases(leases) => self.pushes.leasing.renew(leases),
             Event::WatchDevices(shard, node, is_on) => {
                 self.watchers.watch_devices(shard, node, is_on)
@@ -273,6 +282,7 @@ impl Gateway {
             connections: self.sessions.all().len() as u64,
             open_calls: (scheduler.open() + scheduler.waiting() + self.read_index_batches.waiting())
                 as u64,
+            accounts_online: self.sessions.accounts_served(),
             in_line: self.catch_up.waiting() as u64,
             ..counts
         }

@@ -73,10 +73,6 @@ impl Relay {
         self.common.follower.write().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn accounts_online(&self) -> usize {
-        self.present.len()
-    }
-
     /// An account has gained its first active session here, or lost its last.
     pub fn announce(&mut self, prefix: [u8; 8], online: bool, links: &mut Links) {
         let count = self.present.entry(prefix).or_default();

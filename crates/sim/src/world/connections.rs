@@ -116,6 +116,14 @@ impl World {
         self.connections_of(who).into_iter().for_each(|conn| self.reset(conn));
     }
 
+    /// The same for its connections to one node.
+    pub fn disconnect_from(&mut self, who: Who, node: NodeId) {
+        self.note(format_args!("d{} is disconnected from node {node}", who.0));
+        let mut conns = self.connections_of(who);
+        conns.retain(|conn| self.connection(*conn).far_end == node);
+        conns.into_iter().for_each(|conn| self.reset(conn));
+    }
+
     /// Breaks a device's connections, and tells neither end.
     pub fn drop_silently(&mut self, who: Who) {
         self.note(format_args!("d{} loses its connections silently", who.0));

@@ -226,7 +226,7 @@ fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
         world.filter(move |who, frame| match frame {
             Frame::Down(FromNode::Notice(notice), _) if who == b => match notice {
                 Notice::Account { .. } => of_account,
-                Notice::GoAway | Notice::Avoid(_) => Verdict::Drop,
+                Notice::GoAway | Notice::Avoid(_) | Notice::TakenOver { .. } => Verdict::Drop,
                 _ => Verdict::Pass,
             },
             _ => Verdict::Pass,

@@ -87,12 +87,13 @@ fn known_issue_a_group_goes_on_although_a_members_rotation_is_lost_for_good() {
 }
 
 #[test]
-#[should_panic = "must find its earlier messages"]
+#[should_panic = "the refusal does not name her"]
 fn known_issue_senders_are_told_whose_rotation_is_lost_until_she_connects() {
     let (mut world, [ada, _, cyd], _) = after_a_loss(rotate_and_write);
     world.restart(cyd);
     let status = world.send(cyd, "club", "early").status;
-    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@ada")), "{status:?}");
+    let SendStatus::Refused(why) = status else { panic!("{status:?}") };
+    assert!(why.contains("@ada"), "the refusal does not name her: {why}");
     assert_eq!(world.texts_while_holding(cyd, "club"), ["before", "his"]);
     wake(&mut world, ada);
     world.run_for(20_000);

@@ -70,7 +70,10 @@ fn a_stand_in_that_has_lost_its_leader_too_gives_way_to_another() {
 
         // Ada can sign in only at the leader, and bo only at the node without a replica.
         world.filter(move |who, frame| match frame {
-            Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::GoAway), _) => Verdict::Drop,
+            Frame::Down(
+                FromNode::Notice(Notice::Avoid(_) | Notice::GoAway | Notice::TakenOver { .. }),
+                _,
+            ) => Verdict::Drop,
             Frame::Down(FromNode::Answer { result, .. }, _) => {
                 if let Ok(Answer::Welcome(welcome)) = result {
                     welcome.home = None;
@@ -192,9 +195,10 @@ fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2]) {
     let title = title.expect("some group is placed so");
     let across = far.clone();
     world.filter(move |who, frame| match frame {
-        Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::GoAway), _) if who == bo => {
-            Verdict::Drop
-        }
+        Frame::Down(
+            FromNode::Notice(Notice::Avoid(_) | Notice::GoAway | Notice::TakenOver { .. }),
+            _,
+        ) if who == bo => Verdict::Drop,
         Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) => {
             welcome.home = None;
             if across.contains(&welcome.node) == (who == bo) {

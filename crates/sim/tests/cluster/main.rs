@@ -30,6 +30,7 @@ mod requests;
 mod round_trips;
 mod slow_nodes;
 mod suspension;
+mod takeover;
 mod trusted_disks;
 mod turns;
 mod upgrades;

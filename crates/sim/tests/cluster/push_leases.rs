@@ -32,7 +32,9 @@ impl Reading {
             match frame {
                 _ if who != tablet => {}
                 // It stays with its node, whatever the others say of that.
-                Frame::Down(FromNode::Notice(Notice::Avoid(_)), _) => return Verdict::Drop,
+                Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::TakenOver { .. }), _) => {
+                    return Verdict::Drop;
+                }
                 Frame::Up(call) if call.request == Request::Open(own) => count.set(count.get() + 1),
                 _ => {}
             }

@@ -151,6 +151,8 @@ impl Cost {
             | Request::GetOffer(_)
             | Request::GiveUpLink(_)
             | Request::Standby(_)
+            | Request::SignInStandby(_)
+            | Request::TakeOver
             | Request::BackedUp(_)
             | Request::BeginSenderSession { .. }
             | Request::SetStance { .. }

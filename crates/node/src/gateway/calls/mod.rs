@@ -111,7 +111,7 @@ enum Kind {
 fn kind(call: &Checked) -> Kind {
     match &call.request {
         Err(_) | Ok(Request::Ping) => Kind::Open,
-        Ok(Request::SignIn(_)) => Kind::Session,
+        Ok(Request::SignIn(_) | Request::SignInStandby(_)) => Kind::Session,
         Ok(Request::Append(_) | Request::ChangeGroup { .. } | Request::CancelAttempts { .. }) => {
             Kind::Write
         }
@@ -124,6 +124,13 @@ impl Gateway {
         if let Ok(Request::Standby(watched)) = call.request {
             // It is never refused for load, which would only cost another handshake.
             return self.notices.stand_by(cx, &mut self.sessions, conn, call.id, watched);
+        }
+        if let Ok(Request::TakeOver) = call.request {
+            // Nor is this, which spares a sign-in.
+            self.pushes.takeovers.begin(cx, &mut self.sessions, &mut self.router, vec![conn]);
+            cx.stats.calls += 1;
+            return cx
+                .send(conn, encode(&FromNode::Answer { id: call.id, result: Ok(Answer::Done) }));
         }
         let Some(session) = self.sessions.get_mut(conn) else { return };
         cx.stats.calls += 1;

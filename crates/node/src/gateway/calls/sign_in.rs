@@ -1,10 +1,13 @@
 //! Learns from an account's shard what a session's key may do, and lets its calls go on.
 
 use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
+use lanternpost_wire::{
+    Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, TAKEOVER_VERSION, Welcome,
+};
 
-use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, kind};
+use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, kind, not_allowed};
 use crate::{
     ConnId,
     gateway::{
@@ -17,6 +20,11 @@ use crate::{
     outage::unavailable,
 };
 
+/// The devices that lose their standbys with this core dial others at about this rate.
+const STANDBYS_PER_MS: usize = 2;
+/// An account's further devices stand by anywhere, so that they can spread out if it gets busy.
+const STANDBYS_AT_HOME: usize = 4;
+
 fn session(result: StepResult) -> Result<store::Session, Failure> {
     match result? {
         Outcome::Session(session) => Ok(session),
@@ -27,13 +35,46 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
         let SignIn { account, key, nodes_version, background, .. } = proof;
-        let user = User::new(account, key);
-        let Self { sessions, watchers, .. } = self;
+        let Self { sessions, watchers, router, .. } = self;
+        let mut user = User::new(account, key);
+        if sessions.get(caller.conn).is_some_and(|it| it.watches.is_some())
+            && let Some(standby) = sessions.user(caller.conn)
+            && (standby.account, standby.key) == (account, key)
+        {
+            user = standby.signing_in_again();
+            self.pushes.takeovers.begin(cx, sessions, router, vec![caller.conn]);
+        }
         self.notices.end_standby(cx, sessions, caller.conn);
         watchers.set_foreground(cx, sessions, caller.conn, false);
         // Presence goes first, so that a removal after the answer is pushed here.
         sessions.set_user(caller.conn, Some(user), cx.links);
         watchers.set_foreground(cx, sessions, caller.conn, background != Some(true));
+        self.ask_role(cx, caller, (account, key), nodes_version, shards);
+    }
+
+    pub(super) fn sign_standby_in(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        proof: SignIn,
+        shards: u16,
+    ) {
+        let SignIn { account, key, .. } = proof;
+        let mut user = User::new(account, key);
+        user.is_standing_by = true;
+        self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, false);
+        self.sessions.set_user(caller.conn, Some(user), cx.links);
+        self.ask_role(cx, caller, (account, key), self.notices.addresses().version, shards);
+    }
+
+    fn ask_role(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        (account, key): Whose,
+        nodes_version: u64,
+        shards: u16,
+    ) {
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
@@ -62,7 +103,8 @@ impl Gateway {
         match welcome {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
-                self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
+                let answer = self.greeting(conn, welcome);
+                self.answer(cx, caller, answer);
                 if let Some(user) =
                     self.sessions.user(conn).filter(|it| is_overtaken && it.is_holder())
                 {
@@ -92,6 +134,16 @@ impl Gateway {
         }
     }
 
+    /// A standby has no use for a welcome, which would be old by the time that it takes over.
+    fn greeting(&mut self, conn: ConnId, welcome: Welcome) -> Result<Answer, Failure> {
+        let spread_ms = (self.sessions.all().len() / STANDBYS_PER_MS) as u32;
+        match self.sessions.user(conn).is_some_and(|user| user.is_standing_by) {
+            false => Ok(Answer::Welcome(welcome)),
+            true if welcome.role == Role::Member => Ok(Answer::StandingBy { spread_ms }),
+            true => Err(not_allowed(Some(welcome.role))),
+        }
+    }
+
     fn welcome(
         &mut self,
         cx: &mut Context,
@@ -117,13 +169,20 @@ impl Gateway {
         self.meter.learn_quota(cx, &mut self.sessions, &account, *session.quota);
 
         let map = cx.cluster.map().ok_or(unavailable(Outage::NoMajority))?;
+        let shard = account.shard(map.placement.len() as u16);
+        let mut homes = map.placement[usize::from(shard)].iter().take(2).copied();
+        let standby =
+            homes.find(|it| *it != cx.config.me && cx.cluster.liveness(*it) == Liveness::Up);
+        let is_among_few = self.sessions.of(&account).count() <= STANDBYS_AT_HOME;
         let Addresses { version, nodes, .. } = self.notices.addresses();
         Ok(Welcome {
             active: cx.cluster.active_version(),
             role,
             current,
             node: cx.config.me,
-            home: cx.cluster.leading_node(account.shard(map.placement.len() as u16)),
+            home: cx.cluster.leading_node(shard),
+            standby: standby
+                .filter(|_| is_among_few && cx.cluster.active_version() >= TAKEOVER_VERSION),
             era: cx.cluster.era(),
             nodes_version: *version,
             nodes: if *version == nodes_version {

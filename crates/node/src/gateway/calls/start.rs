@@ -52,6 +52,15 @@ impl Gateway {
                     self.sign_in(cx, caller, proof, shards);
                     return Ok(());
                 }
+                Request::SignInStandby(_)
+                    if cx.cluster.active_version() < lanternpost_wire::TAKEOVER_VERSION =>
+                {
+                    return Err(Denial::Unsupported.into());
+                }
+                Request::SignInStandby(proof) => {
+                    self.sign_standby_in(cx, caller, proof, shards);
+                    return Ok(());
+                }
                 request => match self.work_for(cx, caller, request, call.hash, shards)? {
                     Start::Step(step) => step.task(shards),
                     Start::Task(task) => task,

@@ -2,6 +2,7 @@
 
 mod leases;
 mod signals;
+mod takeover;
 mod told;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use lanternpost_store::{AccountChange, Bar, DeviceSet, Placed, SavedEntry};
 use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, cbor, encode};
 
 pub(crate) use self::signals::{take_signals, watch_signals};
-use self::{leases::Leasing, signals::SignalBatches, told::Told};
+use self::{leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told};
 use crate::{
     ConnId,
     gateway::{
@@ -61,6 +62,7 @@ pub(crate) struct Pushes {
     told: Told,
     pub leasing: Leasing,
     pub signals: SignalBatches,
+    pub takeovers: Takeovers,
 }
 
 impl Pushes {
@@ -76,6 +78,7 @@ impl Pushes {
     pub fn sweep(&mut self, cx: &mut Context, sessions: &Sessions) {
         self.leasing.sweep(cx);
         self.signals.sweep(cx, sessions);
+        self.takeovers.sweep(cx.now_ms);
     }
 
     pub fn push_entry(
@@ -96,6 +99,9 @@ impl Pushes {
         let (mut to_confirm, mut to_resync) = (Vec::new(), Vec::new());
         for reader in readers {
             self.leasing.check(cx, sessions, reader, saved.at_ms);
+            if sessions.of(reader).any(|(_, user)| user.is_standing_by) {
+                self.takeovers.keep(cx.now_ms, *reader, at, saved.for_reader(reader));
+            }
             let wanted = |(conn, user): &(ConnId, &User)| {
                 user.takes_pushes() && !user.is_in_line && told != Some(*conn)
             };
@@ -149,7 +155,7 @@ pub(super) fn heed_device_set(
 
 /// A conversation's shard may know of a bar that this node has not heard of from the account's.
 fn heed_bar(cx: &mut Context, sessions: &mut Sessions, bar: &Bar) {
-    let is_covered = |(_, user): &(_, &User)| user.takes_pushes() && bar.covers(user.asker());
+    let is_covered = |(_, user): &(_, &User)| user.is_member() && bar.covers(user.asker());
     let conns: Vec<_> = sessions.of(&bar.account).filter(is_covered).map(|it| it.0).collect();
     conns.into_iter().for_each(|conn| sessions.change_bar(cx, conn, Some(bar.by)));
 }

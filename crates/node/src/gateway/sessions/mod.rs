@@ -83,6 +83,10 @@ pub(crate) struct User {
     /// The length of the account's journal, as last heard.
     pub facts: u64,
     pub trust: Trust,
+    /// Whether it is a standby that has yet to take over.
+    pub is_standing_by: bool,
+    /// Whether the key was a member's when it began to sign in again, on its standby.
+    was_member: bool,
     /// As the account's shard last said.
     pub quarantine: Option<lanternpost_wire::Quarantine>,
     /// As of its last check. A roll call can begin while it is connected.
@@ -119,6 +123,8 @@ impl User {
             voucher: 0,
             facts: 0,
             trust: Trust::Asking,
+            is_standing_by: false,
+            was_member: false,
             quarantine: None,
             owes_check_in: false,
             has_missed: false,
@@ -133,13 +139,23 @@ impl User {
         }
     }
 
+    /// What follows a standby that signs in. Its pushes go on meanwhile, as far as their shards allow.
+    pub fn signing_in_again(&self) -> Self {
+        let Self { account, key, voucher, quarantine, .. } = *self;
+        Self { was_member: self.is_member(), voucher, quarantine, ..Self::new(account, key) }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.role.map_or(self.was_member, |role| role == Role::Member)
+    }
+
     pub fn is_signing_in(&self) -> bool {
         self.sign_in != SignInStage::Answered
     }
 
     /// A sign-in's answer may still be on its way: what comes before it is covered by `ChangesSince`.
     pub fn takes_pushes(&self) -> bool {
-        self.role == Some(Role::Member)
+        self.is_member() && !self.is_standing_by
     }
 
     /// What a shard needs to tell whether it is barred.
@@ -193,6 +209,8 @@ pub(crate) struct Local {
     /// Known once a sign-in has been answered.
     pub quota: Option<Known>,
     present: bool,
+    /// Whether it is present by more than standbys.
+    is_served: bool,
 }
 
 /// Hash maps are only iterated through [`Sessions::matching`], which sorts.
@@ -208,6 +226,7 @@ pub(crate) struct Sessions {
     /// Whether a gap has been heard that the sessions have yet to be doubted for.
     lost_track: bool,
     guests_checked_ms: u64,
+    accounts_served: u64,
 }
 
 impl Sessions {
@@ -234,6 +253,11 @@ impl Sessions {
     /// In no order.
     pub fn all(&self) -> impl ExactSizeIterator<Item = &Session> {
         self.by_conn.values()
+    }
+
+    /// How many accounts have an active session that is no standby.
+    pub fn accounts_served(&self) -> u64 {
+        self.accounts_served
     }
 
     pub fn local_mut(&mut self, account: &AccountId) -> Option<&mut Local> {
@@ -312,7 +336,11 @@ impl Sessions {
     pub fn announce(&mut self, account: &AccountId, links: &mut Routes) {
         let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
         let online = self.of(account).any(active);
+        let is_standby = |conn| self.get(conn).is_some_and(|it| it.watches.is_some());
+        let is_served = self.of(account).any(|it| active(it) && !is_standby(it.0));
         let Some(local) = self.by_account.get_mut(account) else { return };
+        self.accounts_served += u64::from(is_served);
+        self.accounts_served -= u64::from(std::mem::replace(&mut local.is_served, is_served));
         let was_online = std::mem::replace(&mut local.present, online);
         if local.conns.is_empty() {
             self.by_account.remove(account);

@@ -1,5 +1,6 @@
 //! Keeps what is known of each session's role true, by asking again whenever a change may have been missed.
 
+use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{Placed, Query};
@@ -23,6 +24,10 @@ const CHECKS_PER_SWEEP: usize = 500;
 const RESYNCS_PER_SWEEP: usize = 2_000;
 
 impl User {
+    fn heeds_changes(&self) -> bool {
+        !(broken(Rule::T1) && self.is_standing_by)
+    }
+
     /// Ends the check of an epoch, with the epoch if the device is a member at it.
     pub fn end_epoch_check(&mut self, confirmed: Option<EpochId>) {
         self.checking_epoch = false;
@@ -73,7 +78,7 @@ impl Sessions {
 
     /// The session's key has gone out: from now on it may only read its account's facts.
     pub fn put_out(&mut self, cx: &mut Context, conn: ConnId) {
-        let Some(user) = self.user(conn) else { return };
+        let Some(user) = self.user(conn).filter(|it| it.heeds_changes()) else { return };
         let account = user.account;
         if user.role.replace(Role::Out).is_some_and(|role| role != Role::Out) {
             cx.notify(conn, Notice::Out);
@@ -83,7 +88,9 @@ impl Sessions {
 
     /// A bar holds from now on. The end of one holds once the device has signed in again.
     pub fn change_bar(&mut self, cx: &mut Context, conn: ConnId, by: Option<DeviceId>) {
-        if let Some(user) = self.user(conn).filter(|user| user.role != Some(Role::Out)) {
+        if let Some(user) =
+            self.user(conn).filter(|it| it.role != Some(Role::Out) && it.heeds_changes())
+        {
             user.role = by.map(|by| Role::Barred { by }).or(user.role);
             cx.notify(conn, Notice::Role);
         }
@@ -115,7 +122,7 @@ impl Sessions {
             let Some(user) = self.user(conn) else { continue };
             let is_lapsed = user.trust == Trust::Lapsed;
             // A device counts on hearing of its account's changes from its sign-in on.
-            if user.is_holder() && !user.is_signing_in() {
+            if user.is_holder() && !user.is_signing_in() && !user.is_standing_by {
                 cx.stats.resyncs += 1;
                 cx.notify(conn, Notice::Resync);
             }

@@ -1,0 +1,126 @@
+//! A standby takes over from a node that has failed, and its device asks what has changed only later.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_wire::{FromNode, NodeId, Notice, Request};
+
+/// Counts the questions of what has changed.
+fn count_questions(world: &mut World) -> Rc<Cell<usize>> {
+    let questions = Rc::new(Cell::new(0));
+    let counted = questions.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Up(call) = frame {
+            counted.set(
+                counted.get() + usize::from(matches!(call.request, Request::ChangesSince { .. })),
+            );
+        }
+        Verdict::Pass
+    });
+    questions
+}
+
+/// After `fault`, among 1,500 idle devices on nodes whose work takes time: the longest that one of 100
+/// messages takes to show, and how many devices have asked what has changed by then.
+fn stall_in_a_crowd(fault: fn(&mut World)) -> (u64, usize) {
+    let mut world = World::with(1, Setup { shards: 16, cores: 1, ..Setup::default() });
+    let pair = |number| {
+        let [from, to] = ["from", "to"].map(|end| world.sign_up(&format!("{end}{number}")).0);
+        world.say(from, &format!("@to{number}"), "before");
+        (0..15).for_each(|nth| drop(world.sign_up(&format!("idle{number}x{nth}"))));
+        (from, to)
+    };
+    let pairs: Vec<_> = (0..100).map(pair).collect();
+    world.run_for(15_000);
+    world.node_ids().into_iter().for_each(|node| world.set_cpu(node, Some(0.5)));
+    let questions = count_questions(&mut world);
+    fault(&mut world);
+    let (mut unshown, mut longest_ms) = (Vec::<(Who, u64)>::new(), 0);
+    for number in 0..2_000 {
+        match pairs.get(number) {
+            Some((from, to)) => {
+                world.start_send(*from, &format!("@to{number}"), "after");
+                unshown.push((*to, world.now_ms()));
+            }
+            None if unshown.is_empty() => break,
+            None => {}
+        }
+        world.run_for(5);
+        longest_ms = unshown.first().map_or(0, |(_, ms)| world.now_ms() - ms).max(longest_ms);
+        unshown.retain(|(to, _)| world.shown(*to).len() < 2);
+    }
+    println!("{longest_ms} ms, {} questions", questions.get());
+    (longest_ms, questions.get())
+}
+
+#[test]
+fn messages_do_not_wait_for_the_idle_devices_of_a_node_that_is_killed() {
+    let (stall_ms, questions) = stall_in_a_crowd(|world| world.kill_node(1));
+    assert!(stall_ms < 150 && questions < 100, "{stall_ms} ms, {questions} questions");
+}
+
+#[test]
+fn messages_do_not_wait_for_the_idle_devices_of_a_node_that_freezes() {
+    let (stall_ms, questions) = stall_in_a_crowd(|world| world.set_frozen(1, true));
+    assert!(stall_ms < 400 && questions < 100, "{stall_ms} ms, {questions} questions");
+}
+
+/// Bob's standby tells him to wait for 5 s. The count is of the calls that he makes from then on,
+/// but for pings and for asking it to take over.
+fn resting_reader(seed: u64) -> (World, [Who; 2], Rc<Cell<usize>>) {
+    let mut world = World::new(seed, 5);
+    let people @ [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "before");
+    world.run_for(15_000);
+    let calls = Rc::new(Cell::new(0));
+    let counted = calls.clone();
+    world.filter(move |who, frame| {
+        match frame {
+            _ if who != bob => {}
+            Frame::Down(FromNode::Notice(Notice::TakenOver { wait_ms }), _) => *wait_ms = 5_000,
+            Frame::Up(call) if !matches!(call.request, Request::Ping | Request::TakeOver) => {
+                counted.update(|count| count + 1);
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    (world, people, calls)
+}
+
+fn is_current(world: &mut World, who: Who) -> bool {
+    world.with_device(who, |device, _| device.state().is_current()) == Some(true)
+}
+
+#[test]
+fn a_device_shows_what_its_standby_pushes_and_is_current_only_once_it_has_asked() {
+    let faults: [fn(&mut World, Who, NodeId); 3] = [
+        |world, _, node| world.kill_node(node),
+        |world, _, node| world.set_frozen(node, true),
+        World::disconnect_from,
+    ];
+    for (seed, fault) in (0..12).zip(faults.into_iter().cycle()) {
+        let (mut world, [ada, bob], calls) = resting_reader(seed);
+        let node = world.nodes_of(bob)[0];
+        fault(&mut world, bob, node);
+        world.say(ada, "@bob", "at once");
+        world.run_for(1_000);
+        world.say(ada, "@bob", "later");
+        world.run_for(50);
+        assert_eq!(world.shown(bob), ["before", "at once", "later"], "seed {seed}");
+        assert_eq!((calls.get(), is_current(&mut world, bob)), (0, false), "seed {seed}");
+        world.run_for(5_000);
+        assert!(is_current(&mut world, bob), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_resting_device_that_has_something_to_send_waits_no_longer() {
+    let (mut world, [_, bob], _) = resting_reader(1);
+    world.kill_node(world.nodes_of(bob)[0]);
+    world.run_for(1_000);
+    let began_ms = world.now_ms();
+    world.say(bob, "@ada", "answer");
+    assert!(world.now_ms() < began_ms + 100);
+}
