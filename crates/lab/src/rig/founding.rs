@@ -15,6 +15,8 @@ use super::population::{self, Population};
 use crate::nodes::Local;
 
 const NODES: &str = "nodes.json";
+/// What a node behind fronts may hold. By default two could not take 250,000 devices with their standbys.
+const CONNECTIONS_BEHIND_FRONTS: u32 = 1_000_000;
 
 /// The servers that a run starts.
 #[derive(Clone, Debug)]
@@ -149,9 +151,12 @@ impl Layout {
         settings.insert("cpus".into(), Value::try_from(self.cpus_of(index))?);
         let memory_mib = self.memory_mib.map(Value::from);
         let stub = self.push_stub.map(|addr| addr.to_string().into());
-        for (section, key, value) in
-            [("limits", "memory_mib", memory_mib), ("wakeups", "stub", stub)]
-        {
+        let connections = (self.fronts > 0).then_some(CONNECTIONS_BEHIND_FRONTS.into());
+        for (section, key, value) in [
+            ("limits", "memory_mib", memory_mib),
+            ("limits", "connections", connections),
+            ("wakeups", "stub", stub),
+        ] {
             let table = settings.entry(section).or_insert(Table::new().into()).as_table_mut();
             let table = table.with_context(|| format!("{} is damaged", path.display()))?;
             table.remove(key);
