@@ -1,23 +1,30 @@
-//! A ledger's store, for commands that block.
+//! A store of objects, for commands that block.
 
-use anyhow::{Context, Result, anyhow};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternpost_backup::{Op, Reply};
+use lanternpost_bucket::Objects;
 use lanternpost_server::ledger::Store;
 use tokio::runtime::{Builder, Runtime};
 
 /// How many operations are under way at once.
 const AT_ONCE: usize = 32;
+const THREADS: usize = 4;
 
+/// Its requests run on threads of its own, so the caller may be inside a runtime, or in none.
 pub(crate) struct LedgerStore {
-    store: Store,
+    store: Arc<Store>,
     /// It is there until the drop.
     runtime: Option<Runtime>,
 }
 
 impl LedgerStore {
     pub fn new(store: Store) -> Result<Self> {
-        Ok(Self { store, runtime: Some(Builder::new_current_thread().enable_all().build()?) })
+        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        Ok(Self { store: store.into(), runtime: Some(runtime) })
     }
 
     pub fn run(&self, op: Op) -> Result<Reply> {
@@ -25,15 +32,19 @@ impl LedgerStore {
     }
 
     /// The answers, in order. It ends at the first failure.
-    pub fn run_all(&self, ops: impl IntoIterator<Item = Op> + Send) -> Result<Vec<Reply>> {
-        let runtime = self.runtime.as_ref().context("the store is closed")?;
-        let run = || {
-            let answers = stream::iter(ops).map(|op| self.store.run(op)).buffered(AT_ONCE);
-            runtime.block_on(answers.try_collect())
-        };
-        // On a thread of its own, since the caller may be inside a runtime.
-        let answers = std::thread::scope(|scope| scope.spawn(run).join());
-        answers.map_err(|_| anyhow!("the store has failed"))?.map_err(anyhow::Error::msg)
+    pub fn run_all(&self, ops: impl IntoIterator<Item = Op>) -> Result<Vec<Reply>> {
+        let answers = stream::iter(ops).map(|op| Objects::run(self, op)).buffered(AT_ONCE);
+        futures_executor::block_on(answers.try_collect()).map_err(anyhow::Error::msg)
+    }
+}
+
+impl Objects for LedgerStore {
+    fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+        let (store, (done, answer)) = (self.store.clone(), futures_channel::oneshot::channel());
+        if let Some(runtime) = &self.runtime {
+            runtime.spawn(async move { done.send(store.run(op).await) });
+        }
+        answer.map(|it| it.unwrap_or_else(|_| Err("the store has failed".into()))).boxed()
     }
 }
 

@@ -3,15 +3,18 @@
 //! A binary mounts [`NodeArgs`] as its `node` command, and [`ClusterArgs`] as its `cluster` command.
 
 mod archive;
+mod backup_place;
 mod commands;
 mod ledger_store;
 mod operator;
 mod restore;
+mod source;
 
 pub use archive::{BackupSummary, verify_backup};
+pub use backup_place::BackupPlace;
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
-    AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, FollowerStatus,
+    AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus, FollowerStatus,
     InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus, Operator, RestoreOptions,
     Restoring, Risk, Site,
 };

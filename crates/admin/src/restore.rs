@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use lanternpost_backup::{LEDGER_VERSION, Op};
 use lanternpost_node::backup::LedgerReplay;
-use lanternpost_replica::DiskError;
+use lanternpost_files::PieceDisk;
+use lanternpost_replica::{DiskError, ShardId};
+use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
@@ -14,15 +16,17 @@ use lanternpost_server::token::Token;
 
 use crate::archive::{Backup, LedgerFolder, Pieces};
 use crate::ledger_store::LedgerStore;
+use crate::source::Source;
 
 /// Says which backup a data folder is loaded from, in which era, and for which node.
 const LOADED_FOR: &str = "loaded-for";
 
-/// Loads a founder's share of `backup` into its empty data folder, unless an earlier try has.
+/// Loads a founder's share of `backup` into its empty data folder, unless an earlier try has. If the
+/// backup is in a bucket, the token says where.
 pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) -> Result<()> {
     let restore = token.restore.as_ref().context("this token restores nothing")?;
-    let (from, backup, mut unreadable) = (backup, Backup::open_as(backup, &restore.backup)?, 0);
-    Pieces::of(from).check_link()?;
+    let (from, backup, mut unreadable) = (backup, Source::of_token(token, backup)?, 0);
+    backup.folder().iter().try_for_each(|_| Pieces::of(from).check_link())?;
     let ledger = open_ledger(token, from)?;
     let data = dir.join(&settings.data);
     let note = data.join(LOADED_FOR);
@@ -42,12 +46,10 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.
-        let (pieces, folder) = (Pieces::of(from), settings.files.folder(&data));
-        let lost = pieces.lost();
-        for shard in loaded.shards() {
+        let (folder, shards) = (settings.files.folder(&data), Vec::from_iter(loaded.shards()));
+        for shard in &shards {
             let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
-            unreadable += pieces.copy_to(shard, &folder).map_err(failed)?;
-            unreadable += lost.iter().filter(|name| name.shard == shard).count();
+            unreadable += copy_pieces(&backup, *shard, &folder).map_err(failed)?;
         }
         let mut get = |op: &Op| match &ledger {
             Some(store) => {
@@ -60,11 +62,15 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
             goes_on: token.ledger.choice.clone(),
             get: &mut get,
         });
-        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era), replay)
+        let ending = (&restore.closures[..], restore.era);
+        match &backup {
+            Source::Follower(backup) => backup.cut.replay(backup.log(), loaded, ending, replay),
+            Source::Objects(it) => it.cut.later(&*it.store, &shards)?.finish(loaded, ending, replay),
+        }
     });
-    if let Err(error) = backup.check_file_lists() {
+    if let Some(Err(error)) = backup.folder().map(Backup::check_file_lists) {
         eprintln!("Files may have been left out, because {error:#}.");
-    } else if let Some(behind_s) = backup.summary().files_behind_s {
+    } else if let Some(behind_s) = backup.folder().and_then(|it| it.summary().files_behind_s) {
         eprintln!("Files of the backup's last {} s may be missing from it.", behind_s + 1);
     }
     if unreadable > 0 {
@@ -73,6 +79,25 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         );
     }
     restored.with_context(|| format!("can't restore into {}", data.display()))
+}
+
+/// Returns how many of the shard's pieces the backup lacks.
+fn copy_pieces(backup: &Source, shard: ShardId, to: &PieceFolder) -> Result<usize> {
+    match backup {
+        Source::Follower(backup) => {
+            let pieces = Pieces::of(backup.dir());
+            let lost = pieces.lost().iter().filter(|name| name.shard == shard).count();
+            Ok(pieces.copy_to(shard, to)? + lost)
+        }
+        Source::Objects(it) => {
+            let mut lacked = 0;
+            it.cut.pieces(&*it.store, shard, |name, piece| {
+                lacked += usize::from(piece.is_none());
+                anyhow::Ok(piece.iter().try_for_each(|bytes| to.write(name, bytes))?)
+            })?;
+            Ok(lacked)
+        }
+    }
 }
 
 /// The ledger that the restore has sealed, or the copy of it in `backup`.

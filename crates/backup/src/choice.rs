@@ -17,6 +17,10 @@ pub struct Choice {
     /// Whether the operator has given it up, so that the cluster has none.
     #[n(1)]
     pub is_retired: bool,
+    /// Whether the nodes back up their shards there too.
+    #[cbor(n(4), default)]
+    #[serde(default)]
+    pub has_backup: bool,
     /// Where it is. Only the runtime reads this.
     #[n(2)]
     pub place: String,
@@ -29,7 +33,17 @@ impl Choice {
     /// Names a new ledger at `place`, at the Unix time `now_ms`.
     pub fn after(last: Option<&Self>, place: String, now_ms: u64) -> Self {
         let id = last.map_or(0, |it| it.id.saturating_add(1)).max(now_ms);
-        Self { id, is_retired: false, place, previous: last.map(|it| (it.id, it.place.clone())) }
+        Self { previous: last.map(|it| (it.id, it.place.clone())), ..Self::found(id, place) }
+    }
+
+    /// The least word on a ledger that was found live at `place`.
+    pub fn found(id: LedgerId, place: String) -> Self {
+        Self { id, is_retired: false, has_backup: false, place, previous: None }
+    }
+
+    /// The ledger, if the nodes are to back up beside it.
+    pub fn backup(&self) -> Option<LedgerId> {
+        self.live().filter(|_| self.has_backup)
     }
 
     /// The ledger, unless it is retired.

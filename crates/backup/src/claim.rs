@@ -54,6 +54,11 @@ impl Claim {
         self.era_rank.rotate_left(ERA_SHIFT)
     }
 
+    /// A name by which the highest claim sorts first.
+    pub fn reversed(self) -> String {
+        Self { era_rank: !self.era_rank, start: !self.start, nonce: !self.nonce }.to_string()
+    }
+
     pub(crate) fn count(self) -> (u64, u64) {
         (self.era_rank, self.start)
     }

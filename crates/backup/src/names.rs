@@ -72,12 +72,17 @@ fn checksum(name: &str, content: &[u8]) -> Hash {
     Hash::of("lanternpost 6 ledger object", &[name.as_bytes(), content])
 }
 
+/// What is stored under `name`, for [`check`] to read.
+pub fn with_checksum(name: &str, content: &[u8]) -> Bytes {
+    [&checksum(name, content).0, content].concat().into()
+}
+
 pub(crate) fn put_checked(name: String, content: &[u8]) -> Op {
-    Op::Put { bytes: [&checksum(&name, content).0, content].concat().into(), name }
+    Op::Put { bytes: with_checksum(&name, content), name }
 }
 
 /// The content of an object that must exist.
-pub(crate) fn check(name: &str, object: Option<Bytes>) -> Result<Bytes, Halt> {
+pub fn check(name: &str, object: Option<Bytes>) -> Result<Bytes, Halt> {
     let object = object.ok_or(Halt::Damaged)?;
     let (hash, content) = object.split_first_chunk().ok_or(Halt::Damaged)?;
     (checksum(name, content) == Hash(*hash)).then(|| object.slice_ref(content)).ok_or(Halt::Damaged)

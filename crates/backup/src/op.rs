@@ -38,6 +38,26 @@ pub enum Op {
         #[n(1)]
         after: String,
     },
+    /// Answered [`Reply::Object`], with those of its bytes that are in the range.
+    #[n(3)]
+    Read {
+        /// The object.
+        #[n(0)]
+        name: String,
+        /// The first byte.
+        #[n(1)]
+        start: u64,
+        /// The byte after the last. It is above `start`.
+        #[n(2)]
+        end: u64,
+    },
+    /// Answered [`Reply::Names`], with only the name that sorts first.
+    #[n(4)]
+    First {
+        /// It ends in `/`.
+        #[n(0)]
+        folder: String,
+    },
 }
 
 /// The answer to an [`Op`].
@@ -55,7 +75,8 @@ pub enum Reply {
 }
 
 impl Reply {
-    pub(crate) fn names(&self) -> Option<impl Iterator<Item = &str>> {
+    /// Those of a listing.
+    pub fn names(&self) -> Option<impl Iterator<Item = &str>> {
         let Self::Names(names) = self else { return None };
         Some(names.iter().map(String::as_str))
     }
@@ -74,6 +95,15 @@ impl MemoryStore {
                 Reply::Stored
             }
             Op::Get { name } => Reply::Object(self.0.get(name).cloned()),
+            Op::Read { name, start, end } => Reply::Object(self.0.get(name).map(|object| {
+                let [start, end] = [start, end].map(|it| object.len().min(*it as usize));
+                object.slice(start..end)
+            })),
+            Op::First { folder } => {
+                let first = self.0.range(folder.clone()..).next();
+                let first = first.and_then(|(name, _)| name.strip_prefix(folder.as_str()));
+                Reply::Names(first.into_iter().map(Into::into).collect())
+            }
             Op::List { folder, after } => {
                 let names = self.0.range(format!("{folder}{after}")..);
                 let names = names.map_while(|(name, _)| name.strip_prefix(folder.as_str()));

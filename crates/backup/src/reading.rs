@@ -4,8 +4,9 @@ use lanternpost_cbor as cbor;
 
 use crate::{Chain, Claim, Halt, History, Op, Place, Reply, names};
 
+/// Reads one shard's history, and writes nothing.
 #[derive(Clone, Debug)]
-pub(crate) struct Reading {
+pub struct Reading {
     chain: Chain,
     /// The first record that the reader has not applied.
     next: Option<Place>,
@@ -19,18 +20,22 @@ enum Stage {
     Records(Claim, History),
 }
 
+/// What a [`Reading`] has found.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Found {
+pub struct Found {
     /// The claim of the highest base.
     pub sealed_by: Option<Claim>,
+    /// All the records that count so far.
     pub history: History,
 }
 
 impl Reading {
+    /// For a reader that has applied the records before `next`.
     pub fn new(chain: Chain, next: Option<Place>) -> Self {
         Self { chain, next, stage: Stage::Bases }
     }
 
+    /// What it waits for.
     pub fn op(&self) -> Op {
         match self.stage {
             Stage::Bases => self.chain.list_bases(),
@@ -44,6 +49,7 @@ impl Reading {
         self.next.filter(|it| it.claim == claim).map_or(0, |it| it.number.saturating_sub(1))
     }
 
+    /// Takes the answer to that.
     pub fn handle(&mut self, reply: Reply) -> Result<Option<Found>, Halt> {
         match (&self.stage, reply) {
             (Stage::Bases, Reply::Names(names)) => {

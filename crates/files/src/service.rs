@@ -200,6 +200,11 @@ impl FileService {
         });
     }
 
+    /// Returns once the local replica's file log ends past `position`.
+    pub async fn await_log_past(&self, shard: ShardId, position: u64) {
+        self.until(|state| (state.log_end(shard) > position).then_some(())).await;
+    }
+
     /// Answers a peer, or this node itself.
     pub async fn answer(&self, call: Call) -> Reply {
         match self.in_time(self.try_answer(call)).await {

@@ -18,9 +18,9 @@ use crate::stored::{
     self, ACTIVE_VERSION_KEY, CLUSTER_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
     RESTORING_KEY,
 };
-pub use crate::transfer::{Chunks, Inventory};
+pub use crate::transfer::{Chunks, Inventory, Pages, Writes};
 use crate::transfer::{answer, unpack};
-use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Version};
+use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Tuning, Version};
 
 /// The high half of an era counts the cluster's restores, and so do the bits of a shard's index from
 /// here up. So no index is used twice, and a state machine can tell the count from any of them.
@@ -41,7 +41,17 @@ impl Export {
 
     /// The chunk that a [`Restore`] needs first. The full copy follows it, and then each increment.
     pub fn header(&self) -> Bytes {
-        stored::encode(&self.commands).into()
+        Self::header_at(self.commands)
+    }
+
+    /// That of a shard which has applied so many `commands`.
+    pub fn header_at(commands: u64) -> Bytes {
+        stored::encode(&commands).into()
+    }
+
+    /// All its keys, and the records after the last position that `ends` has of each log.
+    pub fn pages(self, ends: BTreeMap<u64, u64>, page_bytes: usize) -> Pages {
+        Pages::new(Box::new(self.state), ends, page_bytes)
     }
 
     /// Answers an [`Inventory`](crate::Inventory), with about a mebibyte of what it lacks.
@@ -196,6 +206,11 @@ impl<M: Machine> Restore<M> {
         self.replicas.keys().copied()
     }
 
+    /// How many the cluster has.
+    pub fn shard_count(&self) -> u16 {
+        self.restored.shards
+    }
+
     /// Loads an export of each shard that this founder is to hold, of `config.shards` in all. The new
     /// cluster has the backup's `active_version`, if that records one.
     pub fn begin(
@@ -208,15 +223,39 @@ impl<M: Machine> Restore<M> {
     ) -> Result<Self, DiskError> {
         let active_version = active_version.unwrap_or(v2_map::ACTIVE_VERSION);
         config.check_version(active_version)?;
+        let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);
+        let own = (0..config.shards).filter(|shard| map.homes(*shard).contains(&config.me.id));
+        let restored = Restored { era, shards: config.shards };
+        Self::load((disk, &config.tuning), machines, (restored, active_version), own, chunks)
+    }
+
+    /// Loads all `shards` onto a scratch disk, so that they can be [exported](Restore::export) again.
+    pub fn scratch(
+        disk: Disk,
+        machines: &M::Config,
+        shards: u16,
+        active_version: Option<Version>,
+        chunks: &mut dyn FnMut(ShardId) -> Chunks,
+    ) -> Result<Self, DiskError> {
+        let cluster = (Restored { era: 0, shards }, active_version.unwrap_or(v2_map::ACTIVE_VERSION));
+        Self::load((disk, &Tuning::default()), machines, cluster, 0..shards, chunks)
+    }
+
+    fn load(
+        (disk, tuning): (Disk, &Tuning),
+        machines: &M::Config,
+        (restored, active_version): (Restored, Version),
+        shards: impl Iterator<Item = ShardId>,
+        chunks: &mut dyn FnMut(ShardId) -> Chunks,
+    ) -> Result<Self, DiskError> {
         if !disk.log.slots().is_empty() || !disk.state.slots()?.is_empty() {
             return Err(DiskError::Failed(
                 "a restore needs an empty data folder; empty it before trying again".into(),
             ));
         }
         disk.log.write(&[LogOp::Put(NODE_SLOT, RESTORING_KEY, stored::encode(&()))])?;
-        let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);
         let mut replicas = BTreeMap::new();
-        for shard in (0..config.shards).filter(|shard| map.homes(*shard).contains(&config.me.id)) {
+        for shard in shards {
             let (slot, mut chunks) = (restored_slot(shard), chunks(shard));
             let first = chunks
                 .next()
@@ -229,7 +268,7 @@ impl<M: Machine> Restore<M> {
                 let has_keys = !write.keys.is_empty();
                 writes.push(write);
                 bytes += pieces.len() as u64;
-                if has_keys || bytes >= config.tuning.flush_after_bytes || chunks.peek().is_none() {
+                if has_keys || bytes >= tuning.flush_after_bytes || chunks.peek().is_none() {
                     disk.state.load(&std::mem::take(&mut writes))?;
                     while disk.state.compact()? {}
                     bytes = 0;
@@ -242,9 +281,9 @@ impl<M: Machine> Restore<M> {
         Ok(Self {
             disk,
             machines: machines.clone(),
-            restored: Restored { era, shards: config.shards },
+            restored,
             active_version,
-            flush_after_bytes: config.tuning.flush_after_bytes,
+            flush_after_bytes: tuning.flush_after_bytes,
             unflushed_bytes: 0,
             replicas,
         })
@@ -285,6 +324,15 @@ impl<M: Machine> Restore<M> {
         let writes = Vec::from_iter(Keys::clone(&kv.seal().0));
         let seen = look(&writes, &kv);
         if kv.is_lost() { Err(unreadable(shard)) } else { Ok(seen) }
+    }
+
+    /// Pins a shard as it stands, if this founder is to hold it.
+    pub fn export(&mut self, shard: ShardId) -> Result<Option<Export>, DiskError> {
+        if self.unflushed_bytes > 0 {
+            self.flush()?;
+        }
+        let export = |it: &Replica<M>| Export { at: ORIGIN, commands: it.commands, state: it.kv.pin() };
+        Ok(self.replicas.get(&shard).map(export))
     }
 
     /// The shard as it stands, if this founder is to hold it.

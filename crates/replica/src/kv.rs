@@ -5,6 +5,7 @@ mod lent;
 mod pinned;
 mod rows;
 mod tail;
+mod tap;
 
 use std::cell::{Cell, RefCell};
 use std::ops::{Bound, Range};
@@ -21,6 +22,7 @@ pub(crate) use self::lent::{KeyRead, Lent};
 pub(crate) use self::pinned::Pinned;
 use self::rows::Rows;
 use self::tail::Tail;
+pub use self::tap::Tapped;
 use crate::disk::{Keys, Miss, Records, Slot, StateStore};
 use crate::read_watch::ReadWatch;
 use crate::{Disk, DiskError, MemoryDisk};
@@ -44,6 +46,7 @@ pub struct Kv {
     mode: Mode,
     /// The writes of the attempt that is under way.
     written: Vec<Write>,
+    tap: Option<Tapped>,
     blocking_reads: Cell<u64>,
 }
 
@@ -200,6 +203,7 @@ impl Kv {
         if self.mode == Mode::DryRun || self.has_missed() {
             return;
         }
+        self.tap_record((log, pos), &record);
         self.history.0.tail().fresh.insert((log, pos), record);
         self.written.extend((self.mode == Mode::Attempt).then_some(Write::Record(log, pos)));
     }
@@ -253,6 +257,7 @@ impl Kv {
             version: Arc::default(),
             mode: Mode::Final,
             written: Vec::new(),
+            tap: None,
             blocking_reads: Cell::new(0),
         }
     }
@@ -330,6 +335,7 @@ impl Kv {
 
     fn undo_writes(&mut self, first: usize) {
         for write in self.written.split_off(first).into_iter().rev() {
+            self.untap(&write);
             if let Write::Key(key, _) = &write {
                 self.rows.get_mut().forget(key);
             }
@@ -345,6 +351,7 @@ impl Kv {
         self.rows.get_mut().forget(key);
         let key = Bytes::copy_from_slice(key);
         let written = self.may_undo().then(|| key.clone());
+        self.tap_key(&key, &value);
         let earlier = self.fresh.insert(key, value);
         self.written.extend(written.map(|key| Write::Key(key, earlier)));
     }

@@ -70,7 +70,7 @@ pub mod fuzzing {
 
 pub use api::{Event, Fate, Liveness, Machine, Priority, Refusal, Token};
 pub use backup::{
-    Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore, visit_rows,
+    Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Pages, Restore, Writes, visit_rows,
 };
 pub use config::{Config, Tuning};
 pub use control::version::OLDEST_VERSION;
@@ -83,7 +83,7 @@ pub use ids::{
     node_of_host,
 };
 pub use job::{Done, Job, JobQueue};
-pub use kv::{History, HistoryError, Kv, Load, Loaded};
+pub use kv::{History, HistoryError, Kv, Load, Loaded, Tapped};
 pub use lane::{LANES_VERSION, Lane};
 pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState};
 pub use outside::{Counter, OpenError, Outside};

@@ -7,6 +7,7 @@
 //! they come from an old replica, from a copy that was broken off, or are none.
 
 mod inventory;
+mod writes;
 
 use std::collections::HashMap;
 use std::mem::take;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::inventory::answer;
 pub use self::inventory::{Chunks, Inventory};
+pub use self::writes::{Pages, Writes};
 use crate::DiskError;
 use crate::disk::{Keys, Records, Slot, Snapshot, StateWrite};
 

@@ -57,6 +57,8 @@ pub struct TokenLedger {
     pub access: Option<Access>,
     /// What a restore has sealed, for the node to replay, and the place of that ledger.
     pub sealed: Option<(Sealed, String)>,
+    /// If a restore is from a backup of objects: its encoded cut, and the way to it if it is in a bucket.
+    pub cut: Option<(Vec<u8>, Option<Access>)>,
 }
 
 /// What the founders of a restored cluster start from.

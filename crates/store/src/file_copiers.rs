@@ -28,7 +28,7 @@ pub struct Copier {
 
 impl Copier {
     /// In the order in which they last spoke.
-    pub(crate) fn all(kv: &Kv) -> Vec<Self> {
+    pub fn all(kv: &Kv) -> Vec<Self> {
         Space::FileCopiers.key().get(kv).unwrap_or_default()
     }
 

@@ -105,9 +105,17 @@ impl Trail {
     /// A place with no step was reached by no hashed command, as at the start of a restored shard. All of
     /// the shard's histories share such a place.
     pub fn has(&self, moment: Moment, kv: &Kv) -> bool {
-        let (page, at, step) = moment.step();
+        [moment.step().2, Step::default()].contains(&self.step_at(moment, kv))
+    }
+
+    /// The same, but a place with no step is no proof, since a restore passes lost ones over.
+    pub fn has_surely(&self, moment: Moment, kv: &Kv) -> bool {
+        self.step_at(moment, kv) == moment.step().2
+    }
+
+    fn step_at(&self, moment: Moment, kv: &Kv) -> Step {
+        let (page, at, _) = moment.step();
         let steps = self.pages.get(&page).cloned().or_else(|| page_key(page).get(kv));
-        let kept = steps.and_then(|steps| steps.get(at).copied()).unwrap_or_default();
-        kept == step || kept == Step::default()
+        steps.and_then(|steps| steps.get(at).copied()).unwrap_or_default()
     }
 }

@@ -247,6 +247,11 @@ impl Shard {
         moment.commands <= self.applied && self.trail.has(moment, kv)
     }
 
+    /// The same, for a moment of a hashed command, which may be from before a restore.
+    pub fn has_surely_passed(&self, moment: Moment, kv: &Kv) -> bool {
+        moment.commands <= self.applied && self.trail.has_surely(moment, kv)
+    }
+
     /// False only if no device of its accounts has a subscription to wake-ups.
     pub fn has_subscribers(&self) -> bool {
         self.has_subscribers

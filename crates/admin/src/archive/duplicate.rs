@@ -12,20 +12,24 @@ use lanternpost_server::files;
 
 use super::{Backup, BackupSummary, LedgerFolder, MANIFEST, Manifest, Pieces, log, verify_backup};
 
-/// Copies the latest cut in `from` to the new folder `to`, and verifies the copy. That gets its name
-/// last, so a copy that was interrupted can be repeated.
-pub fn copy_backup(from: &Path, to: &Path) -> Result<BackupSummary> {
+/// Copies the latest cut in `from` to the new folder `to`, and verifies the copy.
+pub(crate) fn copy_backup(from: &Path, to: &Path) -> Result<BackupSummary> {
     let backup = Backup::open(from)?;
+    // A copy that lacks files can still be restored, so it is kept.
+    let verdict = make_folder(to, |dir| backup.copy_to(dir).map(|()| verify_backup(dir)))?;
+    verdict.with_context(|| format!("the copy in {} is not whole", to.display()))
+}
+
+/// Has `fill` write the new folder `to`. That gets its name last, so an interrupted try can be repeated.
+pub(crate) fn make_folder<T>(to: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
     let cannot = || format!("can't create {}", to.display());
     ensure!(to.symlink_metadata().is_err(), "{}, since it exists", cannot());
     let name = to.file_name().with_context(cannot)?;
     let unfinished = to.with_file_name(format!(".{}.unfinished", name.display()));
     let _lock = claim_empty(&unfinished).with_context(cannot)?;
-    backup.copy_to(&unfinished)?;
-    // A copy that lacks files can still be restored, so it is kept.
-    let verdict = verify_backup(&unfinished);
+    let filled = fill(&unfinished)?;
     fs::rename(&unfinished, to).and_then(|()| sync_path(to)).with_context(cannot)?;
-    verdict.with_context(|| format!("the copy in {} is not whole", to.display()))
+    Ok(filled)
 }
 
 /// Makes and locks a folder, or empties one that an earlier try has left.

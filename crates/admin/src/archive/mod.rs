@@ -18,6 +18,7 @@
 mod chunks;
 mod copy;
 mod duplicate;
+mod import;
 mod ledger;
 mod legacy;
 mod log;
@@ -43,9 +44,11 @@ pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
 pub(crate) use self::ledger::LedgerFolder;
 pub(crate) use self::pieces::{Coverage, ListEnd, Loss, Pieces};
 pub(crate) use self::writer::Writer;
-pub use duplicate::copy_backup;
+pub(crate) use duplicate::{copy_backup, make_folder};
+pub(crate) use import::import;
 use lanternpost_server::files;
 
+pub(crate) const STILL_COPYING: &str = "the backup has not finished copying the files";
 const VERSION: u32 = 2;
 const MANIFEST: &str = "backup.json";
 const ADDRESSES: &str = "addresses.json";
@@ -155,7 +158,7 @@ pub(crate) struct Backup {
 }
 
 /// What a backup holds.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct BackupSummary {
     /// The size of the files that a restore would read.
     pub bytes: u64,
@@ -335,7 +338,7 @@ impl Backup {
     /// Fails if pieces may be missing that no list names.
     pub fn check_file_lists(&self) -> Result<()> {
         let files = &self.manifest.files;
-        ensure!(files.behind_since_s != Some(0), "the backup has not finished copying the files");
+        ensure!(files.behind_since_s != Some(0), STILL_COPYING);
         Pieces::of(&self.dir).check_lists(files)
     }
 

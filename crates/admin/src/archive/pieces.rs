@@ -95,6 +95,11 @@ impl Pieces {
         Self { folder: PieceFolder::new(root.clone(), None), root }
     }
 
+    /// Whether any may have been copied.
+    pub fn exist(&self) -> bool {
+        self.root.exists()
+    }
+
     pub fn tidy(&self) -> io::Result<()> {
         self.folder.tidy()
     }

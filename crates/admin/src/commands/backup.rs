@@ -5,19 +5,38 @@ use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use lanternpost_server::ledger::Access;
 use lanternpost_server::runtime::{LAST_WAIT, StopSignals, exit_soon};
 use serde_json::json;
 
 use super::{remark, say, sentence};
 use crate::{BackupEvent, BackupSummary, Operator};
 
-pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
+/// `bucket` is the way to `dir`, if that is a URL.
+pub(super) fn take(
+    operator: &Operator,
+    (dir, bucket): (&Path, Option<Access>),
+    follow: bool,
+    json: bool,
+) -> Result<()> {
     let mut tell = printer(dir.display().to_string(), json);
-    exit_when_signalled(follow)?;
-    if follow {
-        return keep_following(operator, dir, tell);
-    }
-    let BackupSummary { bytes, lost_pieces, .. } = operator.back_up(dir, &mut tell)?;
+    exit_when_signalled(follow && bucket.is_none())?;
+    let BackupSummary { bytes, lost_pieces, .. } = match (bucket, follow) {
+        (None, true) => return keep_following(operator, dir, tell),
+        (None, false) => operator.back_up(dir, &mut tell)?,
+        (Some(bucket), true) => {
+            operator.back_up_continuously(&bucket, &mut tell)?;
+            let text = format!(
+                "{} holds the ledger and all that is saved. The nodes keep it up to date by themselves.",
+                dir.display()
+            );
+            return say(json, json!({"event": "ready"}), text);
+        }
+        (Some(bucket), false) => {
+            operator.add_bucket(&bucket)?;
+            operator.back_up_to_bucket(dir, &mut tell)?
+        }
+    };
     let text = format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
     say(
         json,

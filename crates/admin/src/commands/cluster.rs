@@ -10,7 +10,8 @@ use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
-use crate::{ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
+use crate::backup_place::bucket_url;
+use crate::{BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica, or the backup or the ledger has failed.
 const UNHEALTHY: u8 = 4;
@@ -108,15 +109,18 @@ enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// Copy all that is saved to a folder while the cluster serves, or bring that folder up to date
+    /// Copy all that is saved to a folder or a bucket while the cluster serves, or bring that up to date
     Backup {
-        /// The folder
+        /// The folder, or a bucket as https://HOST/BUCKET
+        #[arg(value_name = "DIR|BUCKET")]
         dir: PathBuf,
+        #[command(flatten)]
+        key: ledger::BucketKey,
         // While it keeps up, a restore loses at most 2 s of messages and no change. It raised p99 by
         // 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off because the
         // command then never ends, and changes wait for it. Turn it on, as a service, for any
         // cluster in real use. See journal/following-backup.md.
-        /// Go on for good, adding all that is saved. A cluster's first follower also keeps its ledger, for which changes wait
+        /// Go on for good, adding all that is saved. A cluster's first follower also keeps its ledger, for which changes wait. With a bucket, the nodes do both, and the command ends
         #[arg(long)]
         follow: bool,
     },
@@ -132,23 +136,29 @@ enum Command {
     },
     /// Check that a backup is whole. It needs no cluster, and the backup may be following one
     Verify {
-        /// The backup's folder
+        /// The backup's folder or bucket
         backup: PathBuf,
+        #[command(flatten)]
+        key: ledger::BucketKey,
         /// Pass a backup that leaves out the bucket, which has backups of its own
         #[arg(long)]
         skip_bucket: bool,
     },
-    /// Copy a backup to a new folder, and verify the copy. The backup may be following a cluster
+    /// Copy a backup to a new folder or to a bucket, and verify the copy. The backup may be following a cluster
     CopyBackup {
-        /// The backup's folder
+        /// The backup's folder or bucket
         backup: PathBuf,
-        /// A folder that does not exist yet
+        #[command(flatten)]
+        key: ledger::BucketKey,
+        /// A folder that does not exist yet, or a bucket. With two buckets, --credentials is for this one
         to: PathBuf,
     },
     /// Replace a cluster that is lost: make tokens for new nodes that start from a backup
     Restore {
-        /// The backup's folder
+        /// The backup's folder or bucket
         backup: PathBuf,
+        #[command(flatten)]
+        key: ledger::BucketKey,
         /// The new nodes. Give at least one an old node's address, where devices will look
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
         nodes: Vec<Site>,
@@ -234,6 +244,7 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
+                    && status.bucket_backup.as_ref().is_none_or(|it| it.state != BackupState::Stopped)
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()
@@ -287,8 +298,10 @@ impl ClusterArgs {
                 open()?.retire(nodes, *give_up_files, patience.timeout(), &mut progress)?;
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
-            Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
-            Command::Ledger(naming) => naming.run(&open()?, json)?,
+            Command::Backup { dir, key, follow } => {
+                backup::take(&open()?, (dir, key.access(dir, &self.operator)?), *follow, json)?
+            }
+            Command::Ledger(naming) => naming.run(&self.operator, json)?,
             Command::RetireBackup { dir } => {
                 let operator = open()?;
                 let status = operator.status()?;
@@ -301,21 +314,28 @@ impl ClusterArgs {
                     format!("Nothing waits for {} now. {}", dir.display(), sentence(&ledger));
                 say(json, json!({"status": "done", "ledger": ledger}), text)?;
             }
-            Command::Verify { backup, skip_bucket } => {
-                let summary = crate::verify_backup(backup)?;
+            Command::Verify { backup, key, skip_bucket } => {
+                key.keep(backup, &self.operator)?;
+                let summary = BackupPlace::find(backup, &self.operator)?.verify()?;
                 backup::describe(backup, &summary, json)?;
                 if summary.unreadable_pieces > 0 || summary.pieces_left_out > 0 && !skip_bucket {
                     return Ok(UNHEALTHY.into());
                 }
             }
-            Command::CopyBackup { backup, to } => {
-                backup::describe(to, &crate::archive::copy_backup(backup, to)?, json)?;
+            Command::CopyBackup { backup, key, to } => {
+                key.keep(if bucket_url(to).is_some() { to } else { backup }, &self.operator)?;
+                let [from, copy] = [backup, to].map(|it| BackupPlace::find(it, &self.operator));
+                backup::describe(to, &from?.copy_to(&copy?)?, json)?;
             }
-            Command::Restore { backup, nodes, options } => {
+            Command::Restore { backup, key, nodes, options } => {
+                key.keep(backup, &self.operator)?;
                 let Restoring { tokens, is_noted, begins_quarantine, unused_ledger } =
                     open()?.restore_with(backup, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
-                remark(format!("{FOUND}\n{FOLLOW_ANEW}"));
+                remark(FOUND);
+                if !tokens.iter().flat_map(|it| &it.ledger.choice).any(|it| it.has_backup) {
+                    remark(FOLLOW_ANEW);
+                }
                 if begins_quarantine {
                     remark(
                         "Without a whole ledger this backup may lack removals, so the restore begins a \

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use lanternpost_server::ledger::Access;
+use lanternpost_server::ledger::{Access, Place};
 use lanternpost_server::s3::{self, AccessKey};
 use serde_json::json;
 
 use super::{say, sentence};
 use crate::Operator;
+use crate::backup_place::bucket_url;
 
 /// How long a command stays for the ledger to become whole. The nodes go on with that by themselves.
 pub(super) const COPYING: Duration = Duration::from_secs(60);
@@ -19,7 +20,14 @@ pub(super) const COPYING: Duration = Duration::from_secs(60);
 pub(super) struct Naming {
     /// A bucket, as https://HOST/BUCKET, or the folder of a follower that runs
     #[arg(value_name = "BUCKET|DIR")]
-    place: String,
+    place: PathBuf,
+    #[command(flatten)]
+    key: BucketKey,
+}
+
+/// How a command is given the key to a bucket. The operator's folder keeps it for later ones.
+#[derive(Args, Debug)]
+pub(super) struct BucketKey {
     /// For a bucket: a file with an access key's id on one line, and its secret on the next
     #[arg(long, value_name = "FILE")]
     credentials: Option<PathBuf>,
@@ -28,15 +36,35 @@ pub(super) struct Naming {
     region: String,
 }
 
+impl BucketKey {
+    /// The way to `place` with the key that was given, if one was.
+    fn given(&self, place: &Path) -> Result<Option<Access>> {
+        let Some(file) = &self.credentials else { return Ok(None) };
+        let url = bucket_url(place).context("write a bucket as https://HOST/BUCKET")?;
+        Ok(Some(Access::Bucket(s3::Access::at(url, &self.region, AccessKey::read(file)?)?)))
+    }
+
+    /// The way to `place`, if that is a bucket.
+    pub fn access(&self, place: &Path, operator_dir: &Path) -> Result<Option<Access>> {
+        let kept = |url: &str| {
+            let access = Access::load(operator_dir, &Place::Bucket(url.into()))?;
+            access.context("a bucket needs --credentials FILE")
+        };
+        self.given(place)?.map(Ok).or_else(|| bucket_url(place).map(kept)).transpose()
+    }
+
+    /// Has the operator's folder keep the key that was given for `place`.
+    pub fn keep(&self, place: &Path, operator_dir: &Path) -> Result<()> {
+        self.given(place)?.iter().try_for_each(|it| Operator::open(operator_dir)?.add_bucket(it))
+    }
+}
+
 impl Naming {
-    pub fn run(&self, operator: &Operator, json: bool) -> Result<()> {
-        if self.place.contains("://") {
-            let file = self.credentials.as_ref().context("a bucket needs --credentials FILE")?;
-            let bucket = s3::Access::at(&self.place, &self.region, AccessKey::read(file)?)?;
-            operator.keep_ledger_in(&Access::Bucket(bucket))?;
-        } else {
-            ensure!(self.credentials.is_none(), "write a bucket as https://HOST/BUCKET");
-            operator.keep_ledger_with(Path::new(&self.place))?;
+    pub fn run(&self, operator_dir: &Path, json: bool) -> Result<()> {
+        let operator = Operator::open(operator_dir)?;
+        match self.key.access(&self.place, operator_dir)? {
+            Some(bucket) => operator.keep_ledger_in(&bucket)?,
+            None => operator.keep_ledger_with(&self.place)?,
         }
         let ledger = operator.wait_for_ledger(COPYING)?;
         ensure!(!ledger.has_failed(), "{ledger}");

@@ -35,7 +35,7 @@ enum Command {
         /// The memory for caches, buffers and queues
         #[arg(long, value_parser = clap::value_parser!(u64).range(64..))]
         memory_mib: Option<u64>,
-        /// The backup to load, with a token from `cluster restore`
+        /// The backup to load, with a token from `cluster restore`. A bucket need not be named
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
         /// Has no effect, since no token founds a cluster

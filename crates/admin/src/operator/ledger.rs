@@ -49,7 +49,9 @@ impl Operator {
             "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
              cluster uses it any more, first run `cluster retire-backup {place}`"
         );
-        self.move_ledger(&status, LedgerOrder::Name(place.text()))
+        self.move_ledger(&status, LedgerOrder::Name(place.text()))?;
+        // A backup in a bucket moves with its ledger.
+        status.bucket_backup.iter().try_for_each(|_| self.back_up_beside_ledger(access))
     }
 
     /// Has the follower that runs on `dir` keep the ledger.
@@ -192,7 +194,7 @@ impl Operator {
                 continue;
             };
             let grant = access.clone().filter(|_| !report.ledger_routes.contains(&word.place));
-            let has_forgotten = report.ledger.choice.as_ref().is_none_or(|it| it.id < word.id);
+            let has_forgotten = report.ledger.choice.as_ref().is_none_or(|it| (it.id, it.has_backup) < (word.id, word.has_backup));
             let reminder = has_forgotten.then(|| LedgerOrder::Learn(word.clone()));
             for order in grant.map(LedgerOrder::Grant).into_iter().chain(reminder) {
                 has_told |= self.order_ledger(&node.info.addr, order).is_ok();
@@ -211,7 +213,7 @@ impl Operator {
         LedgerStore::new(access.open(&InvitationKey::load(&self.dir)?.0)?)
     }
 
-    fn order_ledger(&self, addr: &str, order: LedgerOrder) -> Result<()> {
+    pub(super) fn order_ledger(&self, addr: &str, order: LedgerOrder) -> Result<()> {
         self.call(addr, ORDER_TIMEOUT)?.ask(&Order::Ledger(order)).map(drop)
     }
 }

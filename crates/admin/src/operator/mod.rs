@@ -5,6 +5,7 @@ mod backup;
 mod backup_event;
 mod backup_pieces;
 mod backup_status;
+mod bucket_backup;
 mod closures;
 mod contact;
 mod declarations;
@@ -40,6 +41,7 @@ use lanternpost_replica::{Admin, AdminError, NodeId, NodeInfo, NodeState};
 use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress};
 use rustls::ClientConfig;
 
+pub use self::bucket_backup::BucketBackupStatus;
 pub use self::accounts::AccountInfo;
 pub use self::backup_event::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};

@@ -7,6 +7,7 @@ use lanternpost_replica::NodeInfo;
 use lanternpost_server::token::{Restore, Token, TokenLedger};
 
 use super::{Operator, Site, declarations, lock};
+use crate::BackupPlace;
 use crate::archive::Backup;
 
 const DO_WITHOUT: &str = "can't recover from the ledger. If it is lost for good, repeat this with \
@@ -45,7 +46,7 @@ pub struct Restoring {
 }
 
 impl Operator {
-    /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
+    /// Returns tokens for nodes that found the cluster anew from `backup`, a folder or a bucket's URL. Once they have, all
     /// present nodes are given up.
     pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
         self.restore_with(backup, sites, &RestoreOptions::default())
@@ -58,14 +59,12 @@ impl Operator {
         sites: &[Site],
         RestoreOptions { give_up_files, off, without_ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
-        let backup = Backup::open(backup)?;
-        ensure!(
-            backup.authority() == self.credentials.authority,
-            "that is a backup of another cluster"
-        );
+        let backup = BackupPlace::find(backup, &self.dir)?.open()?;
+        backup.check_authority(&self.credentials.authority)?;
+        let (_, latest_era) = backup.eras();
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
-        let mut addresses = backup.addresses();
+        let mut addresses = backup.folder().map(Backup::addresses).unwrap_or_default();
         addresses.extend(sites.iter().map(|site| site.addr.clone()));
         self.ensure_stopped(&roster, &addresses)?;
         let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
@@ -83,28 +82,32 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        backup.verify()?;
+        backup.check()?;
         ledger.iter().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
-        if !give_up_files && let Err(error) = backup.check_pieces_for_restore() {
+        if !give_up_files && let Err(error) = backup.check_pieces() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
         // That can take hours, in which nodes may have come back.
         self.ensure_stopped(&roster, &addresses)?;
         ledger.iter().for_each(|it| roster.spend(it.claimed_era));
-        roster.spend_missed(missed.unwrap_or(0), backup.latest_era())?;
+        roster.spend_missed(missed.unwrap_or(0), latest_era)?;
         roster.place = Some(self.place()?);
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
-        let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
+        let (era, founders) = roster.begin_restore(sites, latest_era, now_s)?;
         self.save(&roster)?;
         let sealed = ledger.map(|it| it.seal(era, &roster.unfounded)).transpose();
-        let ledger: TokenLedger = sealed.context(DO_WITHOUT)?.unwrap_or_default();
-        if let Some(word) = ledger.choice.clone() {
-            roster.see_ledger(word);
+        let sealed = sealed.context(DO_WITHOUT)?.unwrap_or_default();
+        let mut ledger = TokenLedger { cut: backup.for_token(), ..sealed };
+        if let Some(word) = &mut ledger.choice {
+            // The new nodes go on with a backup beside the ledger.
+            word.has_backup = backup.access().is_some_and(|it| it.place().text() == word.place)
+                || roster.ledger.as_ref().is_some_and(|it| it.backup() == Some(word.id));
+            roster.see_ledger(word.clone());
             self.save(&roster)?;
         }
         // A backup that can't be written must still restore.
-        let is_noted = backup.note_restore(era).is_ok();
-        let restore = Some(Restore { backup: backup.id.clone(), era, closures: self.closures()? });
+        let is_noted = backup.folder().is_none_or(|it| it.note_restore(era).is_ok());
+        let restore = Some(Restore { backup: backup.id(), era, closures: self.closures()? });
         let issue = |node| {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ledger: ledger.clone(), ..token })

@@ -12,6 +12,7 @@ use lanternpost_wire::era_rank;
 use super::{Operator, Roster};
 use crate::archive::{Backup, LedgerFolder};
 use crate::ledger_store::LedgerStore;
+use crate::source::Source;
 
 /// How many records are held in memory while they are checked.
 const BATCH: usize = 256;
@@ -29,14 +30,14 @@ pub(super) struct LiveLedger {
 }
 
 impl Operator {
-    /// Looks in the backup's own folder, and in the stores that this folder has keys to. It writes nothing.
+    /// Looks in the backup's own folder or bucket, and in the stores that this folder has keys to. It writes nothing.
     pub(super) fn find_ledger(
         &self,
-        backup: &Backup,
+        backup: &Source,
         roster: &Roster,
     ) -> Result<Option<LiveLedger>> {
         let leads_up_to_it = backup.active_version() >= Some(ROLL_CALL_VERSION)
-            && era_rank(backup.era()) >= era_rank(roster.ledger_era);
+            && era_rank(backup.eras().0) >= era_rank(roster.ledger_era);
         if !leads_up_to_it {
             return Ok(None);
         }
@@ -51,7 +52,7 @@ impl Operator {
         else {
             return Ok(None);
         };
-        let shards = backup.cut.points.len() as u16;
+        let shards = backup.shards();
         let claims = (0..shards).map(|shard| Chain { ledger: id, shard }.list_claims(None));
         let claimed = store.run_all(claims)?.iter().filter_map(Claim::highest).max();
         let claimed_era = claimed.map_or(0, Claim::era);
@@ -64,18 +65,20 @@ impl Operator {
     /// A store that the ledger is known to have left need not answer.
     fn stores(
         &self,
-        backup: &Backup,
+        backup: &Source,
         roster: &Roster,
     ) -> Result<Vec<(LedgerStore, Place, Option<Access>)>> {
         let mut stores = Vec::new();
-        if let Some(LedgerFolder { path, identity }) = LedgerFolder::original(backup.dir())? {
-            let place = Place::Follower { path: backup.dir().to_string_lossy().into(), identity };
+        if let Some(dir) = backup.folder().map(Backup::dir)
+            && let Some(LedgerFolder { path, identity }) = LedgerFolder::original(dir)?
+        {
+            let place = Place::Follower { path: dir.to_string_lossy().into(), identity };
             stores.push((LedgerStore::new(Store::in_folder(&path)?)?, place, None));
         }
         let all = Access::load_all(&self.dir)?;
         let last = all.last().map(Access::place);
         let wanted = if roster.ledger.is_some() { roster.live_ledger() } else { last };
-        for access in all.into_iter().filter(|it| Some(it.place()) == wanted) {
+        for access in all.into_iter().filter(|it| Some(it.place()) == wanted || Some(it) == backup.access()) {
             stores.push((self.open_ledger(&access)?, access.place(), Some(access)));
         }
         Ok(stores)
@@ -95,7 +98,7 @@ impl LiveLedger {
     }
 
     /// Fails if it lacks a record that `backup` has applied, on which `node join` would fail.
-    pub fn check_against(&self, backup: &Backup) -> Result<()> {
+    pub fn check_against(&self, backup: &Source) -> Result<()> {
         let mut records = backup.last_records()?;
         records.retain(|(chain, _)| chain.ledger == self.id);
         self.check_records(records.into_iter())
@@ -114,9 +117,9 @@ impl LiveLedger {
         }
         let place = self.place.text();
         let goes_on =
-            Choice { id: self.id, is_retired: false, place: place.clone(), previous: None };
+            Choice::found(self.id, place.clone());
         let choice = self.access.is_some().then_some(goes_on);
-        Ok(TokenLedger { choice, access: self.access, sealed: Some((sealed, place)) })
+        Ok(TokenLedger { choice, access: self.access, sealed: Some((sealed, place)), cut: None })
     }
 
     fn recovery(&self, era: u64, unfounded: &[u64]) -> Result<Recovery> {

@@ -35,6 +35,8 @@ pub struct ClusterStatus {
     pub active_version: Option<lanternpost_wire::Version>,
     /// The backup that follows the cluster, if one ever has.
     pub backup: Option<super::BackupStatus>,
+    /// The backup that the nodes write to a bucket, if they do.
+    pub bucket_backup: Option<super::BucketBackupStatus>,
     /// The followers that shards wait for after a reboot.
     pub followers: Vec<super::FollowerStatus>,
     /// The ledger, or that there is none.
@@ -287,6 +289,7 @@ impl ClusterStatus {
             active_version: (nodes.values().filter(|it| it.is_in_cluster()))
                 .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
                 .max(),
+            bucket_backup: super::BucketBackupStatus::of(shards, nodes.values().flat_map(|it| &it.report)),
             followers: super::FollowerStatus::of(nodes.values().flat_map(|it| &it.report)),
             backup: super::BackupStatus::of(nodes.values().flat_map(|it| &it.report)),
             nodes: Vec::new(),
@@ -559,6 +562,7 @@ impl fmt::Display for ClusterStatus {
         write!(f, "\n{}", self.summary())?;
         write!(f, "\n{}", self.ledger)?;
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
+        self.bucket_backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         let troubles = self.map_trouble().or_else(|| self.map_shortage());

@@ -26,6 +26,8 @@ pub struct Lag {
 #[derive(Clone, Default)]
 pub(crate) struct Coverage {
     pub is_followed: bool,
+    /// The ledger beside which the nodes back up, if they do. That always counts as a follower that runs.
+    pub bucket: Option<u64>,
     /// How many markers have been seen here.
     pub markers: u64,
     /// How many saved cuts have been heard of.
@@ -93,7 +95,8 @@ impl Coverage {
 
     /// The runs that count as running.
     pub fn running(&self, now_ms: u64) -> Vec<u64> {
-        self.followers.iter().filter(|(_, heard)| now_ms < heard.ends_ms).map(|it| *it.0).collect()
+        let running = self.followers.iter().filter(|(_, heard)| now_ms < heard.ends_ms);
+        running.map(|it| *it.0).chain(self.bucket).collect()
     }
 
     /// A folder has one follower at a time, so any other run of it has ended.
@@ -143,8 +146,16 @@ impl Coverage {
         }
     }
 
-    /// How the wait has ended, if it has.
+    /// Whether anything is to be waited for.
+    pub fn is_backed_up(&self) -> bool {
+        self.is_followed || self.bucket.is_some()
+    }
+
+    /// How the wait has ended, if it has. With a bucket only files wait, and they look again at each sweep.
     pub fn verdict(&self, wait: &Wait, now_ms: u64) -> Option<BackedUp> {
+        if self.bucket.is_some() {
+            return (now_ms > wait.since_ms).then_some(BackedUp::Yes);
+        }
         let is_held = |shard| self.saved.get(shard).is_some_and(|saved| saved.0 > wait.markers);
         if wait.shards.iter().all(is_held) {
             // Another follower's cut may have crossed this one, and have more entries but not these.

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lanternpost_identity::sabotage::{self, Rule};
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Closure, Command, Mend, Moment, Placed, ROLL_CALL_VERSION, Shard, Tier};
+use lanternpost_store::{Closure, Mend, Moment, Placed, Shard, Tier};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::ledger_replay::{self, LedgerReplay};
+use super::{Later, LedgerReplay};
 
 /// Part of one shard's log, as a backup keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -107,17 +107,26 @@ impl Point {
 }
 
 impl ConsistentCut {
-    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded. It finishes with
-    /// the `ledger`, the operator's `closures`, and a roll call unless the ledger is whole, in the new `era`.
+    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded, and [finishes](Later::finish).
     pub fn replay(
         &self,
         log: impl Iterator<Item = Result<Stretch, DiskError>>,
         mut restore: Restore<Shard>,
-        (closures, era): (&[Closure], u64),
-        mut ledger: Option<LedgerReplay>,
+        closures_and_era: (&[Closure], u64),
+        ledger: Option<LedgerReplay>,
     ) -> Result<(), DiskError> {
-        let shards = self.points.len() as u16;
         let is_whole = ledger.as_ref().is_some_and(|it| it.sealed.is_whole);
+        self.load(log, &mut restore, is_whole)?.finish(restore, closures_and_era, ledger)
+    }
+
+    /// Applies `log` up to the end of its messages, which is later if a ledger `is_whole`.
+    pub fn load(
+        &self,
+        log: impl Iterator<Item = Result<Stretch, DiskError>>,
+        restore: &mut Restore<Shard>,
+        is_whole: bool,
+    ) -> Result<Later, DiskError> {
+        let shards = self.points.len() as u16;
         let mut causes: Vec<(ShardId, Bytes)> = Vec::new();
         let mut ahead = BTreeMap::from_iter(restore.shards().map(|it| (it, Ahead::default())));
         self.walk(log, |Stretch { shard, entries, .. }, point| {
@@ -140,22 +149,9 @@ impl ConsistentCut {
             }
             Ok(())
         })?;
-        let mut rehearse = |(shard, it): (_, Ahead)| Ok((shard, it.records(&mut restore, shard)?));
-        let rows: Result<Vec<_>, DiskError> = ahead.into_iter().map(&mut rehearse).collect();
-        for (shard, records) in rows? {
-            ledger_replay::replay(&mut restore, (shard, era), &records, ledger.as_mut())?;
-        }
-        // A whole ledger has every claim, and shards renew their registrations as they open.
-        causes.retain(|_| !is_whole);
-        causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;
-        let mut closing = Closure::commands(closures, shards, era);
-        closing.try_for_each(|it| restore.apply_new(it.shard(shards), it.encode()))?;
-        restore.activate(ROLL_CALL_VERSION);
-        for shard in (0..shards).filter(|_| !is_whole) {
-            let begin = Command::BeginRollCall { shard, era, may_lack_changes: !self.is_followed };
-            restore.apply_new(shard, begin.encode())?;
-        }
-        restore.finish()
+        let records = ahead.into_iter().map(|(shard, it)| Ok((shard, it.records(restore, shard)?)));
+        let records = records.collect::<Result<_, DiskError>>()?;
+        Ok(Later { records, causes, spares_quarantine: self.is_followed })
     }
 
     /// Visits the stretches that belong to this cut, and fails unless they reach it with no gap.

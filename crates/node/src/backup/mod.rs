@@ -15,6 +15,7 @@ mod catalog;
 mod coverage;
 mod cut;
 mod follower;
+mod later;
 mod ledger_replay;
 
 pub use answering::Answering;
@@ -28,6 +29,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_replica::{BackupFolder, Followers, NodeId, Position, ShardId};
 use lanternpost_store::Moment;
 use lanternpost_wire::{LogHash, Version};
+pub use later::Later;
 pub use ledger_replay::LedgerReplay;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};

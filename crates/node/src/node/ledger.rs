@@ -7,7 +7,7 @@ use lanternpost_wire::NodeId;
 use super::Node;
 use crate::ledger::{Asker, LedgerResult, LedgerStatus, LedgerTicket};
 use crate::shard::{self, Naming};
-use crate::{Output, gateway, message::PeerMessage};
+use crate::{Output, Time, gateway, message::PeerMessage};
 
 impl Node {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
@@ -15,6 +15,7 @@ impl Node {
     pub fn learn_ledger(&mut self, word: Choice) {
         if self.naming(|it, cx| it.learn(cx, word.clone())) {
             self.pass_to_lanes(|| PeerMessage::Ledger(word.clone()));
+            self.backups(|it, _| it.coverage.bucket = word.backup());
             self.shards.learn_ledger(word);
         }
     }
@@ -33,12 +34,7 @@ impl Node {
     /// [live one](lanternpost_backup::Survey::live) there. To be called on every node, again and again.
     pub fn offer_ledger(&mut self, place: &str, found: Option<LedgerId>) {
         if let Some(id) = found {
-            self.learn_ledger(Choice {
-                id,
-                is_retired: false,
-                place: place.into(),
-                previous: None,
-            });
+            self.learn_ledger(Choice::found(id, place.into()));
         }
         // One node decides, so that two places don't take turns.
         if self.naming.choice.as_ref().is_none_or(|it| it.is_retired)
@@ -67,6 +63,11 @@ impl Node {
                 self.learn_removals(&nodes);
             }
         }
+    }
+
+    /// The time of its last turn.
+    pub fn time(&self) -> Time {
+        Time { unix_ms: self.time.clocks.unix_ms(self.time.now), ..self.time.now }
     }
 
     /// Its latest word on the ledger.

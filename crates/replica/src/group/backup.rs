@@ -9,7 +9,7 @@ use super::Group;
 use super::replica::Replica;
 use crate::backup::commands_of;
 use crate::stored::node_of;
-use crate::{Commit, LogRead, Machine, Position};
+use crate::{Commit, LogRead, Machine, Position, Tapped};
 
 impl<M: Machine> Group<M> {
     pub(crate) fn commit<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Commit<H> {
@@ -25,6 +25,19 @@ impl<M: Machine> Group<M> {
             leads: leads.then(|| nodes.collect::<BTreeSet<_>>().into_iter().collect()),
             hash: machine.and_then(|machine| Some(hash(machine, &self.replica.unapplied()?))),
         }
+    }
+
+    /// `None` if the replica can't be trusted now.
+    pub(crate) fn take_writes(&mut self) -> Option<Tapped> {
+        let (is_sound, applied) = (self.may_answer(), &self.replica.applied);
+        let machine = self.machine.as_mut().filter(|_| is_sound)?;
+        let term = Some(applied.at.term).filter(|it| self.replica.is_leader() && *it == self.replica.term());
+        if term.is_some() {
+            machine.flush(&mut self.kv);
+        }
+        let mut writes = self.kv.take_writes(self.replica.flushed_commands, applied.commands);
+        writes.term = term;
+        (!self.kv.is_lost()).then_some(writes)
     }
 }
 

@@ -403,6 +403,22 @@ impl<M: Machine> Host<M> {
         self.rafts(|it, _| it.export(shard))
     }
 
+    /// What the local replica has written since the last call, or else since its last flush. From
+    /// then on it lists its writes, until [`Host::end_taps`].
+    pub fn take_writes(&mut self, shard: ShardId) -> Option<crate::Tapped> {
+        self.rafts.take_writes(shard)
+    }
+
+    /// Has no replica list its writes.
+    pub fn end_taps(&mut self) {
+        self.rafts.end_taps();
+    }
+
+    /// Whether the local replica is the shard's leader, even if it does not serve yet.
+    pub fn leads(&self, shard: ShardId) -> bool {
+        self.rafts.leads(shard)
+    }
+
     /// Where each replica stands for which [`Host::read`] would answer. `hash` is given a machine,
     /// and the committed commands that it has yet to apply.
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {

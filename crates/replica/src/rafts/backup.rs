@@ -5,13 +5,25 @@ use bytes::Bytes;
 use super::RaftHost;
 use crate::context::Context;
 use crate::stored::{MAP_GROUP, Position};
-use crate::{Commit, Export, LogRead, Machine, NodeId, ShardId};
+use crate::{Commit, Export, LogRead, Machine, NodeId, ShardId, Tapped};
 
 impl<M: Machine> RaftHost<M> {
     pub fn export(&mut self, shard: ShardId) -> Option<Export> {
         let (checkpoint, view) =
             self.groups.get_mut(&shard).filter(|group| group.may_answer())?.pin();
         Some(Export::new(&checkpoint, view))
+    }
+
+    pub fn take_writes(&mut self, shard: ShardId) -> Option<Tapped> {
+        self.groups.get_mut(&shard)?.take_writes()
+    }
+
+    pub fn end_taps(&mut self) {
+        self.groups.values_mut().for_each(|group| group.kv.end_tap());
+    }
+
+    pub fn leads(&self, shard: ShardId) -> bool {
+        self.groups.get(&shard).is_some_and(|group| group.replica.is_leader())
     }
 
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {

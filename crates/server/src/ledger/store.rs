@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,9 +13,11 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use lanternpost_backup::{Op, Reply};
 use lanternpost_node::LedgerResult;
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::s3;
@@ -27,6 +30,8 @@ pub struct Store {
     objects: Box<dyn ObjectStore>,
     /// The folder as it was opened, unless it is a bucket.
     folder: Option<(PathBuf, File)>,
+    /// The bucket, and how the names there begin, unless it is a folder.
+    bucket: Option<(AmazonS3, String)>,
 }
 
 impl Store {
@@ -34,13 +39,15 @@ impl Store {
     pub fn in_folder(dir: &Path) -> Result<Self> {
         let folder = File::open(dir).with_context(|| format!("can't use {}", dir.display()))?;
         let objects = Box::new(LocalFileSystem::new_with_prefix(dir)?.with_fsync(true));
-        Ok(Self { objects, folder: Some((dir.into(), folder)) })
+        Ok(Self { objects, folder: Some((dir.into(), folder)), bucket: None })
     }
 
     /// The part of a bucket that is for the cluster with this key. It makes no request.
     pub fn in_bucket(access: &s3::Access, cluster_key: &[u8]) -> Result<Self> {
         let prefix = format!("{}/ledger", s3::cluster_prefix(cluster_key));
-        Ok(Self { objects: Box::new(PrefixStore::new(access.client()?, prefix)), folder: None })
+        let client = access.client()?;
+        let objects = Box::new(PrefixStore::new(client.clone(), prefix.as_str()));
+        Ok(Self { objects, folder: None, bucket: Some((client, prefix)) })
     }
 
     /// Carries an operation out. It needs a runtime.
@@ -49,7 +56,11 @@ impl Store {
             self.check_in_place()?;
             let reply = match op {
                 Op::Put { name, bytes } => timeout(PATIENCE, self.put(&name, bytes)).await??,
-                Op::Get { name } => timeout(PATIENCE, self.get(&name)).await??,
+                Op::Get { name } => timeout(PATIENCE, self.get(&name, None)).await??,
+                Op::Read { name, start, end } => {
+                    timeout(PATIENCE, self.get(&name, Some(start..end))).await??
+                }
+                Op::First { folder } => timeout(PATIENCE, self.first(&folder)).await??,
                 Op::List { folder, after } => self.list(&folder, &after).await?,
             };
             self.check_in_place().map(|()| reply)
@@ -63,11 +74,31 @@ impl Store {
     }
 
     /// An object is missing only if the store says so.
-    async fn get(&self, name: &str) -> io::Result<Reply> {
-        let read = async { self.objects.get(&name.into()).await?.bytes().await };
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Reply> {
+        let options = GetOptions::new().with_range(range);
+        let read = async { self.objects.get_opts(&name.into(), options).await?.bytes().await };
         match read.await {
             Err(Error::NotFound { .. }) if self.folder.is_some() => Ok(Reply::Object(None)),
             result => s3::unless_absent(result).map(Reply::Object),
+        }
+    }
+
+    /// A bucket lists in order, and a folder does not.
+    async fn first(&self, folder: &str) -> io::Result<Reply> {
+        let Some((bucket, prefix)) = &self.bucket else {
+            let all = self.list(folder, "").await?;
+            return Ok(Reply::Names(all.names().into_iter().flatten().min().map(Into::into).into_iter().collect()));
+        };
+        let (folder, mut page_token) = (format!("{prefix}/{folder}"), None);
+        loop {
+            let options = PaginatedListOptions { max_keys: Some(1), page_token, ..Default::default() };
+            let page = bucket.list_paginated(Some(&folder), options).await.map_err(io::Error::other)?;
+            let names = page.result.objects.iter().filter_map(|it| it.location.as_ref().strip_prefix(&folder));
+            let names = Vec::from_iter(names.take(1).map(String::from));
+            page_token = page.page_token.filter(|_| names.is_empty());
+            if page_token.is_none() {
+                return Ok(Reply::Names(names));
+            }
         }
     }
 

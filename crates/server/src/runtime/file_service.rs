@@ -1,4 +1,4 @@
-//! The threads of a node's [`FileService`]. The core only passes pieces on, by reference.
+//! The threads of a node's [`FileService`] and [`BucketService`]. The core only passes pieces on, by reference.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::BoxFuture;
 use lanternpost_files::{Call, Config, FileService, Reply, Runtime, Task};
-use lanternpost_node::Inquiry;
+use lanternpost_backup::Op;
+use lanternpost_bucket::{BucketService, Site};
+use lanternpost_node::{Inquiry, LedgerResult, Node};
 use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::{FileLog, Outcome};
 use lanternpost_wire::{Answer, Failure};
@@ -22,6 +24,7 @@ use crate::pki::Credentials;
 /// A running file service.
 pub(super) struct Files {
     pub service: Arc<FileService>,
+    pub bucket: Arc<BucketService>,
     threads: tokio::runtime::Runtime,
 }
 
@@ -51,8 +54,17 @@ impl Files {
             copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
         };
         let (links, handle) = (PieceLinks::new(credentials)?, threads.handle().clone());
-        let runtime = Threads { shared: shared.clone(), handle, links };
-        Ok(Self { service: FileService::start(config, Arc::new(runtime)), threads })
+        let runtime = Arc::new(Threads { shared: shared.clone(), handle, links });
+        let service = FileService::start(config, runtime.clone());
+        let bucket = BucketService::new(lanternpost_bucket::Config {
+            site: runtime.clone(),
+            runtime,
+            files: settings.files.are_backed_up().then(|| service.clone()),
+            copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
+            pace: Default::default(),
+        });
+        threads.spawn(bucket.clone().run());
+        Ok(Self { service, bucket, threads })
     }
 
     /// Does a gateway's task.
@@ -71,6 +83,21 @@ struct Threads {
     shared: Arc<Shared>,
     handle: Handle,
     links: PieceLinks,
+}
+
+impl Site for Threads {
+    fn lanes(&self) -> usize {
+        1
+    }
+
+    fn visit(&self, _: usize, act: Box<dyn FnOnce(&mut Node) + Send>) {
+        self.shared.hub.send(input::Input::Visit(act));
+    }
+
+    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, LedgerResult> {
+        let store = self.shared.ledger.store(place);
+        Box::pin(async { store?.run(op).await })
+    }
 }
 
 impl Runtime for Threads {

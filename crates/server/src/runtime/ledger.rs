@@ -88,9 +88,12 @@ impl Routes {
             let follower = self.known().followers.get(&identity).map(|it| it.1.clone());
             return in_time(follower.ok_or("its follower is not connected")?.ask(op)).await;
         }
-        let store = self.known().stores.get(place).cloned();
-        let store = store.ok_or("this node has no key to it")??;
-        in_time(store.run(op)).await
+        in_time(self.store(place)?.run(op)).await
+    }
+
+    /// A place that the node reaches by itself.
+    pub fn store(&self, place: &str) -> Result<Arc<Store>, String> {
+        self.known().stores.get(place).cloned().ok_or("this node has no key to it")?
     }
 }
 
@@ -192,7 +195,7 @@ fn offer(
         node.retire_follower(&first);
     }
     if let Some(id) = found {
-        node.learn_ledger(Choice { id, is_retired: false, place: place.clone(), previous: None });
+        node.learn_ledger(Choice::found(id, place.clone()));
     }
     let is_sole = is_alone && node.followers().iter().all(|(it, _)| it.number == folder);
     if is_sole {

@@ -279,7 +279,7 @@ impl World {
         match &sealed {
             Some(Sealed { ledger: id, .. }) if place == BUCKET => {
                 goes_on =
-                    Some(Choice { id: *id, is_retired: false, place: place.into(), previous: None })
+                    Some(Choice::found(*id, place.into()))
             }
             Some(it) => {
                 let ended = Mark::Ended(self.era).put(it.ledger);

@@ -118,7 +118,7 @@ impl Plans {
                 };
                 return self.run(cx, router, batches, owner, planned);
             }
-            (Ok(Plan::AwaitBackup(shards, then)), _) if cx.cluster.backups.is_followed => {
+            (Ok(Plan::AwaitBackup(shards, then)), _) if cx.cluster.backups.is_backed_up() => {
                 let wait =
                     Wait { shards, markers: cx.cluster.backups.markers, since_ms: cx.now_ms };
                 self.awaiting_backup.is_due = true;

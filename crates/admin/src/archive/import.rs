@@ -1,0 +1,44 @@
+//! Turns a follower's folder into objects. Its log is applied on a scratch disk, so they hold no command.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use lanternpost_bucket::{Cut, Error, Import, Objects};
+use lanternpost_files::PieceName;
+use lanternpost_replica::{Disk, Restore};
+
+use super::{Backup, Pieces, read_latest};
+
+/// Writes the latest cut in `dir` to `to`. The temporary folder needs room for all its shards.
+pub(crate) fn import(dir: &Path, to: &dyn Objects) -> Result<Cut> {
+    read_latest(dir, |backup| backup.import(to))
+}
+
+impl Backup {
+    fn import(&self, to: &dyn Objects) -> Result<Cut> {
+        self.check_file_lists()?;
+        let (pieces, coverage) = (Pieces::of(&self.dir), &self.manifest.files);
+        let scratch = tempfile::tempdir().context("can't make a temporary folder")?;
+        let mut loaded = Restore::scratch(
+            Disk::open(scratch.path())?,
+            &Default::default(),
+            self.cut.points.len() as u16,
+            self.active_version(),
+            &mut |shard| self.chunks(shard),
+        )?;
+        let later = self.cut.load(self.log(), &mut loaded, false)?;
+        let may_lack = coverage.is_empty() || coverage.behind_since_s.is_some();
+        let piece = |name: &PieceName| match pieces.read(name) {
+            Err(error) if !may_lack && !pieces.is_noted(name) => Err(Error::Failed(format!("{error:#}"))),
+            read => Ok(read.ok()),
+        };
+        let import = Import {
+            authority: self.authority().into(),
+            version: self.active_version(),
+            eras: (self.era(), self.latest_era()),
+            at_ms: self.manifest.taken_at_s * 1000,
+            leaves_files_out: coverage.is_empty() && !pieces.exist(),
+        };
+        Ok(import.write((loaded, later), piece, to)?)
+    }
+}

@@ -1,0 +1,137 @@
+//! A backup of either kind, as a restore reads it: a follower's folder, or objects in a bucket or a folder.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_backup::{Chain, Place};
+use lanternpost_bucket::Cut;
+use lanternpost_replica::{Chunks, ShardId};
+use lanternpost_server::ledger::{Access, Store};
+use lanternpost_server::token::Token;
+use lanternpost_wire::Version;
+
+use crate::archive::{Backup, STILL_COPYING};
+use crate::ledger_store::LedgerStore;
+
+pub(crate) enum Source {
+    Follower(Backup),
+    Objects(ObjectBackup),
+}
+
+/// A [`Cut`], and where it is.
+pub(crate) struct ObjectBackup {
+    pub store: Arc<LedgerStore>,
+    pub cut: Cut,
+    /// `None` in a folder.
+    pub access: Option<Access>,
+}
+
+impl Source {
+    /// The backup that a restore's token names. It is in `dir`, unless it is in a bucket.
+    pub fn of_token(token: &Token, dir: &Path) -> Result<Self> {
+        let restore = token.restore.as_ref().context("this token restores nothing")?;
+        let Some((cut, access)) = &token.ledger.cut else {
+            return Backup::open_as(dir, &restore.backup).map(Self::Follower);
+        };
+        let store = match access {
+            Some(access) => access.open(&token.invitation_key.0)?,
+            None => Store::in_folder(dir)?,
+        };
+        let cut = Cut::decode(cut).context("the token is damaged")?;
+        let store = LedgerStore::new(store)?.into();
+        Ok(Self::Objects(ObjectBackup { store, cut, access: access.clone() }))
+    }
+
+    /// Names its cut and no other.
+    pub fn id(&self) -> String {
+        match self {
+            Self::Follower(backup) => backup.id.clone(),
+            Self::Objects(it) => it.cut.id(),
+        }
+    }
+
+    /// The follower's folder, which may have a ledger.
+    pub fn folder(&self) -> Option<&Backup> {
+        if let Self::Follower(backup) = self { Some(backup) } else { None }
+    }
+
+    /// The way to its bucket, if it is in one.
+    pub fn access(&self) -> Option<&Access> {
+        if let Self::Objects(it) = self { it.access.as_ref() } else { None }
+    }
+
+    /// What a token needs beside the id.
+    pub fn for_token(&self) -> Option<(Vec<u8>, Option<Access>)> {
+        if let Self::Objects(it) = self { Some((it.cut.encode(), it.access.clone())) } else { None }
+    }
+
+    pub fn check_authority(&self, authority: &str) -> Result<()> {
+        let own = match self {
+            Self::Follower(backup) => Some(backup.authority()),
+            Self::Objects(it) => it.cut.authority.as_deref(),
+        };
+        ensure!(own.is_none_or(|own| own == authority), "that is a backup of another cluster");
+        Ok(())
+    }
+
+    pub fn shards(&self) -> u16 {
+        match self {
+            Self::Follower(backup) => backup.cut.points.len() as u16,
+            Self::Objects(it) => it.cut.shards().end,
+        }
+    }
+
+    pub fn active_version(&self) -> Option<Version> {
+        match self {
+            Self::Follower(backup) => backup.active_version(),
+            Self::Objects(it) => it.cut.active_version(),
+        }
+    }
+
+    /// The era in which its cluster was founded or restored, and the latest that it knows of.
+    pub fn eras(&self) -> (u64, u64) {
+        match self {
+            Self::Follower(backup) => (backup.era(), backup.latest_era()),
+            Self::Objects(it) => (it.cut.era(), it.cut.eras().1),
+        }
+    }
+
+    pub fn last_records(&self) -> Result<Vec<(Chain, Place)>> {
+        match self {
+            Self::Follower(backup) => backup.last_records(),
+            Self::Objects(it) => Ok(it.cut.last_records()),
+        }
+    }
+
+    /// What an operator checks before a restore. Each node checks its own objects as it fetches them.
+    pub fn check(&self) -> Result<()> {
+        match self {
+            Self::Follower(backup) => backup.verify(),
+            Self::Objects(it) => Ok(it.cut.check_links(&*it.store).map(drop)?),
+        }
+    }
+
+    /// Fails if a restore is known to lack pieces that the cluster had.
+    pub fn check_pieces(&self) -> Result<()> {
+        match self {
+            Self::Follower(backup) => backup.check_pieces_for_restore(),
+            Self::Objects(it) if it.cut.lacks_files() => bail!(STILL_COPYING),
+            Self::Objects(_) => Ok(()),
+        }
+    }
+
+    pub fn chunks(&self, shard: ShardId) -> Chunks {
+        match self {
+            Self::Follower(backup) => backup.chunks(shard),
+            Self::Objects(it) => it.cut.chunks(it.store.clone(), shard),
+        }
+    }
+}
+
+impl ObjectBackup {
+    /// Where a folder of objects has its cuts.
+    pub fn cuts_in(dir: &Path) -> PathBuf {
+        dir.join(lanternpost_bucket::CUTS)
+    }
+}

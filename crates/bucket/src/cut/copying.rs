@@ -1,0 +1,98 @@
+//! Checking a cut, and copying it to another store.
+
+use std::collections::BTreeSet;
+
+use futures_executor::block_on;
+use lanternpost_files::PieceName;
+
+use super::Cut;
+use crate::contents::Contents;
+use crate::format::{Files, loss_name, piece_name};
+use crate::objects::{Span, all, get, has, put};
+use crate::pieces::read_piece;
+use crate::{Error, Objects};
+
+/// What a check has found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The size of all that a restore reads.
+    pub bytes: u64,
+    /// How many pieces of files it lacks because the cluster had lost them.
+    pub lost_pieces: usize,
+    /// How many it lacks because it leaves a bucket out.
+    pub pieces_left_out: usize,
+}
+
+impl Cut {
+    /// Reads only what names the shards' parts, and returns their size. Each node checks its own parts.
+    pub fn check_links(&self, objects: &dyn Objects) -> Result<u64, Error> {
+        let size = |head| async move {
+            Ok(Contents::of(objects, head).await?.spans().map(|it| it.bytes).sum::<u64>())
+        };
+        Ok(block_on(all(self.heads.iter().map(size)))?.into_iter().sum())
+    }
+
+    /// Reads every byte that a restore would, and the indexes too.
+    pub fn verify(&self, objects: &dyn Objects) -> Result<Findings, Error> {
+        let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
+        let mut found = Findings::default();
+        for shard in self.shards() {
+            found.bytes += block_on(all(self.spans(objects, shard)?.map(size)))?.iter().sum::<u64>();
+            let names = block_on(self.piece_names(objects, shard))?;
+            if self.head(shard).stamp.files == Files::LeftOut {
+                found.pieces_left_out += names.len();
+                continue;
+            }
+            for size in block_on(all(names.iter().map(|name| piece_size(objects, name))))? {
+                found.bytes += size.unwrap_or(0);
+                found.lost_pieces += usize::from(size.is_none());
+            }
+        }
+        Ok(found)
+    }
+
+    /// Copies the objects that `to` lacks, and then the cut, so an interrupted copy can be repeated.
+    /// It leaves out pieces that it can't find, which only [`Cut::verify`] reports.
+    pub fn copy(&self, from: &dyn Objects, to: &dyn Objects) -> Result<(), Error> {
+        let copy = |name: String| async move {
+            if !has(to, &name).await?
+                && let Some(object) = get(from, &name).await?
+            {
+                put(to, &name, object).await?;
+            }
+            Ok(())
+        };
+        let copy_piece = |name: PieceName| async move {
+            copy(piece_name(&name)).await?;
+            if has(to, &piece_name(&name)).await? { Ok(()) } else { copy(loss_name(&name)).await }
+        };
+        for shard in self.shards() {
+            let names = BTreeSet::from_iter(self.spans(from, shard)?.map(|it| it.object));
+            block_on(all(names.into_iter().map(copy)))?;
+            if self.head(shard).stamp.files != Files::LeftOut {
+                let pieces = block_on(self.piece_names(from, shard))?;
+                block_on(all(pieces.into_iter().map(copy_piece)))?;
+            }
+        }
+        block_on(self.save(to))
+    }
+
+    fn spans(
+        &self,
+        objects: &dyn Objects,
+        shard: u16,
+    ) -> Result<impl Iterator<Item = Span>, Error> {
+        let contents = block_on(Contents::of(objects, self.head(shard)))?;
+        let later = self.later.iter().filter(|it| it.shard == shard).map(|it| &it.content);
+        Ok(Vec::from_iter(contents.spans().chain(later).cloned()).into_iter())
+    }
+}
+
+/// `None` if the cluster had lost it.
+async fn piece_size(objects: &dyn Objects, name: &PieceName) -> Result<Option<u64>, Error> {
+    match read_piece(objects, name).await? {
+        Some(bytes) => Ok(Some(bytes.len() as u64)),
+        None if has(objects, &loss_name(name)).await? => Ok(None),
+        None => Err(Error::Damaged(piece_name(name))),
+    }
+}

@@ -1,0 +1,27 @@
+//! A backup as immutable objects, which the nodes write side by side. The README has the format.
+//!
+//! It holds each shard as rows and records, so reading it takes no rule of the store. Nothing here has a
+//! socket, a clock or a thread.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `objects` | The way to a store, and checked parts of its objects |
+//! | `format` | What each object holds, and its name |
+//! | `heads` | Finding how far a shard is backed up |
+//! | `contents`, `bases`, `pieces` | Reading a shard; writing its base; its files |
+//! | `cut` | One state of the whole cluster: finding, checking, copying and restoring it |
+//! | `service` | A node's part |
+
+mod bases;
+mod contents;
+mod cut;
+mod format;
+mod heads;
+mod objects;
+mod pieces;
+mod service;
+
+pub use cut::{Cut, Findings, Import};
+pub use format::CUTS;
+pub use objects::{Error, Objects};
+pub use service::{BucketService, BucketStatus, Config, Pace, Site};

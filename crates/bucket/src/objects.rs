@@ -1,0 +1,153 @@
+//! The way to a store, and checked parts of its objects.
+
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
+
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, ready};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use lanternpost_backup::{MemoryStore, Op, Reply};
+use lanternpost_cbor as cbor;
+use lanternpost_crypto::Hash;
+use lanternpost_replica::DiskError;
+use minicbor::{Decode, Encode};
+
+/// How many requests one job has under way.
+pub(crate) const AT_ONCE: usize = 16;
+
+/// A bucket, or a folder of objects.
+pub trait Objects: Send + Sync {
+    /// Tries an operation once. The error is its cause, in words for an operator.
+    fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
+}
+
+impl Objects for Mutex<MemoryStore> {
+    fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+        ready(Ok(self.lock().unwrap_or_else(PoisonError::into_inner).run(&op))).boxed()
+    }
+}
+
+/// Why a backup can't be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A request has failed, and may succeed if it is repeated.
+    #[error("{0}")]
+    Failed(String),
+    /// The object with this name is not as it was written.
+    #[error("the object {0} is missing or damaged")]
+    Damaged(String),
+    /// Only so many shards are there.
+    #[error("it holds no finished backup: {0} shards are copied so far")]
+    Unfinished(usize),
+}
+
+impl From<Error> for DiskError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Failed(cause) => Self::Failed(cause),
+            error => Self::Damaged(error.to_string()),
+        }
+    }
+}
+
+impl From<DiskError> for Error {
+    fn from(error: DiskError) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// Some bytes of an object, with their hash. All of a backup hangs together by these.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Span {
+    #[n(0)]
+    pub object: String,
+    #[n(1)]
+    pub offset: u64,
+    #[n(2)]
+    pub bytes: u64,
+    #[n(3)]
+    hash: Hash,
+}
+
+pub(crate) fn hash(bytes: &[u8]) -> Hash {
+    Hash::of("lanternpost 6 backup span", &[bytes])
+}
+
+impl Span {
+    /// That of `content`, where it stands at `offset`.
+    pub fn of(object: &str, offset: usize, content: &[u8]) -> Self {
+        let (offset, bytes) = (offset as u64, content.len() as u64);
+        Self { object: object.into(), offset, bytes, hash: hash(content) }
+    }
+
+    /// Adds `content` to the object that is being made.
+    pub fn append(object: &str, whole: &mut Vec<u8>, content: &[u8]) -> Self {
+        let span = Self::of(object, whole.len(), content);
+        whole.extend(content);
+        span
+    }
+
+    pub fn damaged(&self) -> Error {
+        Error::Damaged(self.object.clone())
+    }
+
+    pub async fn read(&self, objects: &dyn Objects) -> Result<Bytes, Error> {
+        let range = self.offset..self.offset + self.bytes;
+        let found = read_range(objects, &self.object, range).await?;
+        found.filter(|it| hash(it) == self.hash).ok_or_else(|| self.damaged())
+    }
+
+    pub async fn decode<T>(&self, objects: &dyn Objects) -> Result<T, Error>
+    where
+        T: for<'a> Decode<'a, ()>,
+    {
+        cbor::from_slice(&self.read(objects).await?).map_err(|_| self.damaged())
+    }
+}
+
+pub(crate) async fn ask(objects: &dyn Objects, op: Op) -> Result<Reply, Error> {
+    objects.run(op).await.map_err(Error::Failed)
+}
+
+async fn object(objects: &dyn Objects, op: Op) -> Result<Option<Bytes>, Error> {
+    match ask(objects, op).await? {
+        Reply::Object(found) => Ok(found),
+        _ => Err(Error::Failed("the store's answer makes no sense".into())),
+    }
+}
+
+async fn read_range(
+    objects: &dyn Objects,
+    name: &str,
+    range: Range<u64>,
+) -> Result<Option<Bytes>, Error> {
+    object(objects, Op::Read { name: name.into(), start: range.start, end: range.end }).await
+}
+
+pub(crate) async fn has(objects: &dyn Objects, name: &str) -> Result<bool, Error> {
+    Ok(read_range(objects, name, 0..1).await?.is_some())
+}
+
+pub(crate) async fn get(objects: &dyn Objects, name: &str) -> Result<Option<Bytes>, Error> {
+    object(objects, Op::Get { name: name.into() }).await
+}
+
+pub(crate) async fn put(objects: &dyn Objects, name: &str, bytes: Bytes) -> Result<(), Error> {
+    ask(objects, Op::Put { name: name.into(), bytes }).await.map(drop)
+}
+
+/// The whole name of the object that sorts first in `folder`.
+pub(crate) async fn first(objects: &dyn Objects, folder: &str) -> Result<Option<String>, Error> {
+    let Reply::Names(names) = ask(objects, Op::First { folder: folder.into() }).await? else {
+        return Err(Error::Failed("the store's answer makes no sense".into()));
+    };
+    Ok(names.first().map(|name| format!("{folder}{name}")))
+}
+
+/// The results of `jobs`, in order. It ends at the first failure.
+pub(crate) async fn all<T, F>(jobs: impl IntoIterator<Item = F>) -> Result<Vec<T>, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    stream::iter(jobs).buffered(AT_ONCE).try_collect().await
+}

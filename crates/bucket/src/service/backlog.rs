@@ -1,0 +1,216 @@
+//! Each replica's latest writes, and how far the bucket has them.
+//!
+//! Followers keep a few seconds too, so that a new leader can go on from the last one's head.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_node::Time;
+use lanternpost_replica::{ShardId, Tapped};
+
+use super::site::{Leading, Look};
+use super::{BucketStatus, Pace};
+use crate::format::{BaseLink, Files, Head, Lead, Stamp};
+use crate::objects::Span;
+
+/// For how many packs' time a replica keeps writes that the bucket may have already.
+const KEPT_PACKS: u64 = 15;
+
+#[derive(Default)]
+pub(super) struct State {
+    pub shards: BTreeMap<ShardId, Backlog>,
+    /// That of the last look.
+    pub time: Time,
+    /// The latest packs, oldest first.
+    pub cache: VecDeque<(String, Bytes)>,
+    /// The size of all packs so far.
+    pub packed_bytes: u64,
+    /// How many tracks have been begun.
+    tracks: u64,
+    pub trouble: Option<String>,
+}
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// All writes after this count of commands are in `batches`, which are oldest first.
+    reach: u64,
+    pub batches: VecDeque<Batch>,
+    /// Where they end. `None` before the first look.
+    until: Option<u64>,
+    /// As of the last look.
+    pub leading: Option<Leading>,
+    pub track: Option<Track>,
+    /// The latest head that a pack has, until a pointer has it too.
+    pub unpointed: Option<Head>,
+    /// When the last look was whose writes a restore would have.
+    saved_ms: Option<u64>,
+}
+
+#[derive(Clone)]
+pub(super) struct Batch {
+    pub writes: Arc<Tapped>,
+    /// Only a leader's writes are whole, since a follower leaves rows in its caches.
+    pub stamp: Option<Stamp>,
+    pub at_ms: u64,
+}
+
+/// The unbroken layers that a leader writes.
+pub(super) struct Track {
+    pub id: u64,
+    pub lead: Lead,
+    /// Where they end, and the last look that found the shard there.
+    pub stamp: Stamp,
+    pub seen_ms: Option<u64>,
+    pub tail: Option<Span>,
+    /// `None` while the shard is being copied.
+    pub base: Option<BaseLink>,
+    /// Whether a pointer leads readers to this writer.
+    pub is_pointed_at: bool,
+    /// The latest state of which a pack or a pointer has a head.
+    pub published: Option<Stamp>,
+    /// [`State::packed_bytes`] at the last fold.
+    pub folded_at_bytes: u64,
+}
+
+impl Track {
+    pub fn end(&self) -> u64 {
+        self.stamp.moment.commands
+    }
+
+    /// The head that it has once its layers end with `tail`, at `stamp`.
+    pub fn head_at(&self, stamp: Stamp, tail: Option<Span>) -> Option<Head> {
+        let base = self.base.clone().filter(|it| it.until <= stamp.moment.commands)?;
+        Some(Head { lead: self.lead, stamp, base, tail })
+    }
+
+    pub fn head(&self) -> Option<Head> {
+        self.head_at(self.stamp, self.tail.clone())
+    }
+}
+
+impl Backlog {
+    pub fn lead(&self) -> Option<Lead> {
+        self.leading.map(|it| it.lead)
+    }
+
+    pub fn track(&mut self, id: u64) -> Option<&mut Track> {
+        self.track.as_mut().filter(|it| it.id == id)
+    }
+
+    /// Notes that readers can find `head`, or will once a pointer names this writer.
+    pub fn publish(&mut self, id: u64, head: &Head) {
+        if let Some(track) = self.track(id)
+            && track.published.is_none_or(|it| it.moment.commands <= head.stamp.moment.commands)
+        {
+            track.published = Some(head.stamp);
+        }
+        self.note_saved();
+    }
+
+    pub fn forget_progress(&mut self) {
+        (self.track, self.saved_ms) = (None, None);
+    }
+
+    fn note_saved(&mut self) {
+        let is_saved = |it: &&Track| it.is_pointed_at && it.published == Some(it.stamp);
+        self.saved_ms = self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
+    }
+
+    fn take(&mut self, Look { writes, leading, .. }: Look, now_ms: u64) {
+        if self.until.replace(writes.until) != Some(writes.since) {
+            (self.reach, self.batches) = (writes.since, VecDeque::new());
+        }
+        self.leading = leading;
+        let (stamp, lead) = (leading.map(|it| it.stamp), self.lead());
+        self.track.take_if(|it| Some(it.lead) != lead);
+        if let Some(track) = self.track.as_mut().filter(|it| it.end() == writes.until) {
+            track.seen_ms = Some(now_ms);
+        }
+        self.batches.push_back(Batch { writes: writes.into(), stamp, at_ms: now_ms });
+        self.note_saved();
+    }
+
+    fn bytes(&self) -> usize {
+        self.batches.iter().map(|it| it.writes.bytes).sum()
+    }
+
+    fn drop_oldest(&mut self) {
+        self.reach = self.batches.pop_front().map_or(self.reach, |it| it.writes.until);
+    }
+
+    /// A leader that has yet to find the bucket's head keeps all that it can.
+    fn trim(&mut self, before_ms: u64) {
+        let needed_after = match (&self.track, self.leading) {
+            (Some(track), _) => track.end(),
+            (None, Some(_)) => self.reach,
+            (None, None) => u64::MAX,
+        };
+        let is_spare = |it: &Batch| it.at_ms < before_ms && it.writes.until <= needed_after;
+        while self.batches.front().is_some_and(is_spare) {
+            self.drop_oldest();
+        }
+    }
+}
+
+impl State {
+    pub fn shard(&mut self, shard: ShardId) -> &mut Backlog {
+        self.shards.entry(shard).or_default()
+    }
+
+    /// Takes a look at all the node's replicas.
+    pub fn take(&mut self, time: Time, looks: Vec<Look>, pace: &Pace) {
+        self.time = time;
+        for (shard, backlog) in &mut self.shards {
+            if !looks.iter().any(|it| it.shard == *shard) {
+                (backlog.leading, backlog.track) = (None, None);
+            }
+        }
+        looks.into_iter().for_each(|look| self.shard(look.shard).take(look, time.steady_ms));
+        let before_ms = time.steady_ms.saturating_sub(KEPT_PACKS * pace.pack_ms);
+        self.shards.values_mut().for_each(|it| it.trim(before_ms));
+        let mut sizes = BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (*id, it.bytes())));
+        while sizes.values().sum::<usize>() > pace.backlog_bytes
+            && let Some((shard, bytes)) = sizes.iter_mut().max_by_key(|it| *it.1)
+        {
+            self.shard(*shard).drop_oldest();
+            *bytes = self.shard(*shard).bytes();
+        }
+        for backlog in self.shards.values_mut() {
+            backlog.track.take_if(|it| it.end() < backlog.reach);
+        }
+    }
+
+    /// Begins a shard's layers at `head`, if the backlog reaches that far back, or else at the last look.
+    pub fn begin_track(&mut self, shard: ShardId, head: Option<&Head>) -> Option<u64> {
+        self.tracks += 1;
+        let (id, folded_at_bytes, now_ms) = (self.tracks, self.packed_bytes, self.time.steady_ms);
+        let backlog = self.shard(shard);
+        let Leading { lead, stamp: now, .. } = backlog.leading?;
+        let stamp = head.map_or(now, |it| it.stamp);
+        backlog.track = (stamp.moment.commands >= backlog.reach).then(|| Track {
+            id,
+            lead,
+            stamp,
+            seen_ms: (stamp.moment == now.moment).then_some(now_ms),
+            tail: head.and_then(|it| it.tail.clone()),
+            base: head.map(|it| it.base.clone()),
+            is_pointed_at: false,
+            published: None,
+            folded_at_bytes,
+        });
+        backlog.track.as_ref().map(|_| id)
+    }
+
+    pub fn status(&self, now_ms: u64) -> BucketStatus {
+        let led = || self.shards.iter().filter(|(_, it)| it.leading.is_some());
+        let ages = led().filter_map(|(id, it)| Some((*id, now_ms.saturating_sub(it.saved_ms?))));
+        let is_copying = |it: &Backlog| it.leading.is_some_and(|it| it.stamp.files == Files::Copying);
+        BucketStatus {
+            ages_ms: ages.collect(),
+            uncopied: led().filter(|it| it.1.saved_ms.is_none()).count(),
+            copying_files: led().filter(|it| is_copying(it.1)).map(|it| *it.0).collect(),
+            trouble: self.trouble.clone(),
+        }
+    }
+}

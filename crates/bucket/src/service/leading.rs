@@ -1,0 +1,216 @@
+//! A leader's work for one shard: it goes on from the bucket's head, folds the layers now and then, and
+//! copies the shard if the layers have a gap, or the folds have grown long.
+
+use futures_util::future::pending;
+use lanternpost_replica::{DiskError, Pages, ShardId, Writes};
+use lanternpost_store::Moment;
+use lanternpost_wire::era_rank;
+use tokio::sync::oneshot;
+
+use super::BucketService;
+use super::backlog::State;
+use super::line::Line;
+use super::site::Target;
+use crate::bases::BaseWriter;
+use crate::contents::{self, Contents, Loader};
+use crate::format::{BaseLink, Head, Lead, Pointer, Segment};
+use crate::{Error, heads};
+
+/// Rows are copied again once the folds have more of them than the last copy, and at least this much.
+const LEAST_ROW_BYTES: u64 = 16 << 20;
+
+/// One shard, under one lead.
+struct Leader<'a> {
+    service: &'a BucketService,
+    line: Line<'a>,
+    shard: ShardId,
+    lead: Lead,
+    /// The last base that is known to be stored. A copy keeps what it can of its history.
+    base: Option<BaseLink>,
+}
+
+impl BucketService {
+    /// It never ends.
+    pub(super) async fn lead(&self, target: &Target, shard: ShardId, lead: Lead) {
+        let mut leader = Leader { service: self, line: Line(self, target), shard, lead, base: None };
+        let mut track = leader.take_over().await;
+        loop {
+            let outcome = match track {
+                Some(id) => leader.keep_up(id).await,
+                None => leader.copy(None).await.map(Some),
+            };
+            track = match outcome {
+                Ok(track) => track,
+                Err(error) => {
+                    self.note_trouble(format!("shard {shard} is copied again, since {error}"));
+                    leader.base.take_if(|_| matches!(error, Error::Damaged(_)));
+                    self.sleep(self.config.pace.pack_ms).await;
+                    None
+                }
+            };
+        }
+    }
+
+    /// Lets the packs stop naming a shard that this node no longer leads.
+    pub(super) async fn hand_over(&self, target: &Target, shard: ShardId) {
+        let last = self.change(|state| {
+            state.shard(shard).forget_progress();
+            state.shard(shard).unpointed.clone()
+        });
+        if let Some(head) = last {
+            self.point(target, shard, head).await;
+        }
+    }
+
+    async fn point(&self, target: &Target, shard: ShardId, head: Head) {
+        let pointer = Pointer { head, writer: target.writer };
+        // A line does not fail.
+        heads::point(&Line(self, target), shard, &pointer).await.ok();
+        self.state().shard(shard).unpointed.take_if(|it| it.stamp == pointer.head.stamp);
+    }
+}
+
+impl Leader<'_> {
+    /// The track that goes on from the bucket's head, if the backlog reaches that.
+    async fn take_over(&mut self) -> Option<u64> {
+        let (service, shard) = (self.service, self.shard);
+        let found = heads::find(&self.line, shard).await;
+        let head = found.inspect_err(|error| service.note_trouble(error.to_string())).ok()??;
+        if head.lead > self.lead {
+            service.note_trouble(format!("a later leader has backed up shard {shard}"));
+            return pending().await;
+        }
+        self.base = Some(head.base.clone());
+        if self.has_passed(head.stamp.moment).await {
+            return service.change(|state| state.begin_track(shard, Some(&head)));
+        }
+        // Only a restore or `trust-disk` gives up what the bucket has. Each begins an era.
+        while era_rank(head.lead.claim.era()) >= era_rank(self.lead.claim.era()) {
+            service.note_trouble(format!("shard {shard} lacks messages that the bucket has"));
+            service.halt(shard, self.lead).await;
+            service.sleep(service.config.pace.pack_ms).await;
+        }
+        None
+    }
+
+    async fn has_passed(&self, moment: Moment) -> bool {
+        loop {
+            match self.service.has_passed(self.shard, moment).await {
+                Some(has_passed) => return has_passed,
+                None => self.service.sleep(self.service.config.pace.pack_ms).await,
+            }
+        }
+    }
+
+    /// Points readers at the track's head, and makes its next base once that is due. `None` if the track
+    /// has a gap.
+    async fn keep_up(&mut self, id: u64) -> Result<Option<u64>, Error> {
+        let (service, shard) = (self.service, self.shard);
+        let Some(head) = self.head_once(id, |_, _| true).await else { return Ok(None) };
+        service.point(self.line.1, shard, head.clone()).await;
+        service.change(|state| {
+            state.shard(shard).track(id).into_iter().for_each(|it| it.is_pointed_at = true);
+            state.shard(shard).publish(id, &head);
+            state.trouble = None;
+        });
+        let pace = &service.config.pace;
+        let is_due = |state: &mut State, head: &Head| {
+            let folded_at_bytes = state.shard(shard).track(id).map_or(0, |it| it.folded_at_bytes);
+            head.stamp.moment.commands > head.base.until
+                && (state.time.unix_ms.abs_diff(head.base.at_ms) >= pace.fold_ms
+                    || state.packed_bytes - folded_at_bytes > pace.cache_bytes as u64 / 2)
+        };
+        let Some(head) = self.head_once(id, is_due).await else { return Ok(None) };
+        let (copied, folded) = head.base.row_bytes;
+        if head.base.folds >= pace.folds_per_copy || folded > copied.max(LEAST_ROW_BYTES) {
+            return self.copy(Some(id)).await.map(Some);
+        }
+        self.fold(id, &head).await.map(|()| Some(id))
+    }
+
+    /// The track's head, once it has one that is wanted. `None` if the track has ended.
+    async fn head_once(&self, id: u64, wants: impl Fn(&mut State, &Head) -> bool) -> Option<Head> {
+        let find = |state: &mut State| match state.shard(self.shard).track(id) {
+            Some(track) => track.head().filter(|head| wants(state, head)).map(Some),
+            None => Some(None),
+        };
+        self.service.until(find).await
+    }
+
+    async fn fold(&mut self, id: u64, head: &Head) -> Result<(), Error> {
+        let (line, part_bytes) = (self.line, self.service.config.pace.part_bytes);
+        let mut layers = Loader::new(Contents::of_tail(&line, head).await?.tail, part_bytes as u64);
+        let owner = (self.shard, self.lead.claim);
+        let mut writer = BaseWriter::new(&line, owner, head.stamp.moment, Vec::new());
+        while let Some(writes) = layers.next(&line).await? {
+            writer.add(writes).await?;
+        }
+        self.finish(id, writer, Some(&head.base)).await
+    }
+
+    /// Copies all rows, and the records that the bucket lacks. Layers go on meanwhile, on `track` or a new one.
+    async fn copy(&mut self, track: Option<u64>) -> Result<u64, Error> {
+        let (service, line, shard) = (self.service, self.line, self.shard);
+        let _turn = service.copy_turn.acquire().await;
+        let history = self.shared_history().await?;
+        let ends = contents::ends(&line, &history).await?;
+        let gone = || Error::Failed("its replica has stopped".into());
+        let id = track.or_else(|| service.change(|state| state.begin_track(shard, None)));
+        let (id, (moment, export)) = id.zip(service.export(shard).await).ok_or_else(gone)?;
+        let mut pages = export.pages(ends, service.config.pace.part_bytes);
+        let mut writer = BaseWriter::new(&line, (shard, self.lead.claim), moment, history);
+        while let Some((writes, rest)) = self.next_page(pages).await? {
+            pages = rest;
+            let bytes = writer.add(writes).await?;
+            service.sleep(1_000 * bytes / service.config.copy_bytes_per_s.max(1)).await;
+        }
+        self.finish(id, writer, None).await.map(|()| id)
+    }
+
+    /// The stored segments that are of this shard's own history. A recovery may have given up the last ones.
+    async fn shared_history(&self) -> Result<Vec<Segment>, Error> {
+        let Some(base) = &self.base else { return Ok(Vec::new()) };
+        let mut history = Contents::of_base(&self.line, &base.span).await?.history;
+        let (mut shared, mut most) = (0, history.len());
+        while shared < most {
+            let middle = (shared + most).div_ceil(2);
+            match self.has_passed(history[middle - 1].moment).await {
+                true => shared = middle,
+                false => most = middle - 1,
+            }
+        }
+        history.truncate(shared);
+        Ok(history)
+    }
+
+    async fn next_page(&self, mut pages: Pages) -> Result<Option<(Writes, Pages)>, DiskError> {
+        let (done, result) = oneshot::channel();
+        let read = move || drop(done.send((pages.next(), pages)));
+        self.service.config.runtime.offload(Box::new(read));
+        let (page, pages) = result.await.map_err(|it| DiskError::Failed(it.to_string()))?;
+        Ok(page.transpose()?.map(|writes| (writes, pages)))
+    }
+
+    async fn finish(
+        &mut self,
+        id: u64,
+        writer: BaseWriter<'_>,
+        parent: Option<&BaseLink>,
+    ) -> Result<(), Error> {
+        let at_ms = self.service.state().time.unix_ms;
+        let base = writer.finish(parent, at_ms).await?;
+        self.base = Some(base.clone());
+        // A copy may be ahead of the layers, and the last head must stay until they have reached it.
+        let adopt = |state: &mut State| {
+            let packed_bytes = state.packed_bytes;
+            match state.shard(self.shard).track(id) {
+                Some(track) if track.end() < base.until => return None,
+                Some(it) => (it.base, it.folded_at_bytes) = (Some(base.clone()), packed_bytes),
+                None => {}
+            }
+            Some(())
+        };
+        self.service.until(adopt).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! A node's part: it backs up the shards that it leads, while the cluster's ledger is in a bucket that
+//! is to have the backup too.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `site` | What it asks of its node and its runtime |
+//! | `backlog` | Each replica's latest writes, and how far the bucket has them |
+//! | `line` | Requests that are repeated until they are answered |
+//! | `packing` | One PUT a second, with the latest writes of all those shards |
+//! | `leading` | Taking a shard over, folding its layers, and copying it |
+//! | `files` | Copying the pieces of its files |
+
+mod backlog;
+mod files;
+mod leading;
+mod line;
+mod packing;
+mod site;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use futures_util::future::{Either, join, join_all, select};
+use lanternpost_files::{FileService, Runtime};
+use lanternpost_replica::ShardId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, Semaphore};
+
+use self::backlog::State;
+pub use self::site::Site;
+use self::site::Target;
+use crate::bases::PART_BYTES;
+
+/// What a node's service is started with.
+pub struct Config {
+    /// Its node, and the way to buckets.
+    pub site: Arc<dyn Site>,
+    /// Timers and threads.
+    pub runtime: Arc<dyn Runtime>,
+    /// Where it gets pieces, unless backups leave those out.
+    pub files: Option<Arc<FileService>>,
+    /// How fast it copies whole shards.
+    pub copy_bytes_per_s: u64,
+    /// When it writes.
+    pub pace: Pace,
+}
+
+/// When a node writes. `journal/backups-in-a-bucket.md` has the reasons.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The time between two packs.
+    pub pack_ms: u64,
+    /// How long a shard's layers go unfolded, at most.
+    pub fold_ms: u64,
+    /// How many folds may follow a copy.
+    pub folds_per_copy: u32,
+    /// The size of a copy's objects, and about the most of a pack.
+    pub part_bytes: usize,
+    /// How much memory may hold writes that the bucket lacks. Past that, a shard's rows are copied again.
+    pub backlog_bytes: usize,
+    /// How much may hold the latest packs, which spares the folds their reads.
+    pub cache_bytes: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            pack_ms: 1_000,
+            fold_ms: 600_000,
+            folds_per_copy: 1_024,
+            part_bytes: PART_BYTES,
+            backlog_bytes: 128 << 20,
+            cache_bytes: 64 << 20,
+        }
+    }
+}
+
+/// How the shards that a node leads stand with the bucket.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketStatus {
+    /// For each that the bucket has whole: how much a restore would lose, at most.
+    pub ages_ms: BTreeMap<ShardId, u64>,
+    /// How many others it leads.
+    pub uncopied: usize,
+    /// Those whose files are yet to be copied for the first time.
+    pub copying_files: Vec<ShardId>,
+    /// What has last gone wrong.
+    pub trouble: Option<String>,
+}
+
+/// Backs one node's shards up.
+pub struct BucketService {
+    config: Config,
+    state: Mutex<State>,
+    changed: Notify,
+    /// One shard is copied at a time.
+    copy_turn: Semaphore,
+}
+
+impl BucketService {
+    /// It does nothing until it is [run](Self::run).
+    pub fn new(config: Config) -> Arc<Self> {
+        let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Semaphore::new(1));
+        Arc::new(Self { config, state, changed, copy_turn })
+    }
+
+    /// Writes to whichever bucket the cluster names, for good.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            if let Some(target) = self.target().await {
+                let shards = join_all((0..target.shards).map(|shard| self.keep(&target, shard)));
+                select(pin!(self.pack(&target)), pin!(shards)).await;
+                *self.state() = State::default();
+                self.end_taps().await;
+            }
+            self.sleep(self.config.pace.pack_ms).await;
+        }
+    }
+
+    /// How it stands at this time of the node's steady clock.
+    pub fn status(&self, now_ms: u64) -> BucketStatus {
+        self.state().status(now_ms)
+    }
+
+    /// Backs a shard up whenever this node leads it. The next leader needs nothing from here.
+    async fn keep(&self, target: &Target, shard: ShardId) {
+        loop {
+            let lead = self.until(|state| state.shard(shard).lead()).await;
+            let work = join(self.lead(target, shard, lead), self.copy_files(target, shard));
+            let end = self.until(|state| (state.shard(shard).lead() != Some(lead)).then_some(()));
+            select(pin!(end), pin!(work)).await;
+            self.hand_over(target, shard).await;
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let result = change(&mut self.state());
+        self.changed.notify_waiters();
+        result
+    }
+
+    async fn until<T>(&self, mut find: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = find(&mut self.state()) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
+    async fn sleep(&self, ms: u64) {
+        self.config.runtime.sleep(ms).await;
+    }
+
+    async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), self.config.runtime.sleep(ms)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    fn note_trouble(&self, trouble: String) {
+        let is_news = self.state().trouble.replace(trouble.clone()).is_none();
+        if is_news {
+            tracing::warn!("the backup in the bucket is held up: {trouble}");
+        }
+    }
+}

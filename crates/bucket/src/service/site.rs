@@ -1,0 +1,187 @@
+//! What the service asks of its node and its runtime.
+
+use futures_util::future::{BoxFuture, join_all, pending};
+use lanternpost_backup::{Halt, LedgerId, Op, Reply};
+use lanternpost_node::{Inquiry, Node, Time};
+use lanternpost_replica::{Export, Kv, ShardId, Tapped};
+use lanternpost_store::ledger::GateStep;
+use lanternpost_store::{Command, Copier, Moment, Shard};
+use tokio::sync::oneshot;
+
+use super::BucketService;
+use crate::format::{Files, Lead, Stamp};
+
+/// A running node, in a server or in the simulator.
+pub trait Site: Send + Sync {
+    /// How many lanes it has. Each has shards of its own.
+    fn lanes(&self) -> usize;
+
+    /// Runs `act` between two of a lane's turns, unless the node has stopped.
+    fn visit(&self, lane: usize, act: Box<dyn FnOnce(&mut Node) + Send>);
+
+    /// Tries an operation once, at the place that a [`Choice`](lanternpost_backup::Choice) names.
+    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
+}
+
+/// The bucket that the service writes to.
+pub(super) struct Target {
+    pub ledger: LedgerId,
+    pub place: String,
+    pub shards: u16,
+    /// Drawn anew each time, so that no two writers share a pack's name.
+    pub writer: u64,
+}
+
+/// What a replica has written since the last look.
+pub(super) struct Look {
+    pub shard: ShardId,
+    pub writes: Tapped,
+    pub leading: Option<Leading>,
+}
+
+/// A shard that this node leads, and whose changes are all recorded in the target's ledger.
+#[derive(Clone, Copy)]
+pub(super) struct Leading {
+    pub lead: Lead,
+    pub stamp: Stamp,
+    pub file_log_end: u64,
+}
+
+/// A bucket counts as a follower whose run is the number of its ledger.
+fn copier_of(ledger: LedgerId, kv: &Kv) -> Option<Copier> {
+    Copier::all(kv).into_iter().find(|it| it.run == ledger)
+}
+
+impl BucketService {
+    async fn visit<R: Send + 'static>(
+        &self,
+        lane: usize,
+        act: impl FnOnce(&mut Node) -> R + Send + 'static,
+    ) -> R {
+        let (done, result) = oneshot::channel();
+        self.config.site.visit(lane, Box::new(|node| drop(done.send(act(node)))));
+        match result.await {
+            Ok(result) => result,
+            Err(_) => pending().await,
+        }
+    }
+
+    async fn visit_all<R: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Node) -> R + Copy + Send + 'static,
+    ) -> Vec<R> {
+        join_all((0..self.config.site.lanes()).map(|lane| self.visit(lane, act))).await
+    }
+
+    /// The answer of the lane that gives one.
+    async fn find<R: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Node) -> Option<R> + Copy + Send + 'static,
+    ) -> Option<R> {
+        self.visit_all(act).await.into_iter().flatten().next()
+    }
+
+    async fn read<R: Send + 'static>(
+        &self,
+        shard: ShardId,
+        look: impl FnOnce(&mut Shard, &Kv) -> R + Copy + Send + 'static,
+    ) -> Option<R> {
+        self.find(move |node| node.host_mut().read(shard, look)).await
+    }
+
+    pub(super) async fn target(&self) -> Option<Target> {
+        self.visit(0, |node| {
+            let choice = node.ledger_choice().filter(|it| it.backup().is_some())?;
+            let shards = node.host().map()?.placement.len() as u16;
+            let writer = node.host_mut().draw();
+            Some(Target { ledger: choice.id, place: choice.place, shards, writer })
+        })
+        .await
+    }
+
+    /// `None` once the cluster has left the target.
+    pub(super) async fn look(&self, target: &Target) -> Option<(Time, Vec<Look>)> {
+        let (ledger, shards) = (target.ledger, target.shards);
+        let copies_files = self.config.files.is_some();
+        let look_at_lane = move |node: &mut Node| {
+            node.ledger_choice().filter(|it| it.backup() == Some(ledger))?;
+            let (time, host) = (node.time(), node.host_mut());
+            let (version, era) = (Some(host.active_version()), host.map()?.era);
+            let look = |shard| {
+                let writes = host.take_writes(shard)?;
+                let lead = |term, machine: &mut Shard, kv: &Kv| {
+                    let (gate, state) = (machine.gate(), machine.ledger());
+                    let is_open = gate.closed.is_none() && !state.is_replaying;
+                    let next = machine.holding().filter(|_| is_open)?.next;
+                    let own = gate.ledger().filter(|it| *it == ledger)?;
+                    let (moment, file_log_end) = (machine.moment(), machine.files().log_end);
+                    let files = match file_log_end {
+                        0 => Files::None,
+                        _ if !copies_files => Files::LeftOut,
+                        _ if copier_of(own, kv).is_some_and(|it| it.has_caught_up) => Files::Copied,
+                        _ => Files::Copying,
+                    };
+                    let (ledger, at_ms) = (Some((own, next)), time.unix_ms);
+                    let stamp = Stamp { moment, ledger, version, era, shards, at_ms, files };
+                    Some(Leading { lead: Lead { claim: next.claim, term }, stamp, file_log_end })
+                };
+                let leading = writes.term.and_then(|term| host.read(shard, |it, kv| lead(term, it, kv))?);
+                Some(Look { shard, writes, leading })
+            };
+            Some((time, Vec::from_iter((0..shards).filter_map(look))))
+        };
+        let mut lanes = self.visit_all(look_at_lane).await.into_iter();
+        let (time, first) = lanes.next()??;
+        Some((time, first.into_iter().chain(lanes.flatten().flat_map(|it| it.1)).collect()))
+    }
+
+    /// The shards that the node leads, whether or not they are ready.
+    pub(super) async fn led(&self, shards: u16) -> Vec<ShardId> {
+        let led = move |node: &mut Node| Vec::from_iter((0..shards).filter(|it| node.host().leads(*it)));
+        self.visit_all(led).await.concat()
+    }
+
+    pub(super) async fn end_taps(&self) {
+        self.visit_all(|node| node.host_mut().end_taps()).await;
+    }
+
+    pub(super) async fn export(&self, shard: ShardId) -> Option<(Moment, Export)> {
+        self.find(move |node| {
+            let host = node.host_mut();
+            host.read(shard, |it, _| it.moment()).zip(host.export(shard))
+        })
+        .await
+    }
+
+    /// Whether the shard's history leads through `moment`. `None` if the replica can't say.
+    pub(super) async fn has_passed(&self, shard: ShardId, moment: Moment) -> Option<bool> {
+        self.read(shard, move |it, kv| it.has_surely_passed(moment, kv)).await
+    }
+
+    /// Stops a shard until an operator restores the cluster or trusts its disks.
+    pub(super) async fn halt(&self, shard: ShardId, lead: Lead) {
+        self.find(move |node| {
+            let host = node.host_mut();
+            let (gate, holding) = host.read(shard, |it, _| (it.gate().clone(), it.holding()))?;
+            let (round, claim) = (gate.round, gate.claim);
+            holding.filter(|it| it.next.claim == lead.claim)?;
+            let step = GateStep::Halt { round, halt: Halt::Forked, holding, claim };
+            host.propose(shard, Command::Gate { shard, step }.encode()).ok().map(drop)
+        })
+        .await;
+    }
+
+    /// How far the shard knows the target to have its files. `None` if the replica can't say.
+    pub(super) async fn copier(&self, target: &Target, shard: ShardId) -> Option<Option<Copier>> {
+        let run = target.ledger;
+        self.read(shard, move |_, kv| copier_of(run, kv)).await
+    }
+
+    /// Tells it that, and says whether it has taken note.
+    pub(super) async fn tell_copied(&self, shard: ShardId, copier: Copier) -> bool {
+        let (done, result) = oneshot::channel();
+        let reply = |result: Result<_, _>| _ = done.send(result.is_ok());
+        self.visit(0, move |node| node.inquire(Inquiry::FilesCopied(shard, copier), reply)).await;
+        result.await.unwrap_or(false)
+    }
+}
