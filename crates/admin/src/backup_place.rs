@@ -37,8 +37,9 @@ impl BackupPlace {
     /// A folder, or the URL of a bucket to which the operator's folder has a key. A folder needs no such folder.
     pub fn find(name: &Path, operator_dir: &Path) -> Result<Self> {
         let open = |url: &str| -> Result<Bucket> {
-            let key = InvitationKey::load(operator_dir)
-                .context("a backup in a bucket is found by the operator's folder; name that with --operator")?;
+            let key = InvitationKey::load(operator_dir).context(
+                "a backup in a bucket is found by the operator's folder; name that with --operator",
+            )?;
             let access = Access::load(operator_dir, &Place::Bucket(url.into()))?;
             let access = access.with_context(|| format!("{url} needs --credentials FILE"))?;
             let store = LedgerStore::new(access.open(&key.0)?)?.into();

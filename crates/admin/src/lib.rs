@@ -14,8 +14,8 @@ pub use archive::{BackupSummary, verify_backup};
 pub use backup_place::BackupPlace;
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
-    AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus, FollowerStatus,
-    InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus, Operator, RestoreOptions,
-    Restoring, Risk, Site,
+    AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus,
+    FollowerStatus, InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus, Operator,
+    RestoreOptions, Restoring, Risk, Site,
 };
 pub use restore::restore;

@@ -4,12 +4,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use lanternpost_backup::{LEDGER_VERSION, Op};
-use lanternpost_node::backup::LedgerReplay;
 use lanternpost_files::PieceDisk;
+use lanternpost_node::backup::LedgerReplay;
 use lanternpost_replica::{DiskError, ShardId};
-use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
+use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
 use lanternpost_server::token::Token;
@@ -65,7 +65,9 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         let ending = (&restore.closures[..], restore.era);
         match &backup {
             Source::Follower(backup) => backup.cut.replay(backup.log(), loaded, ending, replay),
-            Source::Objects(it) => it.cut.later(&*it.store, &shards)?.finish(loaded, ending, replay),
+            Source::Objects(it) => {
+                it.cut.later(&*it.store, &shards)?.finish(loaded, ending, replay)
+            }
         }
     });
     if let Some(Err(error)) = backup.folder().map(Backup::check_file_lists) {

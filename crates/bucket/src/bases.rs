@@ -54,7 +54,11 @@ impl<'a> BaseWriter<'a> {
     }
 
     /// Ends a fold on top of `parent`, or else a copy.
-    pub async fn finish(mut self, parent: Option<&BaseLink>, at_ms: u64) -> Result<BaseLink, Error> {
+    pub async fn finish(
+        mut self,
+        parent: Option<&BaseLink>,
+        at_ms: u64,
+    ) -> Result<BaseLink, Error> {
         let own: u64 = self.base.rows.iter().map(|it| it.bytes).sum();
         let (folds, row_bytes) = match parent {
             Some(it) => (it.folds + 1, (it.row_bytes.0, it.row_bytes.1 + own)),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Keys, LogOp, LogStore, Slot, StateWrite};
 use crate::frame::Restored;
-use crate::kv::Pinned;
+use crate::kv::{Pinned, Tapped};
 use crate::legacy::v2_map;
 use crate::stored::{
     self, ACTIVE_VERSION_KEY, CLUSTER_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
@@ -20,7 +20,9 @@ use crate::stored::{
 };
 pub use crate::transfer::{Chunks, Inventory, Pages, Writes};
 use crate::transfer::{answer, unpack};
-use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Tuning, Version};
+use crate::{
+    ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Tuning, Version,
+};
 
 /// The high half of an era counts the cluster's restores, and so do the bits of a shard's index from
 /// here up. So no index is used twice, and a state machine can tell the count from any of them.
@@ -63,6 +65,16 @@ impl Export {
     /// inventory. `None` if a full copy is needed.
     pub fn increment(&self, inventory: Vec<Bytes>) -> Result<Option<[Vec<Bytes>; 2]>, DiskError> {
         Inventory::in_memory(inventory, |question| self.answer(question))
+    }
+}
+
+impl Tapped {
+    /// The last write of each key, and every record.
+    pub fn merged(&self) -> Writes {
+        let mut writes = Writes::default();
+        writes.keys.extend(self.keys.iter().cloned());
+        writes.records.extend(self.records.iter().cloned());
+        writes
     }
 }
 
@@ -237,7 +249,8 @@ impl<M: Machine> Restore<M> {
         active_version: Option<Version>,
         chunks: &mut dyn FnMut(ShardId) -> Chunks,
     ) -> Result<Self, DiskError> {
-        let cluster = (Restored { era: 0, shards }, active_version.unwrap_or(v2_map::ACTIVE_VERSION));
+        let cluster =
+            (Restored { era: 0, shards }, active_version.unwrap_or(v2_map::ACTIVE_VERSION));
         Self::load((disk, &Tuning::default()), machines, cluster, 0..shards, chunks)
     }
 
@@ -331,7 +344,8 @@ impl<M: Machine> Restore<M> {
         if self.unflushed_bytes > 0 {
             self.flush()?;
         }
-        let export = |it: &Replica<M>| Export { at: ORIGIN, commands: it.commands, state: it.kv.pin() };
+        let export =
+            |it: &Replica<M>| Export { at: ORIGIN, commands: it.commands, state: it.kv.pin() };
         Ok(self.replicas.get(&shard).map(export))
     }
 

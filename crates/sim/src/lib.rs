@@ -24,6 +24,6 @@ mod world;
 pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
 pub use world::{
-    BUCKET, Backup, BucketState, Counts, Drag, Frame, HeapReading, LedgerWeather, Setup,
-    SharedBucket, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
+    BUCKET, Backup, BucketCopy, BucketState, Counts, Drag, Frame, HeapReading, LedgerWeather,
+    Setup, SharedBucket, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
 };

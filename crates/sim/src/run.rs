@@ -56,6 +56,8 @@ pub enum Mode {
     Follows,
     /// The same, and then it and several copies of it are restored without a ledger.
     Cold,
+    /// The same with no follower: the nodes back up to a bucket whose requests are late, repeated and lost.
+    Bucket,
     /// The cluster is rolled back unannounced, and homes are rewound and cloned.
     Rollbacks,
     /// A thief with one device tries to take the account, over days and across restores.
@@ -124,6 +126,7 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
         Mode::Takeovers => takeovers::play(seed),
         Mode::Disasters => disasters::play(seed),
         Mode::Follows => follows::play(seed),
+        Mode::Bucket => follows::play_bucket(seed),
         Mode::Cold => follows::play_cold(seed),
         _ => Run::new(mode, seed).play(),
     };

@@ -3,6 +3,7 @@
 
 mod backup;
 mod bucket;
+mod bucket_backup;
 mod closures;
 mod connections;
 mod cores;
@@ -28,6 +29,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 pub use self::bucket::{BucketState, SharedBucket};
 pub use backup::Backup;
+pub use bucket_backup::BucketCopy;
 pub use connections::{Frame, Verdict};
 pub(crate) use currency::messages;
 pub use devices::{Ticket, Who};
@@ -167,6 +169,8 @@ pub struct World {
     tears: tears::Tears,
     currency: currency::Currency,
     backups: backup::Backups,
+    /// Set once nodes run the service that backs up to a bucket.
+    bucket_pace: Option<lanternpost_bucket::Pace>,
     ledgers: ledger::Ledgers,
     /// The first group that a script made under each title.
     titles: BTreeMap<String, ChatId>,
@@ -210,6 +214,7 @@ impl World {
             connections: connections::Connections::default(),
             tears: tears::Tears::default(),
             currency: currency::Currency::default(),
+            bucket_pace: None,
             backups: backup::Backups::default(),
             ledgers: ledger::Ledgers::default(),
             titles: BTreeMap::new(),

@@ -120,6 +120,23 @@ fn shards_that_were_backed_up_one_by_one_fit_together_without_a_ledger() {
 }
 
 #[test]
+fn a_bucket_that_the_nodes_write_to_restores_whole() {
+    let reached = [
+        "the bucket was down",
+        "the bucket equalled a shard",
+        "a shard got a further base",
+        "a restored cluster went on in the bucket",
+        "a copy was restored",
+    ];
+    all_pass(Mode::Bucket, 30, &reached);
+}
+
+#[test]
+fn reading_a_buckets_ledger_before_its_messages_is_noticed() {
+    is_noticed(Rule::L13, Mode::Bucket, &["P12"]);
+}
+
+#[test]
 fn taking_accounts_no_later_than_messages_is_noticed() {
     is_noticed(Rule::L13, Mode::Cold, &["P12", "P6"]);
 }

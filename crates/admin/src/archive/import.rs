@@ -29,7 +29,9 @@ impl Backup {
         let later = self.cut.load(self.log(), &mut loaded, false)?;
         let may_lack = coverage.is_empty() || coverage.behind_since_s.is_some();
         let piece = |name: &PieceName| match pieces.read(name) {
-            Err(error) if !may_lack && !pieces.is_noted(name) => Err(Error::Failed(format!("{error:#}"))),
+            Err(error) if !may_lack && !pieces.is_noted(name) => {
+                Err(Error::Failed(format!("{error:#}")))
+            }
             read => Ok(read.ok()),
         };
         let import = Import {

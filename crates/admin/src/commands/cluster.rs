@@ -11,7 +11,9 @@ use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
 use crate::backup_place::bucket_url;
-use crate::{BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
+use crate::{
+    BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site,
+};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica, or the backup or the ledger has failed.
 const UNHEALTHY: u8 = 4;
@@ -244,7 +246,10 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
-                    && status.bucket_backup.as_ref().is_none_or(|it| it.state != BackupState::Stopped)
+                    && status
+                        .bucket_backup
+                        .as_ref()
+                        .is_none_or(|it| it.state != BackupState::Stopped)
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()

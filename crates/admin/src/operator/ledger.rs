@@ -194,7 +194,11 @@ impl Operator {
                 continue;
             };
             let grant = access.clone().filter(|_| !report.ledger_routes.contains(&word.place));
-            let has_forgotten = report.ledger.choice.as_ref().is_none_or(|it| (it.id, it.has_backup) < (word.id, word.has_backup));
+            let has_forgotten = report
+                .ledger
+                .choice
+                .as_ref()
+                .is_none_or(|it| (it.id, it.has_backup) < (word.id, word.has_backup));
             let reminder = has_forgotten.then(|| LedgerOrder::Learn(word.clone()));
             for order in grant.map(LedgerOrder::Grant).into_iter().chain(reminder) {
                 has_told |= self.order_ledger(&node.info.addr, order).is_ok();

@@ -78,7 +78,9 @@ impl Operator {
         let all = Access::load_all(&self.dir)?;
         let last = all.last().map(Access::place);
         let wanted = if roster.ledger.is_some() { roster.live_ledger() } else { last };
-        for access in all.into_iter().filter(|it| Some(it.place()) == wanted || Some(it) == backup.access()) {
+        for access in
+            all.into_iter().filter(|it| Some(it.place()) == wanted || Some(it) == backup.access())
+        {
             stores.push((self.open_ledger(&access)?, access.place(), Some(access)));
         }
         Ok(stores)
@@ -116,8 +118,7 @@ impl LiveLedger {
             self.store.run(Mark::Ended(era).put(self.id))?;
         }
         let place = self.place.text();
-        let goes_on =
-            Choice::found(self.id, place.clone());
+        let goes_on = Choice::found(self.id, place.clone());
         let choice = self.access.is_some().then_some(goes_on);
         Ok(TokenLedger { choice, access: self.access, sealed: Some((sealed, place)), cut: None })
     }

@@ -289,7 +289,10 @@ impl ClusterStatus {
             active_version: (nodes.values().filter(|it| it.is_in_cluster()))
                 .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
                 .max(),
-            bucket_backup: super::BucketBackupStatus::of(shards, nodes.values().flat_map(|it| &it.report)),
+            bucket_backup: super::BucketBackupStatus::of(
+                shards,
+                nodes.values().flat_map(|it| &it.report),
+            ),
             followers: super::FollowerStatus::of(nodes.values().flat_map(|it| &it.report)),
             backup: super::BackupStatus::of(nodes.values().flat_map(|it| &it.report)),
             nodes: Vec::new(),

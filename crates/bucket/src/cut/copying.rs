@@ -37,7 +37,8 @@ impl Cut {
         let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
         let mut found = Findings::default();
         for shard in self.shards() {
-            found.bytes += block_on(all(self.spans(objects, shard)?.map(size)))?.iter().sum::<u64>();
+            found.bytes +=
+                block_on(all(self.spans(objects, shard)?.map(size)))?.iter().sum::<u64>();
             let names = block_on(self.piece_names(objects, shard))?;
             if self.head(shard).stamp.files == Files::LeftOut {
                 found.pieces_left_out += names.len();

@@ -80,4 +80,3 @@ impl Import {
         block_on(cut.save(to)).map(|()| cut)
     }
 }
-

@@ -81,4 +81,3 @@ impl Cut {
         Ok(files.whole_before(u64::MAX).flat_map(|it| PieceName::all(shard, it)).collect())
     }
 }
-

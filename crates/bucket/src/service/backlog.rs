@@ -114,7 +114,8 @@ impl Backlog {
 
     fn note_saved(&mut self) {
         let is_saved = |it: &&Track| it.is_pointed_at && it.published == Some(it.stamp);
-        self.saved_ms = self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
+        self.saved_ms =
+            self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
 
     fn take(&mut self, Look { writes, leading, .. }: Look, now_ms: u64) {
@@ -203,14 +204,14 @@ impl State {
     }
 
     pub fn status(&self, now_ms: u64) -> BucketStatus {
-        let led = || self.shards.iter().filter(|(_, it)| it.leading.is_some());
-        let ages = led().filter_map(|(id, it)| Some((*id, now_ms.saturating_sub(it.saved_ms?))));
-        let is_copying = |it: &Backlog| it.leading.is_some_and(|it| it.stamp.files == Files::Copying);
-        BucketStatus {
-            ages_ms: ages.collect(),
-            uncopied: led().filter(|it| it.1.saved_ms.is_none()).count(),
-            copying_files: led().filter(|it| is_copying(it.1)).map(|it| *it.0).collect(),
-            trouble: self.trouble.clone(),
+        let mut status = BucketStatus { trouble: self.trouble.clone(), ..BucketStatus::default() };
+        for (shard, backlog) in &self.shards {
+            let Some(Leading { stamp, .. }) = backlog.leading else { continue };
+            match backlog.saved_ms.filter(|_| stamp.files != Files::Copying) {
+                Some(at_ms) => _ = status.ages_ms.insert(*shard, now_ms.saturating_sub(at_ms)),
+                None => status.uncopied.push(*shard),
+            }
         }
+        status
     }
 }

@@ -32,7 +32,8 @@ struct Leader<'a> {
 impl BucketService {
     /// It never ends.
     pub(super) async fn lead(&self, target: &Target, shard: ShardId, lead: Lead) {
-        let mut leader = Leader { service: self, line: Line(self, target), shard, lead, base: None };
+        let mut leader =
+            Leader { service: self, line: Line(self, target), shard, lead, base: None };
         let mut track = leader.take_over().await;
         loop {
             let outcome = match track {

@@ -81,10 +81,8 @@ impl Default for Pace {
 pub struct BucketStatus {
     /// For each that the bucket has whole: how much a restore would lose, at most.
     pub ages_ms: BTreeMap<ShardId, u64>,
-    /// How many others it leads.
-    pub uncopied: usize,
-    /// Those whose files are yet to be copied for the first time.
-    pub copying_files: Vec<ShardId>,
+    /// The others, whose rows or files it has yet to find there or to copy.
+    pub uncopied: Vec<ShardId>,
     /// What has last gone wrong.
     pub trouble: Option<String>,
 }

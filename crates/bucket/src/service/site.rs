@@ -125,7 +125,8 @@ impl BucketService {
                     let stamp = Stamp { moment, ledger, version, era, shards, at_ms, files };
                     Some(Leading { lead: Lead { claim: next.claim, term }, stamp, file_log_end })
                 };
-                let leading = writes.term.and_then(|term| host.read(shard, |it, kv| lead(term, it, kv))?);
+                let leading =
+                    writes.term.and_then(|term| host.read(shard, |it, kv| lead(term, it, kv))?);
                 Some(Look { shard, writes, leading })
             };
             Some((time, Vec::from_iter((0..shards).filter_map(look))))
@@ -137,7 +138,8 @@ impl BucketService {
 
     /// The shards that the node leads, whether or not they are ready.
     pub(super) async fn led(&self, shards: u16) -> Vec<ShardId> {
-        let led = move |node: &mut Node| Vec::from_iter((0..shards).filter(|it| node.host().leads(*it)));
+        let led =
+            move |node: &mut Node| Vec::from_iter((0..shards).filter(|it| node.host().leads(*it)));
         self.visit_all(led).await.concat()
     }
 

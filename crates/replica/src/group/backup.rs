@@ -31,7 +31,8 @@ impl<M: Machine> Group<M> {
     pub(crate) fn take_writes(&mut self) -> Option<Tapped> {
         let (is_sound, applied) = (self.may_answer(), &self.replica.applied);
         let machine = self.machine.as_mut().filter(|_| is_sound)?;
-        let term = Some(applied.at.term).filter(|it| self.replica.is_leader() && *it == self.replica.term());
+        let term = Some(applied.at.term)
+            .filter(|it| self.replica.is_leader() && *it == self.replica.term());
         if term.is_some() {
             machine.flush(&mut self.kv);
         }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 
 use super::{Kv, Write};
-use crate::transfer::Writes;
 
 /// A list that is not taken ends at this size. The next one then begins with all that is unflushed.
 const MOST_BYTES: usize = 64 << 20;
@@ -22,19 +21,11 @@ pub struct Tapped {
     pub term: Option<u64>,
     /// About the memory that it takes.
     pub bytes: usize,
-    keys: Vec<(Bytes, Option<Bytes>)>,
-    records: Vec<((u64, u64), Bytes)>,
+    pub(crate) keys: Vec<(Bytes, Option<Bytes>)>,
+    pub(crate) records: Vec<((u64, u64), Bytes)>,
 }
 
 impl Tapped {
-    /// The last write of each key, and every record.
-    pub fn merged(&self) -> Writes {
-        let mut writes = Writes::default();
-        writes.keys.extend(self.keys.iter().cloned());
-        writes.records.extend(self.records.iter().cloned());
-        writes
-    }
-
     fn add_key(&mut self, key: &Bytes, value: &Option<Bytes>) {
         self.bytes += OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
         self.keys.push((key.clone(), value.clone()));

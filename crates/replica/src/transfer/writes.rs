@@ -62,7 +62,11 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub(crate) fn new(state: Box<dyn Snapshot>, ends: BTreeMap<u64, u64>, page_bytes: usize) -> Self {
+    pub(crate) fn new(
+        state: Box<dyn Snapshot>,
+        ends: BTreeMap<u64, u64>,
+        page_bytes: usize,
+    ) -> Self {
         Self { state, ends, page_bytes, next: Some(Cursor::START) }
     }
 

@@ -87,13 +87,21 @@ impl Store {
     async fn first(&self, folder: &str) -> io::Result<Reply> {
         let Some((bucket, prefix)) = &self.bucket else {
             let all = self.list(folder, "").await?;
-            return Ok(Reply::Names(all.names().into_iter().flatten().min().map(Into::into).into_iter().collect()));
+            return Ok(Reply::Names(
+                all.names().into_iter().flatten().min().map(Into::into).into_iter().collect(),
+            ));
         };
         let (folder, mut page_token) = (format!("{prefix}/{folder}"), None);
         loop {
-            let options = PaginatedListOptions { max_keys: Some(1), page_token, ..Default::default() };
-            let page = bucket.list_paginated(Some(&folder), options).await.map_err(io::Error::other)?;
-            let names = page.result.objects.iter().filter_map(|it| it.location.as_ref().strip_prefix(&folder));
+            let options =
+                PaginatedListOptions { max_keys: Some(1), page_token, ..Default::default() };
+            let page =
+                bucket.list_paginated(Some(&folder), options).await.map_err(io::Error::other)?;
+            let names = page
+                .result
+                .objects
+                .iter()
+                .filter_map(|it| it.location.as_ref().strip_prefix(&folder));
             let names = Vec::from_iter(names.take(1).map(String::from));
             page_token = page.page_token.filter(|_| names.is_empty());
             if page_token.is_none() {

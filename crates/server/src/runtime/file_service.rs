@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::BoxFuture;
-use lanternpost_files::{Call, Config, FileService, Reply, Runtime, Task};
 use lanternpost_backup::Op;
 use lanternpost_bucket::{BucketService, Site};
+use lanternpost_files::{Call, Config, FileService, Reply, Runtime, Task};
 use lanternpost_node::{Inquiry, LedgerResult, Node};
 use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::{FileLog, Outcome};

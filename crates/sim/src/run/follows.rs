@@ -1,6 +1,11 @@
 //! A story of its own: a backup follows while people act and nodes fail, and then the cluster is
 //! lost. The restored store is checked before any device can give it anything back.
 
+mod bucket;
+
+use std::sync::{Arc, Mutex};
+
+use lanternpost_bucket::Cut;
 use lanternpost_client::{
     ChangeStatus, ChatCommand, ChatRef, ChatReply, Command, Person, Reply, SendStatus, SignUp,
 };
@@ -11,6 +16,7 @@ use lanternpost_wire::{Answer, Body, ChatId, ChatState, End, Filter, Read, Role}
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+pub(super) use self::bucket::play as play_bucket;
 use super::{Checked, Marks, Passed};
 use crate::{Backup, Setup, Ticket, Weather, Who, World};
 
@@ -19,6 +25,15 @@ const NAMES: [&str; 5] = ["ada", "bob", "cyd", "dee", "eve"];
 const LOSS_MS: u64 = 2_000;
 /// How many copies of the folder are restored without a ledger.
 const COPIES: usize = 8;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Follower,
+    /// The restore does without a ledger, at a version that has no markers.
+    Cold,
+    /// The nodes back up to a bucket, and there is no follower.
+    Bucket,
+}
 
 struct User {
     name: String,
@@ -59,8 +74,9 @@ struct Story {
     /// At most one node fails at a time, and the follower is left alone. So it must keep up.
     is_mild: bool,
     has_ledger: bool,
-    /// Whether the restore does without a ledger, at a version that has no markers.
-    is_cold: bool,
+    kind: Kind,
+    /// Cuts of the bucket that were read while the cluster went on.
+    cuts: Arc<Mutex<Vec<Cut>>>,
     /// The folder as it was at earlier moments.
     copies: Vec<Backup>,
     calm_at_ms: u64,
@@ -82,31 +98,35 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     if seed % 4 == 3 {
         return super::sleepers::play(seed);
     }
-    let mut story = Story::new(seed, false);
+    let mut story = Story::new(seed, Kind::Follower);
     story.churn();
     let (backup, lost_ms) = story.restore()?;
     story.check_removals()?;
-    story.check_messages(&backup, lost_ms)?;
-    story.check_references(&backup)?;
+    story.check_messages(|shard| held_until(&backup, shard, backup.round_ms()), lost_ms)?;
+    story.check_references(backup.behind())?;
     story.marks.insert("a device said \"current\", and was", story.world.current_claims());
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }
 
 /// The same story, but the restore has no ledger, and is repeated from copies of the folder.
 pub(super) fn play_cold(seed: u64) -> Checked<Passed> {
-    let mut story = Story::new(seed, true);
+    let mut story = Story::new(seed, Kind::Cold);
     story.churn();
     let (backup, lost_ms) = story.restore()?;
-    story.check_messages(&backup, lost_ms)?;
-    story.check_references(&backup)?;
+    story.check_messages(|shard| held_until(&backup, shard, backup.cut_ms()), lost_ms)?;
+    story.check_references(backup.behind())?;
     let copies = std::mem::take(&mut story.copies);
     for copy in Vec::from_iter(copies.sample(&mut story.world.rng, COPIES)) {
         story.world.restore_with(copy, None);
         story.world.run_for(3_000);
-        story.check_references(copy)?;
+        story.check_references(copy.behind())?;
         story.mark("a copy was restored");
     }
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
+}
+
+fn held_until(backup: &Backup, shard: ShardId, cut_ms: u64) -> u64 {
+    if backup.behind().contains(&shard) { 0 } else { cut_ms }
 }
 
 impl Story {
@@ -123,7 +143,9 @@ impl Story {
             if self.wait(pause_ms) && self.world.chance(0.2) {
                 break;
             }
-            if self.is_cold && self.folder.is_none() {
+            if self.kind == Kind::Bucket {
+                self.read_bucket();
+            } else if self.kind == Kind::Cold && self.folder.is_none() {
                 let now = self.world.backup_so_far();
                 let is_new = self.copies.last().is_none_or(|it| it.entries() != now.entries());
                 self.copies.extend(is_new.then_some(now));
@@ -131,7 +153,7 @@ impl Story {
         }
     }
 
-    fn new(seed: u64, is_cold: bool) -> Self {
+    fn new(seed: u64, kind: Kind) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let (is_mild, shards) = (rng.random_bool(0.4), rng.random_range(2..=8));
         let mut setup = Setup { nodes: rng.random_range(3..=5), shards, ..Setup::default() };
@@ -142,8 +164,8 @@ impl Story {
             setup.tuning.retain_log_bytes = 4096;
         }
         // Before there were ledgers, the replies to changes waited for the follower.
-        let has_ledger = seed % 8 < 4;
-        let version = if has_ledger || is_cold { lanternpost_wire::VERSION } else { 5 };
+        let has_ledger = seed % 8 < 4 || kind == Kind::Bucket;
+        let version = if has_ledger || kind == Kind::Cold { lanternpost_wire::VERSION } else { 5 };
         let mut world = World::founded_by(version, rng.random(), setup);
         let mut devices = Vec::new();
         let users = NAMES.map(|name| {
@@ -155,7 +177,9 @@ impl Story {
         if rng.random() {
             world.limit_backup_logs(0);
         }
-        if has_ledger {
+        if kind == Kind::Bucket {
+            bucket::begin(&mut world, is_mild)
+        } else if has_ledger {
             world.follow_with_ledger()
         } else {
             world.follow()
@@ -173,7 +197,8 @@ impl Story {
             shards,
             is_mild,
             has_ledger,
-            is_cold,
+            kind,
+            cuts: Arc::default(),
             copies: Vec::new(),
             calm_at_ms: 0,
             users: users.into(),
@@ -254,6 +279,7 @@ impl Story {
                 self.world.after(lasts_ms, World::heal);
             }
             4 => [id, other].into_iter().for_each(|id| self.world.cut_power(id)),
+            _ if self.kind == Kind::Bucket => self.bucket_fault(id, lasts_ms),
             5 => {
                 self.world.delay_backups(id, 3_000);
                 self.world.after(lasts_ms, move |world| world.delay_backups(id, 0));
@@ -341,7 +367,7 @@ impl Story {
         let mut nodes =
             self.world.node_ids().into_iter().filter_map(|id| self.world.node_status(id));
         let has_stopped = nodes.any(|it| !it.forked.is_empty());
-        self.world.restore_with(&backup, Some(&*backup.place()).filter(|_| !self.is_cold));
+        self.world.restore_with(&backup, Some(&*backup.place()).filter(|_| self.kind != Kind::Cold));
         self.world.run_for(3_000);
         self.marks.insert("a shard was left behind", backup.behind().len() as u64);
         if has_stopped || backup.before_fork().is_some() {
@@ -374,10 +400,10 @@ impl Story {
         Ok(())
     }
 
-    fn check_messages(&mut self, backup: &Backup, lost_ms: u64) -> Checked {
-        let cut_ms = if self.is_cold { backup.cut_ms() } else { backup.round_ms() };
+    /// `held_until` gives the time before which the backup claims to have all of a shard.
+    fn check_messages(&mut self, held_until: impl Fn(ShardId) -> u64, lost_ms: u64) -> Checked {
         for Saved { chat, by, seq, at_ms } in std::mem::take(&mut self.saved) {
-            let is_cut = at_ms < cut_ms && !self.is_behind(backup, &chat);
+            let is_cut = at_ms < held_until(chat.shard(self.shards));
             let is_owed = is_cut || self.is_mild && at_ms + LOSS_MS < lost_ms;
             if self.open(chat, by).is_some_and(|state| state.head >= seq) {
                 self.mark("a message was restored");
@@ -394,7 +420,7 @@ impl Story {
     }
 
     /// No shard holds an effect whose cause another lacks.
-    fn check_references(&mut self, backup: &Backup) -> Checked {
+    fn check_references(&mut self, behind: &[ShardId]) -> Checked {
         for user in 0..self.users.len() {
             let User { name, caller: Caller { account, device }, .. } = &self.users[user];
             let (name, account, device) = (Claim::Name(name.clone()), *account, *device);
@@ -407,7 +433,7 @@ impl Story {
                 return Err(format!("P12: user {user} has lost its name"));
             }
             // A shard that was left behind may lack the account, or its last facts.
-            let (is_behind, mut first) = (self.is_behind(backup, &account), None);
+            let (is_behind, mut first) = (self.is_behind(behind, &account), None);
             for shard in (0..self.shards).filter(|_| session.is_some() || !is_behind) {
                 let Some(epoch) = self.published(shard, account) else { continue };
                 if session.as_ref().is_none_or(|it| !it.shards.contains(&shard)) {
@@ -420,11 +446,11 @@ impl Story {
                 }
             }
         }
-        self.check_epochs(backup)
+        self.check_epochs(behind)
     }
 
     /// Every epoch that a conversation's entries name is in its account's shard.
-    fn check_epochs(&mut self, backup: &Backup) -> Checked {
+    fn check_epochs(&mut self, behind: &[ShardId]) -> Checked {
         let accounts = Vec::from_iter(self.users.iter().map(|it| it.caller.account));
         let direct = |one| accounts.iter().map(move |other| (ChatId::direct(&one, other), one));
         let chats = accounts.iter().copied().flat_map(direct).chain(self.groups.clone());
@@ -439,7 +465,7 @@ impl Story {
                 let seats = if let Body::Key(it) = &entry.body { &it.roster[..] } else { &[] };
                 let named = seats.iter().map(|it| (it.account, it.epoch));
                 for (account, epoch) in named.chain([(entry.account, entry.epoch)]) {
-                    if !accounts.contains(&account) || self.is_behind(backup, &account) {
+                    if !accounts.contains(&account) || self.is_behind(behind, &account) {
                         continue;
                     }
                     let held = self.world.query(&Query::HeldFacts { account, ids: vec![epoch] });
@@ -474,8 +500,8 @@ impl Story {
         }
     }
 
-    fn is_behind(&self, backup: &Backup, subject: &impl Placed) -> bool {
-        backup.behind().contains(&subject.shard(self.shards))
+    fn is_behind(&self, behind: &[ShardId], subject: &impl Placed) -> bool {
+        behind.contains(&subject.shard(self.shards))
     }
 
     fn person(&self, user: usize) -> Person {

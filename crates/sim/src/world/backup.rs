@@ -9,11 +9,11 @@ use lanternpost_identity::{AccountId, HolderKeys};
 use lanternpost_node::Node;
 use lanternpost_node::backup::Answering;
 use lanternpost_node::backup::{
-    Action, Ask, Catalog, Follower, Goal, LedgerReplay, LogLimit, Point, Stretch,
+    Action, Ask, Catalog, Follower, Goal, Later, LedgerReplay, LogLimit, Point, Stretch,
 };
-use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
-use lanternpost_store::{FileEvent, Outcome, Query, Reply};
-use lanternpost_wire::{Answer, Attendance, NodeId};
+use lanternpost_replica::{Chunks, DiskError, Export, MemoryDisk, Restore, ShardId};
+use lanternpost_store::{FileEvent, Outcome, Query, Reply, Shard};
+use lanternpost_wire::{Answer, Attendance, NodeId, Version};
 use rand::RngExt;
 
 use super::nodes::info;
@@ -21,6 +21,10 @@ use super::{BUCKET, World};
 
 /// How long a follower waits for a frozen node.
 const TIMEOUT_MS: u64 = 5_000;
+
+/// Loads the rest of a founder's shards, and its pieces. It is told whether the ledger is whole.
+pub(super) type Load<'a> =
+    dyn Fn(&mut Restore<Shard>, &dyn PieceDisk, bool) -> Result<Later, DiskError> + 'a;
 
 /// A backup's folder, as far as it has been saved.
 #[derive(Clone)]
@@ -266,6 +270,30 @@ impl World {
 
     /// The same, with the ledger that is at `place`. Returns whether that was whole.
     pub fn restore_with(&mut self, backup: &Backup, place: Option<&str>) -> bool {
+        let cut = backup.catalog.cut.as_ref().expect("the backup has a cut");
+        let chunks = |shard: u16| -> Chunks {
+            Box::new(
+                backup.copies[&cut.points[usize::from(shard)].copy].clone().into_iter().map(Ok),
+            )
+        };
+        let load = |restore: &mut Restore<Shard>, disk: &dyn PieceDisk, is_whole| {
+            let is_own = |(name, _): &(&PieceName, _)| restore.shards().any(|it| it == name.shard);
+            for (name, bytes) in backup.pieces.iter().filter(is_own) {
+                disk.write(name, bytes)?;
+            }
+            cut.load(backup.log.iter().cloned().map(Ok), restore, is_whole)
+        };
+        self.found_anew(backup.catalog.active_version, place, &chunks, &load)
+    }
+
+    /// Loses every node, and founds the cluster from each shard's `chunks`, and from what `load` adds.
+    pub(super) fn found_anew(
+        &mut self,
+        version: Option<Version>,
+        place: Option<&str>,
+        chunks: &dyn Fn(ShardId) -> Chunks,
+        load: &Load,
+    ) -> bool {
         let restores = (self.present_era >> lanternpost_wire::ERA_SHIFT) + 1;
         self.era = restores << lanternpost_wire::ERA_SHIFT | (self.unix_ms() / 1000);
         self.present_era = self.era;
@@ -273,13 +301,14 @@ impl World {
         self.currency.forget_store();
         self.stop_following();
         self.node_ids().into_iter().for_each(|id| self.kill_node(id));
-        let cut = backup.catalog.cut.as_ref().expect("the backup has a cut");
         let sealed = place.and_then(|place| self.seal_ledger(place, self.era)?.ok());
         let (place, mut goes_on) = (place.unwrap_or_default(), None);
         match &sealed {
             Some(Sealed { ledger: id, .. }) if place == BUCKET => {
-                goes_on =
-                    Some(Choice::found(*id, place.into()))
+                goes_on = Some(Choice {
+                    has_backup: self.bucket_pace.is_some(),
+                    ..Choice::found(*id, place.into())
+                })
             }
             Some(it) => {
                 let ended = Mark::Ended(self.era).put(it.ledger);
@@ -287,7 +316,8 @@ impl World {
             }
             None => {}
         }
-        let version = backup.catalog.active_version.max(sealed.as_ref().map(|_| LEDGER_VERSION));
+        let is_whole = sealed.as_ref().is_some_and(|it| it.is_whole);
+        let version = version.max(sealed.as_ref().map(|_| LEDGER_VERSION));
         let mut objects = self.ledger_store(place).clone();
         for id in self.node_ids() {
             let (disk, get) = (MemoryDisk::new(), &mut |op: &_| Ok(objects.run(op)));
@@ -298,30 +328,20 @@ impl World {
             });
             self.slot(id).ledger_note = goes_on.clone();
             if id <= self.setup.nodes {
-                let copy = |shard: u16| backup.copies[&cut.points[usize::from(shard)].copy].clone();
                 let (config, store) = (self.node_config(id), self.setup.store);
-                Restore::begin(disk.disk(), &config, &store, self.era, version, &mut |shard| {
-                    Box::new(copy(shard).into_iter().map(Ok))
+                Restore::begin(disk.disk(), &config, &store, self.era, version, &mut |it| {
+                    chunks(it)
                 })
-                .and_then(|restore| {
-                    let is_own =
-                        |(name, _): &(&PieceName, _)| restore.shards().any(|it| it == name.shard);
-                    for (name, bytes) in backup.pieces.iter().filter(is_own) {
-                        super::files::Pieces(disk.clone()).write(name, bytes)?;
-                    }
-                    cut.replay(
-                        backup.log.iter().cloned().map(Ok),
-                        restore,
-                        (&self.closures, self.era),
-                        ledger,
-                    )
+                .and_then(|mut restore| {
+                    let later = load(&mut restore, &super::files::Pieces(disk.clone()), is_whole)?;
+                    later.finish(restore, (&self.closures, self.era), ledger)
                 })
                 .expect("the backup is whole");
             }
             *self.disk(id) = disk;
             self.start_node(id);
         }
-        sealed.is_some_and(|it| it.is_whole)
+        is_whole
     }
 
     /// What a shard's leader holds, asked with no session and no time passing.

@@ -31,13 +31,14 @@ type Effect = Box<dyn FnOnce(&mut World, NodeId) + Send>;
 /// One run of a node's file service.
 pub(super) struct Files {
     pub service: Arc<FileService>,
+    pub bucket: Option<Arc<lanternpost_bucket::BucketService>>,
     tasks: FuturesUnordered<BoxFuture<'static, ()>>,
-    effects: Arc<Effects>,
+    pub effects: Arc<Effects>,
 }
 
 /// What the service's tasks want of the world.
 #[derive(Default)]
-struct Effects {
+pub(super) struct Effects {
     queue: Mutex<VecDeque<Effect>>,
     is_woken: AtomicBool,
 }
@@ -49,7 +50,7 @@ impl Wake for Effects {
 }
 
 impl Effects {
-    fn push(&self, effect: impl FnOnce(&mut World, NodeId) + Send + 'static) {
+    pub fn push(&self, effect: impl FnOnce(&mut World, NodeId) + Send + 'static) {
         self.queue.lock().expect("nothing has panicked").push_back(Box::new(effect));
     }
 
@@ -58,7 +59,7 @@ impl Effects {
     }
 
     /// `None` if the effect drops its sender.
-    fn ask<T: Send + 'static>(
+    pub fn ask<T: Send + 'static>(
         &self,
         effect: impl FnOnce(&mut World, NodeId, Sender<T>) + Send + 'static,
     ) -> BoxFuture<'static, Option<T>> {
@@ -185,11 +186,10 @@ impl World {
             copy_bytes_per_s: self.setup.tuning.copy_bytes_per_s,
         };
         let effects = Arc::new(Effects::default());
-        Files {
-            service: FileService::start(config, effects.clone()),
-            tasks: Default::default(),
-            effects,
-        }
+        let service = FileService::start(config, effects.clone());
+        let mut files = Files { service, bucket: None, tasks: Default::default(), effects };
+        self.bucket_pace.iter().for_each(|pace| files.back_up(*pace));
+        files
     }
 
     pub(super) fn give_files_the_map(&mut self, id: NodeId) {
@@ -236,14 +236,14 @@ impl World {
         }
     }
 
-    fn spawn_file_task(&mut self, id: NodeId, task: BoxFuture<'static, ()>) {
+    pub(super) fn spawn_file_task(&mut self, id: NodeId, task: BoxFuture<'static, ()>) {
         if let Some(process) = self.process(id) {
             process.files.tasks.push(task);
             process.files.effects.is_woken.store(true, Relaxed);
         }
     }
 
-    fn tell<T>(&mut self, id: NodeId, done: Sender<T>, result: T) {
+    pub(super) fn tell<T>(&mut self, id: NodeId, done: Sender<T>, result: T) {
         done.send(result).ok();
         self.poll_files(id);
     }

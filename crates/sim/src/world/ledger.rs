@@ -155,11 +155,20 @@ impl World {
 
     pub(super) fn ask_ledger(&mut self, (run @ (id, _), lane): LaneRun, request: LedgerRequest) {
         let LedgerRequest { ticket, place, op, .. } = request;
+        self.carry(id, (place, op), move |world, result| {
+            world.feed_node(run, lane, move |node| node.ledger_done(ticket, result))
+        });
+    }
+
+    /// A node's request on its way to `place` and back.
+    pub(super) fn carry(
+        &mut self,
+        id: NodeId,
+        (place, op): (String, Op),
+        done: impl FnOnce(&mut Self, Result<Reply, String>) + 'static,
+    ) {
         let answer = move |world: &mut Self, delay_ms, result: Result<Reply, &'static str>| {
-            let result = result.map_err(String::from);
-            world.after(delay_ms, move |world| {
-                world.feed_node(run, lane, move |node| node.ledger_done(ticket, result))
-            })
+            world.after(delay_ms, move |world| done(world, result.map_err(String::from)))
         };
         let (weather, is_put) = (self.ledger_weather, matches!(op, Op::Put { .. }));
         if self.ledgers.cut_off.contains(&id) {

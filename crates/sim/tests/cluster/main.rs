@@ -2,6 +2,7 @@
 
 mod backed_up;
 mod backups;
+mod bucket_backups;
 mod busy;
 mod closing;
 mod cores;

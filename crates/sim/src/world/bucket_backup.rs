@@ -1,0 +1,174 @@
+//! Nodes that back up to the ledger's bucket by themselves, and restores from there.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use lanternpost_backup::{Choice, MemoryStore, Op, Reply};
+use lanternpost_bucket::{BucketService, Config, Cut, Error, Objects, Pace, Site};
+use lanternpost_files::{PieceDisk, Runtime};
+use lanternpost_node::Node;
+use lanternpost_replica::{DiskError, Restore, ShardId, Writes};
+use lanternpost_store::Shard;
+use lanternpost_wire::NodeId;
+
+use super::files::{Effects, Files};
+use super::{BUCKET, World};
+
+/// A cut, and objects that have it.
+#[derive(Clone)]
+pub struct BucketCopy {
+    /// The cut.
+    pub cut: Cut,
+    /// The objects.
+    pub objects: Arc<Mutex<MemoryStore>>,
+}
+
+impl BucketCopy {
+    /// The same cut in a store of its own, as `copy-backup` makes it.
+    pub fn copied(&self) -> Result<Self, Error> {
+        let objects = Arc::<Mutex<MemoryStore>>::default();
+        self.cut.copy(&*self.objects, &*objects)?;
+        Ok(Self { cut: Cut::latest(&*objects)?, objects })
+    }
+
+    /// All the rows and records that it has of a shard.
+    pub fn state(&self, shard: ShardId) -> Result<Writes, DiskError> {
+        let chunks = self.cut.chunks(self.objects.clone(), shard).skip(1);
+        let mut writes = chunks.map(|chunk| Writes::decode(&chunk?));
+        let mut all =
+            writes.try_fold(Writes::default(), |all, next| next.map(|it| all.then(it)))?;
+        all.keys.retain(|_, value| value.is_some());
+        Ok(all)
+    }
+}
+
+impl Site for Effects {
+    fn lanes(&self) -> usize {
+        1
+    }
+
+    fn visit(&self, _: usize, act: Box<dyn FnOnce(&mut Node) + Send>) {
+        self.push(|world, id| {
+            let run = world.process(id).map(|it| it.run);
+            world.after(0, move |world| {
+                if world.process(id).map(|it| it.run) == run {
+                    world.operate(id, act);
+                    world.poll_files(id);
+                }
+            });
+        });
+    }
+
+    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+        let request = (place.into(), op);
+        let send = move |world: &mut World, id, done| {
+            world.carry(id, request, move |world, result| world.tell(id, done, result))
+        };
+        self.ask(send).map(|result| result.unwrap_or(Err("the node has stopped".into()))).boxed()
+    }
+}
+
+/// The bucket as a node reaches it, with a further wait before each request.
+struct Reach(Arc<Effects>, u64);
+
+impl Objects for Reach {
+    fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+        self.0.sleep(self.1).then(|()| Site::ask(&*self.0, BUCKET, op)).boxed()
+    }
+}
+
+impl Files {
+    pub(super) fn back_up(&mut self, pace: Pace) {
+        let (site, runtime) = (self.effects.clone(), self.effects.clone());
+        let (files, copy_bytes_per_s) = (Some(self.service.clone()), 1 << 20);
+        let service = BucketService::new(Config { site, runtime, files, copy_bytes_per_s, pace });
+        self.effects.spawn(service.clone().run().boxed());
+        self.bucket = Some(service);
+    }
+}
+
+impl World {
+    /// Has the nodes keep the ledger and a backup in the bucket, and runs until both are whole.
+    pub fn back_up_to_bucket(&mut self, pace: Pace) {
+        self.use_bucket_ledger();
+        self.bucket_pace = Some(pace);
+        let word = Choice { has_backup: true, ..self.ledger_choice().expect("there is a ledger") };
+        for id in self.node_ids() {
+            let word = word.clone();
+            self.slot(id).process.iter_mut().for_each(|it| it.files.back_up(pace));
+            self.operate(id, |node| node.learn_ledger(word));
+            self.poll_files(id);
+        }
+        assert!(self.await_bucket_backup(60_000), "the bucket has {:?}", self.bucket_ages_ms());
+    }
+
+    /// Runs until the nodes say that the bucket has all that was saved before the call.
+    pub fn await_bucket_backup(&mut self, limit_ms: u64) -> bool {
+        let began_ms = self.now_ms;
+        self.run_until(limit_ms, |world| {
+            let mut ages_ms = world.bucket_ages_ms().into_values();
+            ages_ms.len() == usize::from(world.setup.shards)
+                && ages_ms.all(|it| it < world.now_ms - began_ms)
+        })
+    }
+
+    /// How much a restore would lose of each shard, as `cluster status` would have it.
+    pub fn bucket_ages_ms(&self) -> BTreeMap<ShardId, u64> {
+        let (mut ages_ms, mut uncopied) = (BTreeMap::new(), Vec::new());
+        let running = self.nodes.values().flat_map(|it| &it.process);
+        for process in running.filter(|it| it.frozen.is_none()) {
+            let now_ms = process.node.time().steady_ms;
+            let status =
+                process.files.bucket.as_ref().map(|it| it.status(now_ms)).unwrap_or_default();
+            for (shard, age_ms) in status.ages_ms {
+                ages_ms.entry(shard).and_modify(|it| *it = age_ms.max(*it)).or_insert(age_ms);
+            }
+            uncopied.extend(status.uncopied);
+        }
+        ages_ms.retain(|shard, _| !uncopied.contains(shard));
+        ages_ms
+    }
+
+    /// What the bucket holds at this moment.
+    pub fn bucket_now(&mut self) -> Result<BucketCopy, Error> {
+        let objects = Arc::new(Mutex::new(self.ledger_store(BUCKET).clone()));
+        Ok(BucketCopy { cut: Cut::latest(&*objects)?, objects })
+    }
+
+    /// Begins to read the bucket's latest cut over a node's way to it, while the cluster goes on.
+    pub fn find_cut(&mut self, via: NodeId, wait_ms: u64, found: impl FnOnce(Cut) + Send + 'static) {
+        let Some(reach) = self.process(via).map(|it| Reach(it.files.effects.clone(), wait_ms)) else {
+            return;
+        };
+        let find = async move { Cut::find(&reach).await.map(found) };
+        self.spawn_file_task(via, find.map(drop).boxed());
+        self.poll_files(via);
+    }
+
+    /// Loses every node, and founds the cluster from `copy`, with the bucket's ledger or without.
+    /// Returns whether a ledger was whole.
+    pub fn restore_from_bucket(&mut self, copy: &BucketCopy, with_ledger: bool) -> bool {
+        let BucketCopy { cut, objects } = copy;
+        let load = |restore: &mut Restore<Shard>, disk: &dyn PieceDisk, _| {
+            let shards = Vec::from_iter(restore.shards());
+            for shard in &shards {
+                cut.pieces::<DiskError>(&**objects, *shard, |name, piece| {
+                    Ok(piece.iter().try_for_each(|bytes| disk.write(name, bytes))?)
+                })?;
+            }
+            Ok(cut.later(&**objects, &shards)?)
+        };
+        let chunks = |shard| cut.chunks(objects.clone(), shard);
+        self.found_anew(cut.active_version(), with_ledger.then_some(BUCKET), &chunks, &load)
+    }
+
+    /// All the rows and records of a shard, as its leader has them.
+    pub fn state_of(&mut self, shard: ShardId) -> Option<Writes> {
+        let leader = self.leader(shard)?;
+        let export = self.slot(leader).process.as_mut()?.node.host_mut().export(shard)?;
+        let mut pages = export.pages(BTreeMap::new(), usize::MAX);
+        pages.try_fold(Writes::default(), |all, page| Some(all.then(page.ok()?)))
+    }
+}

@@ -1,0 +1,222 @@
+//! Nodes that back up to a bucket by themselves.
+
+use std::collections::BTreeMap;
+
+use lanternpost_backup::Halt;
+use lanternpost_bucket::{Error, Pace};
+use lanternpost_node::LedgerStage;
+use lanternpost_sim::{BUCKET, BucketCopy, Setup, Who, World};
+use lanternpost_wire::{Failure, Outage};
+
+use crate::files::{save, scene};
+
+fn chatting(seed: u64, shards: u16, pace: Pace) -> (World, [Who; 2]) {
+    let mut world = World::with(seed, Setup { shards, ..Setup::default() });
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "first");
+    world.back_up_to_bucket(pace);
+    (world, [ada, bob])
+}
+
+/// How many objects of each kind the backup has, and their size.
+fn objects(world: &mut World) -> BTreeMap<String, (usize, usize)> {
+    let mut kinds = BTreeMap::<String, (usize, usize)>::new();
+    for (name, bytes) in &world.ledger_store(BUCKET).0 {
+        if let Some((kind, _)) = name.strip_prefix("backup/").and_then(|it| it.split_once('/')) {
+            let (count, size) = kinds.entry(kind.into()).or_default();
+            (*count, *size) = (*count + 1, *size + bytes.len());
+        }
+    }
+    kinds
+}
+
+fn caught_up(world: &mut World) -> BucketCopy {
+    assert!(world.await_bucket_backup(60_000), "{:?}", world.bucket_ages_ms());
+    world.bucket_now().unwrap()
+}
+
+fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) -> Vec<String> {
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    assert!(world.restore_from_bucket(copy, true));
+    world.run_for(3_000);
+    world.rebuild(bob);
+    world.texts(bob, "@ada")
+}
+
+#[test]
+fn a_node_makes_one_put_a_second_however_many_of_its_shards_are_busy_and_none_while_they_are_idle()
+{
+    let (mut world, [ada, _]) = chatting(1, 16, Pace::default());
+    let groups = Vec::from_iter((0..24).map(|n| format!("g{n}")));
+    groups.iter().for_each(|title| _ = world.create_group(ada, title, &["bob"]));
+    caught_up(&mut world);
+    let (before, began_ms) = (objects(&mut world), world.now_ms());
+    for title in groups.iter().cycle().take(480) {
+        world.say(ada, title, "busy");
+        world.run_for(20);
+        assert!(world.bucket_ages_ms().values().all(|age_ms| *age_ms < 1_100));
+    }
+    let (mut after, seconds) = (objects(&mut world), (world.now_ms() - began_ms) as usize / 1_000);
+    let packs = after.insert("packs".into(), before["packs"]).unwrap().0 - before["packs"].0;
+    assert!(packs <= 3 * (seconds + 1), "{packs} packs in {seconds} s");
+    assert_eq!(after, before);
+    world.run_for(20_000);
+    let idle = objects(&mut world);
+    world.run_for(60_000);
+    assert_eq!(objects(&mut world), idle);
+}
+
+#[test]
+fn a_new_leader_goes_on_from_the_last_ones_head_and_copies_nothing_again() {
+    let (mut world, people @ [ada, _]) = chatting(2, 4, Pace::default());
+    let (bases, mut texts) = (objects(&mut world)["bases"], vec!["first".to_owned()]);
+    for node in [1, 2, 3, 1, 2, 3] {
+        texts.push(format!("before {}", texts.len()));
+        world.say(ada, "@bob", &texts[texts.len() - 1]);
+        world.kill_node(node);
+        world.run_for(3_000);
+        world.start_node(node);
+        world.run_for(3_000);
+    }
+    let copy = caught_up(&mut world);
+    assert_eq!(objects(&mut world)["bases"], bases);
+    assert_eq!(restored_texts(&mut world, &copy, people), texts);
+}
+
+#[test]
+fn after_an_outage_or_a_restore_only_rows_are_copied_again() {
+    let pace = Pace { fold_ms: 2_000, backlog_bytes: 100_000, ..Pace::default() };
+    let (mut world, people @ [ada, _]) = chatting(3, 1, pace);
+    let noise = |n: u64| (0..400).map(|it| (it * 7_919 + n).to_string()).collect::<String>();
+    let history = |world: &mut World| objects(world)["history"].1;
+    let mut texts = vec!["first".to_owned()];
+    for (is_up, count) in [(true, 200), (false, 100)] {
+        world.set_ledger_up(BUCKET, is_up);
+        for n in 0..count {
+            texts.push(noise(n));
+            world.say(ada, "@bob", &noise(n));
+            world.run_for(50);
+        }
+        world.run_for(3_000);
+    }
+    let before = history(&mut world);
+    world.set_ledger_up(BUCKET, true);
+    let copy = caught_up(&mut world);
+    let after_outage = history(&mut world);
+    assert!((before * 5 / 4..before * 7 / 4).contains(&after_outage), "{before}, {after_outage}");
+    assert_eq!(restored_texts(&mut world, &copy, people), texts);
+    caught_up(&mut world);
+    assert!(history(&mut world) < after_outage + before / 10);
+}
+
+#[test]
+fn a_cluster_that_was_restored_from_an_earlier_cut_keeps_none_of_the_later_history() {
+    let (mut world, people @ [ada, bob]) =
+        chatting(4, 1, Pace { fold_ms: 1_000, ..Pace::default() });
+    let early = caught_up(&mut world);
+    (0..600).for_each(|_| _ = world.say(ada, "@bob", "lost"));
+    world.run_for(5_000);
+    assert_eq!(restored_texts(&mut world, &early, people), ["first"]);
+    world.say(bob, "@ada", "after");
+    world.crash(bob);
+    let copy = caught_up(&mut world);
+    assert_eq!(copy.state(0).ok(), world.state_of(0));
+    assert_eq!(restored_texts(&mut world, &copy, people), ["first", "after"]);
+}
+
+#[test]
+fn disks_that_lack_only_messages_stop_and_the_bucket_keeps_those() {
+    for is_trusted in [false, true] {
+        let (mut world, people @ [ada, bob]) = chatting(5, 1, Pace::default());
+        let disks = world.copy_disks();
+        world.say(ada, "@bob", "only in the bucket");
+        caught_up(&mut world);
+        [ada, bob].into_iter().for_each(|who| world.crash(who));
+        world.boot_on(disks);
+        assert!(world.run_until(10_000, |it| it.is_ledger(LedgerStage::Halted(Halt::Forked))));
+        world.run_for(10_000);
+        let (copy, texts) = if is_trusted {
+            world.trust_disks(&[]);
+            world.await_whole_ledger();
+            (caught_up(&mut world), &["first"][..])
+        } else {
+            (world.bucket_now().unwrap(), &["first", "only in the bucket"][..])
+        };
+        assert_eq!(restored_texts(&mut world, &copy, people), texts);
+    }
+}
+
+#[test]
+fn a_power_cut_is_no_fork() {
+    for seed in 0..8 {
+        let mut setup = Setup { shards: 2, ..Setup::default() };
+        setup.tuning.flush_every_ms = [200, 30_000][seed % 2];
+        let mut world = World::with(seed as u64, setup);
+        let people @ [ada, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.back_up_to_bucket(Pace::default());
+        world.say(ada, "@bob", "before");
+        world.run_for(150 * seed as u64);
+        world.node_ids().into_iter().for_each(|id| world.cut_power(id));
+        world.node_ids().into_iter().for_each(|id| world.start_node(id));
+        world.await_whole_ledger();
+        world.say(ada, "@bob", "after");
+        let copy = caught_up(&mut world);
+        assert_eq!(restored_texts(&mut world, &copy, people), ["before", "after"]);
+    }
+}
+
+#[test]
+fn a_files_message_waits_for_the_bucket_and_a_restore_has_the_file() {
+    let (mut world, early, bob) = scene(Setup::default());
+    save(&mut world, &early);
+    world.back_up_to_bucket(Pace::default());
+    let late = world.another_upload(&early, 2);
+    world.set_ledger_up(BUCKET, false);
+    let refusal = late.complete(&mut world, 1).and_then(|()| late.send(&mut world, 1));
+    assert!(
+        matches!(refusal, Err(Failure::Unavailable { why: Outage::BackupBehind, .. })),
+        "{refusal:?}"
+    );
+    world.set_ledger_up(BUCKET, true);
+    save(&mut world, &late);
+    assert_eq!(objects(&mut world)["files"].0, 5);
+    let copy = caught_up(&mut world).copied().unwrap();
+    world.crash(bob);
+    world.restore_from_bucket(&copy, true);
+    world.run_for(3_000);
+    assert_eq!([early, late].map(|it| it.fetch(&mut world, 1)), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn any_object_of_a_copy_that_is_changed_or_missing_is_found() {
+    let (mut world, upload, bob) = scene(Setup { shards: 2, ..Setup::default() });
+    world.back_up_to_bucket(Pace { fold_ms: 3_000, ..Pace::default() });
+    save(&mut world, &upload);
+    for _ in 0..5 {
+        world.say(bob, "@ada", "more");
+        world.run_for(1_000);
+    }
+    let BucketCopy { objects, .. } = caught_up(&mut world).copied().unwrap();
+    let verify = || lanternpost_bucket::Cut::latest(&*objects).and_then(|it| it.verify(&*objects));
+    let all = objects.lock().unwrap().0.clone();
+    for (name, bytes) in all {
+        let flipped = Vec::from_iter(bytes.iter().map(|byte| byte ^ 1));
+        objects.lock().unwrap().0.insert(name.clone(), flipped.into());
+        assert_eq!(verify(), Err(Error::Damaged(name.clone())));
+        objects.lock().unwrap().0.remove(&name);
+        assert!(verify().is_err(), "{name}");
+        objects.lock().unwrap().0.insert(name, bytes);
+    }
+    assert!(verify().is_ok());
+}
+
+#[test]
+fn a_leader_that_finds_its_history_damaged_copies_the_shard_anew() {
+    let (mut world, people @ [ada, _]) =
+        chatting(6, 1, Pace { fold_ms: 2_000, folds_per_copy: 0, ..Pace::default() });
+    world.ledger_store(BUCKET).0.retain(|name, _| !name.starts_with("backup/bases/"));
+    world.say(ada, "@bob", "second");
+    world.run_for(10_000);
+    let copy = caught_up(&mut world);
+    assert_eq!(restored_texts(&mut world, &copy, people), ["first", "second"]);
+}
