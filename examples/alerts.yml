@@ -78,6 +78,13 @@ groups:
           severity: critical
         annotations:
           summary: The backup has stopped, so a restore would lose all messages since then.
+      - alert: LanternpostBucketBackupBehind
+        expr: max by (job) (lanternpost_backup_bucket_age_seconds) > 8 or sum by (job) (lanternpost_backup_bucket_uncopied_shards) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: The nodes' backup in the bucket is behind, or lacks some shards.
       - alert: LanternpostLedgerDown
         expr: sum by (job) (lanternpost_ledger_down_shards + lanternpost_ledger_waiting_shards) > 0
         for: 30s

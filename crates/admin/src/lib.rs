@@ -10,7 +10,7 @@ mod operator;
 mod restore;
 mod source;
 
-pub use archive::{BackupSummary, verify_backup};
+pub use archive::{BackupSummary, convert_backup, verify_backup};
 pub use backup_place::BackupPlace;
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{

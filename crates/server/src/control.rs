@@ -122,6 +122,9 @@ pub struct Report {
     pub disk_free_bytes: u64,
     /// How far a following backup is behind, if one has ever followed.
     pub backup: Option<Lag>,
+    /// How the shards that it leads stand with a backup in a bucket.
+    #[serde(default)]
+    pub bucket_backup: lanternpost_bucket::BucketStatus,
     /// The newest version that every running backup speaks, if any runs.
     pub backup_version: Option<Version>,
     /// The followers that it would wait for after a reboot, each with whether it has spoken lately.

@@ -6,12 +6,19 @@ use anyhow::{Context, Result};
 use lanternpost_bucket::{Cut, Error, Import, Objects};
 use lanternpost_files::PieceName;
 use lanternpost_replica::{Disk, Restore};
+use lanternpost_server::ledger::Store;
 
-use super::{Backup, Pieces, read_latest};
+use super::{Backup, Pieces, make_folder, read_latest};
+use crate::ledger_store::LedgerStore;
 
 /// Writes the latest cut in `dir` to `to`. The temporary folder needs room for all its shards.
 pub(crate) fn import(dir: &Path, to: &dyn Objects) -> Result<Cut> {
     read_latest(dir, |backup| backup.import(to))
+}
+
+/// Writes a follower's folder to the new folder `to`, as the objects that a bucket would have.
+pub fn convert_backup(from: &Path, to: &Path) -> Result<()> {
+    make_folder(to, |dir| import(from, &LedgerStore::new(Store::in_folder(dir)?)?).map(drop))
 }
 
 impl Backup {
@@ -27,9 +34,10 @@ impl Backup {
             &mut |shard| self.chunks(shard),
         )?;
         let later = self.cut.load(self.log(), &mut loaded, false)?;
+        let lost = std::collections::BTreeSet::from_iter(pieces.lost());
         let may_lack = coverage.is_empty() || coverage.behind_since_s.is_some();
         let piece = |name: &PieceName| match pieces.read(name) {
-            Err(error) if !may_lack && !pieces.is_noted(name) => {
+            Err(error) if !may_lack && !lost.contains(name) => {
                 Err(Error::Failed(format!("{error:#}")))
             }
             read => Ok(read.ok()),

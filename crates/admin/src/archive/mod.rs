@@ -45,6 +45,7 @@ pub(crate) use self::ledger::LedgerFolder;
 pub(crate) use self::pieces::{Coverage, ListEnd, Loss, Pieces};
 pub(crate) use self::writer::Writer;
 pub(crate) use duplicate::{copy_backup, make_folder};
+pub use import::convert_backup;
 pub(crate) use import::import;
 use lanternpost_server::files;
 

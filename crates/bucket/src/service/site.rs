@@ -1,23 +1,22 @@
 //! What the service asks of its node and its runtime.
 
-use futures_util::future::{BoxFuture, join_all, pending};
+use std::sync::Arc;
+
+use futures_util::future::{BoxFuture, join_all};
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
-use lanternpost_node::{Inquiry, Node, Time};
+use lanternpost_node::{Host, Inquiry, Node, Time};
 use lanternpost_replica::{Export, Kv, ShardId, Tapped};
 use lanternpost_store::ledger::GateStep;
 use lanternpost_store::{Command, Copier, Moment, Shard};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::BucketService;
 use crate::format::{Files, Lead, Stamp};
 
 /// A running node, in a server or in the simulator.
 pub trait Site: Send + Sync {
-    /// How many lanes it has. Each has shards of its own.
-    fn lanes(&self) -> usize;
-
-    /// Runs `act` between two of a lane's turns, unless the node has stopped.
-    fn visit(&self, lane: usize, act: Box<dyn FnOnce(&mut Node) + Send>);
+    /// Runs `act` between two turns of each of its lanes, and then drops it.
+    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>);
 
     /// Tries an operation once, at the place that a [`Choice`](lanternpost_backup::Choice) names.
     fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
@@ -53,50 +52,36 @@ fn copier_of(ledger: LedgerId, kv: &Kv) -> Option<Copier> {
 }
 
 impl BucketService {
+    /// The answers of the lanes that give one.
     async fn visit<R: Send + 'static>(
         &self,
-        lane: usize,
-        act: impl FnOnce(&mut Node) -> R + Send + 'static,
-    ) -> R {
-        let (done, result) = oneshot::channel();
-        self.config.site.visit(lane, Box::new(|node| drop(done.send(act(node)))));
-        match result.await {
-            Ok(result) => result,
-            Err(_) => pending().await,
-        }
-    }
-
-    async fn visit_all<R: Send + 'static>(
-        &self,
-        act: impl FnOnce(&mut Node) -> R + Copy + Send + 'static,
+        act: impl Fn(&mut Node) -> Option<R> + Send + Sync + 'static,
     ) -> Vec<R> {
-        join_all((0..self.config.site.lanes()).map(|lane| self.visit(lane, act))).await
-    }
-
-    /// The answer of the lane that gives one.
-    async fn find<R: Send + 'static>(
-        &self,
-        act: impl FnOnce(&mut Node) -> Option<R> + Copy + Send + 'static,
-    ) -> Option<R> {
-        self.visit_all(act).await.into_iter().flatten().next()
+        let ((done, mut results), mut all) = (mpsc::unbounded_channel(), Vec::new());
+        self.config.site.visit(Arc::new(move |node| drop(act(node).map(|it| done.send(it)))));
+        while let Some(result) = results.recv().await {
+            all.push(result);
+        }
+        all
     }
 
     async fn read<R: Send + 'static>(
         &self,
         shard: ShardId,
-        look: impl FnOnce(&mut Shard, &Kv) -> R + Copy + Send + 'static,
+        look: impl Fn(&mut Shard, &Kv) -> R + Send + Sync + 'static,
     ) -> Option<R> {
-        self.find(move |node| node.host_mut().read(shard, look)).await
+        self.visit(move |node| node.host_mut().read(shard, &look)).await.pop()
     }
 
     pub(super) async fn target(&self) -> Option<Target> {
-        self.visit(0, |node| {
+        self.visit(|node| {
             let choice = node.ledger_choice().filter(|it| it.backup().is_some())?;
             let shards = node.host().map()?.placement.len() as u16;
             let writer = node.host_mut().draw();
             Some(Target { ledger: choice.id, place: choice.place, shards, writer })
         })
         .await
+        .pop()
     }
 
     /// `None` once the cluster has left the target.
@@ -131,28 +116,31 @@ impl BucketService {
             };
             Some((time, Vec::from_iter((0..shards).filter_map(look))))
         };
-        let mut lanes = self.visit_all(look_at_lane).await.into_iter();
-        let (time, first) = lanes.next()??;
-        Some((time, first.into_iter().chain(lanes.flatten().flat_map(|it| it.1)).collect()))
+        let lanes = self.visit(look_at_lane).await;
+        let time = lanes.iter().map(|it| it.0).min_by_key(|it| it.steady_ms)?;
+        Some((time, lanes.into_iter().flat_map(|it| it.1).collect()))
     }
 
     /// The shards that the node leads, whether or not they are ready.
     pub(super) async fn led(&self, shards: u16) -> Vec<ShardId> {
-        let led =
-            move |node: &mut Node| Vec::from_iter((0..shards).filter(|it| node.host().leads(*it)));
-        self.visit_all(led).await.concat()
+        self.visit(move |node| {
+            Some(Vec::from_iter((0..shards).filter(|it| node.host().leads(*it))))
+        })
+        .await
+        .concat()
     }
 
     pub(super) async fn end_taps(&self) {
-        self.visit_all(|node| node.host_mut().end_taps()).await;
+        self.visit(|node| Some(node.host_mut()).map(Host::end_taps)).await;
     }
 
     pub(super) async fn export(&self, shard: ShardId) -> Option<(Moment, Export)> {
-        self.find(move |node| {
+        self.visit(move |node| {
             let host = node.host_mut();
             host.read(shard, |it, _| it.moment()).zip(host.export(shard))
         })
         .await
+        .pop()
     }
 
     /// Whether the shard's history leads through `moment`. `None` if the replica can't say.
@@ -162,7 +150,7 @@ impl BucketService {
 
     /// Stops a shard until an operator restores the cluster or trusts its disks.
     pub(super) async fn halt(&self, shard: ShardId, lead: Lead) {
-        self.find(move |node| {
+        self.visit(move |node| {
             let host = node.host_mut();
             let (gate, holding) = host.read(shard, |it, _| (it.gate().clone(), it.holding()))?;
             let (round, claim) = (gate.round, gate.claim);
@@ -181,9 +169,12 @@ impl BucketService {
 
     /// Tells it that, and says whether it has taken note.
     pub(super) async fn tell_copied(&self, shard: ShardId, copier: Copier) -> bool {
-        let (done, result) = oneshot::channel();
-        let reply = |result: Result<_, _>| _ = done.send(result.is_ok());
-        self.visit(0, move |node| node.inquire(Inquiry::FilesCopied(shard, copier), reply)).await;
-        result.await.unwrap_or(false)
+        let tell = move |node: &mut Node, copier| {
+            let (done, result) = oneshot::channel();
+            node.inquire(Inquiry::FilesCopied(shard, copier), |it| _ = done.send(it.is_ok()));
+            result
+        };
+        let asked = self.visit(move |node| (node.lane() == 0).then(|| tell(node, copier))).await;
+        join_all(asked).await == [Ok(true)]
     }
 }

@@ -258,10 +258,18 @@ fn opens_whole(release: &str) -> Result<()> {
 }
 
 fn restores_whole(release: &str, backup: &str) -> Result<()> {
+    restores_whole_after(release, backup, |from, to| Ok(fs::rename(from, to)?))
+}
+
+fn restores_whole_after(
+    release: &str,
+    backup: &str,
+    put: fn(&std::path::Path, &std::path::Path) -> Result<()>,
+) -> Result<()> {
     let mut released = Released::open(release)?;
     let cluster = &released.stage.cluster;
     fs::remove_dir_all(cluster.backup_dir())?;
-    fs::rename(cluster.dir().join(backup), cluster.backup_dir())?;
+    put(&cluster.dir().join(backup), &cluster.backup_dir())?;
     released.restore()?;
     // First, so that no home has given anything back.
     released.check_recovery("eve")?;
@@ -321,6 +329,16 @@ fn a_backup_of_0_4_0_restores_whole() -> Result<()> {
 #[test]
 fn a_backup_of_0_5_0_restores_whole() -> Result<()> {
     restores_whole("0.5.0", WHOLE)
+}
+
+#[test]
+fn a_backup_of_0_2_0_restores_whole_as_objects() -> Result<()> {
+    restores_whole_after("0.2.0", WHOLE, lanternpost_admin::convert_backup)
+}
+
+#[test]
+fn a_backup_of_0_5_0_restores_whole_as_objects() -> Result<()> {
+    restores_whole_after("0.5.0", WHOLE, lanternpost_admin::convert_backup)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A backup that follows a local cluster, and the restore from it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -73,8 +73,13 @@ impl LocalCluster {
     /// Gives up every node, which must have been killed, and founds the cluster from the backup on
     /// as many new ones, at the same addresses. Returns their indexes. Does not wait for them.
     pub fn restore(&mut self) -> Result<Vec<usize>> {
+        self.restore_from(&self.backup_dir())
+    }
+
+    /// The same, from another folder, or from a bucket to which the operator's folder has a key.
+    pub fn restore_from(&mut self, backup: &Path) -> Result<Vec<usize>> {
         self.kill_follower()?;
-        let (backup, first) = (self.backup_dir(), self.nodes.len());
+        let first = self.nodes.len();
         let old: Vec<usize> = (0..first).filter(|&index| !self.nodes[index].removed).collect();
         let mut sites = Vec::new();
         for (index, old) in (first..).zip(old) {
@@ -86,12 +91,12 @@ impl LocalCluster {
         let mut founders = Vec::new();
         // Each copy of a local cluster's folder is a cluster of its own.
         let options = lanternpost_admin::RestoreOptions { missed: Some(0), ..Default::default() };
-        for token in self.operator.restore_with(&backup, &sites, &options)?.tokens {
+        for token in self.operator.restore_with(backup, &sites, &options)?.tokens {
             let index = self.install(&token)?;
             founders.push((self.node_dir(index), token));
         }
         let load = |(dir, token): &(PathBuf, _)| {
-            lanternpost_admin::restore(dir, &Settings::load(dir)?, token, &backup)
+            lanternpost_admin::restore(dir, &Settings::load(dir)?, token, backup)
         };
         std::thread::scope(|scope| {
             let threads: Vec<_> = founders.iter().map(|it| scope.spawn(move || load(it))).collect();

@@ -67,7 +67,7 @@ impl Node {
 
     /// The time of its last turn.
     pub fn time(&self) -> Time {
-        Time { unix_ms: self.time.clocks.unix_ms(self.time.now), ..self.time.now }
+        Time { unix_ms: self.time.unix_ms(), ..self.time.now }
     }
 
     /// Its latest word on the ledger.

@@ -86,12 +86,8 @@ struct Threads {
 }
 
 impl Site for Threads {
-    fn lanes(&self) -> usize {
-        1
-    }
-
-    fn visit(&self, _: usize, act: Box<dyn FnOnce(&mut Node) + Send>) {
-        self.shared.hub.send(input::Input::Visit(act));
+    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>) {
+        self.shared.hub.send(input::Input::Visit(Box::new(move |node| act(node))));
     }
 
     fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, LedgerResult> {

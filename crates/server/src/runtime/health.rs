@@ -167,6 +167,10 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         stored_bytes,
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
+        bucket_backup: {
+            let now = visit(shared, |node| node.time()).await?;
+            shared.files.wait().bucket.status(now.steady_ms)
+        },
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
         ledger: visit(shared, Node::ledger_status).await?,

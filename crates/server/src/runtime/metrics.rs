@@ -126,6 +126,8 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("backup_stopped_shards", "Shards for which that backup has stopped.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
         ("backup_slowest_seconds", "The age of the last whole cut of the slowest follower that runs.", slowest_follower_ms / 1000),
         ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
+        ("backup_bucket_age_seconds", "How much a restore from the bucket would lose of the shards that it leads.", report.bucket_backup.ages_ms.values().max().map_or(0, |ms| ms / 1000)),
+        ("backup_bucket_uncopied_shards", "Shards that it leads, and has yet to back up to the bucket.", report.bucket_backup.uncopied.len() as u64),
         ("backup_files_behind", "Whether a follower lacks files that it should have by now.", report.backup_lacks_files.into()),
         ("ledger_named", "Whether the cluster has a ledger.", report.ledger.choice.iter().any(|it| !it.is_retired).into()),
         ("ledger_incomplete_shards", "Shards led here whose changes are not all in a ledger.", of_ledger(|it| it.stage != LedgerStage::Whole)),

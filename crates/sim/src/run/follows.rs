@@ -367,7 +367,8 @@ impl Story {
         let mut nodes =
             self.world.node_ids().into_iter().filter_map(|id| self.world.node_status(id));
         let has_stopped = nodes.any(|it| !it.forked.is_empty());
-        self.world.restore_with(&backup, Some(&*backup.place()).filter(|_| self.kind != Kind::Cold));
+        self.world
+            .restore_with(&backup, Some(&*backup.place()).filter(|_| self.kind != Kind::Cold));
         self.world.run_for(3_000);
         self.marks.insert("a shard was left behind", backup.behind().len() as u64);
         if has_stopped || backup.before_fork().is_some() {
@@ -442,7 +443,9 @@ impl Story {
                 let known = self.world.query(&Query::MemberAt { account, device, epoch });
                 let differs = *first.get_or_insert(epoch) != epoch;
                 if !is_behind && (differs || !matches!(known, Some(Ok(_)))) {
-                    return Err(format!("P6: shard {shard} has another epoch than user {user}"));
+                    return Err(format!(
+                        "P6: shard {shard} has another epoch than user {user}: {epoch:?}, {first:?}, {known:?}"
+                    ));
                 }
             }
         }

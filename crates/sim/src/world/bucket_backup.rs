@@ -45,16 +45,12 @@ impl BucketCopy {
 }
 
 impl Site for Effects {
-    fn lanes(&self) -> usize {
-        1
-    }
-
-    fn visit(&self, _: usize, act: Box<dyn FnOnce(&mut Node) + Send>) {
+    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>) {
         self.push(|world, id| {
             let run = world.process(id).map(|it| it.run);
             world.after(0, move |world| {
                 if world.process(id).map(|it| it.run) == run {
-                    world.operate(id, act);
+                    world.operate_lanes(id, move |node| act(node));
                     world.poll_files(id);
                 }
             });
@@ -93,6 +89,7 @@ impl World {
     /// Has the nodes keep the ledger and a backup in the bucket, and runs until both are whole.
     pub fn back_up_to_bucket(&mut self, pace: Pace) {
         self.use_bucket_ledger();
+        self.end_offer(BUCKET);
         self.bucket_pace = Some(pace);
         let word = Choice { has_backup: true, ..self.ledger_choice().expect("there is a ledger") };
         for id in self.node_ids() {
@@ -119,7 +116,7 @@ impl World {
         let (mut ages_ms, mut uncopied) = (BTreeMap::new(), Vec::new());
         let running = self.nodes.values().flat_map(|it| &it.process);
         for process in running.filter(|it| it.frozen.is_none()) {
-            let now_ms = process.node.time().steady_ms;
+            let now_ms = process.lanes[0].time().steady_ms;
             let status =
                 process.files.bucket.as_ref().map(|it| it.status(now_ms)).unwrap_or_default();
             for (shard, age_ms) in status.ages_ms {
@@ -138,8 +135,14 @@ impl World {
     }
 
     /// Begins to read the bucket's latest cut over a node's way to it, while the cluster goes on.
-    pub fn find_cut(&mut self, via: NodeId, wait_ms: u64, found: impl FnOnce(Cut) + Send + 'static) {
-        let Some(reach) = self.process(via).map(|it| Reach(it.files.effects.clone(), wait_ms)) else {
+    pub fn find_cut(
+        &mut self,
+        via: NodeId,
+        wait_ms: u64,
+        found: impl FnOnce(Cut) + Send + 'static,
+    ) {
+        let Some(reach) = self.process(via).map(|it| Reach(it.files.effects.clone(), wait_ms))
+        else {
             return;
         };
         let find = async move { Cut::find(&reach).await.map(found) };
@@ -167,7 +170,8 @@ impl World {
     /// All the rows and records of a shard, as its leader has them.
     pub fn state_of(&mut self, shard: ShardId) -> Option<Writes> {
         let leader = self.leader(shard)?;
-        let export = self.slot(leader).process.as_mut()?.node.host_mut().export(shard)?;
+        let lanes = &mut self.slot(leader).process.as_mut()?.lanes;
+        let export = lanes.iter_mut().find_map(|it| it.host_mut().export(shard))?;
         let mut pages = export.pages(BTreeMap::new(), usize::MAX);
         pages.try_fold(Writes::default(), |all, page| Some(all.then(page.ok()?)))
     }

@@ -85,8 +85,15 @@ impl World {
         }
     }
 
+    /// Ends the offers of `place`. No runtime offers a bucket, which a restore may have done without.
+    pub(super) fn end_offer(&mut self, place: &str) {
+        self.ledgers.offered.remove(place);
+    }
+
     fn repeat_offer(&mut self, place: String) {
-        if self.ledgers.up.contains(&place) {
+        if !self.ledgers.offered.contains(&place) {
+            return;
+        } else if self.ledgers.up.contains(&place) {
             let found = Survey::of(&self.ledger_store(&place).run(&Mark::list())).live();
             for id in self.node_ids() {
                 let place = place.clone();

@@ -1,5 +1,6 @@
 //! The ledger, in a follower's folder and in real buckets.
 
+mod backups;
 mod churn;
 mod disasters;
 mod operating;

@@ -28,8 +28,11 @@ async fn keeps_objects(store: &Store) {
     let others = [put("1/all-else/1"), put("1/all-else/12"), put("1/all/0007")];
     let afters = ["", "0", "0003", "0999", "1009", "2"].map(|after| list("1/all/", after));
     let gets = ["1/all/0007", "1/all-else/1", "1/all-else/12", "2/all/1"].map(get);
-    for ops in [&first[..]].into_iter().chain(puts.chunks(16)).chain([&others[..], &afters, &gets])
-    {
+    let read = |(name, start, end): (&str, _, _)| Op::Read { name: name.into(), start, end };
+    let reads = [("1/all-else/12", 2, 5), ("1/all-else/12", 9, 99), ("2/all/1", 0, 1)].map(read);
+    let firsts = ["1/all/", "1/all-else/", "2/"].map(|it| Op::First { folder: it.into() });
+    let later = [&others[..], &afters, &gets, &reads, &firsts];
+    for ops in [&first[..]].into_iter().chain(puts.chunks(16)).chain(later) {
         let replies = futures_util::future::join_all(ops.iter().map(|op| store.run(op.clone())));
         for (op, reply) in ops.iter().zip(replies.await) {
             let mut reply = reply.unwrap();

@@ -77,7 +77,9 @@ impl Story {
         let (ids, cuts) = (self.world.node_ids(), self.cuts.clone());
         let via = ids[self.world.rng.random_range(0..ids.len())];
         let wait_ms = *[0, 30, 200].choose(&mut self.world.rng).unwrap_or(&0);
-        self.world.find_cut(via, wait_ms, move |cut| cuts.lock().expect("nothing has panicked").push(cut));
+        self.world.find_cut(via, wait_ms, move |cut| {
+            cuts.lock().expect("nothing has panicked").push(cut)
+        });
     }
 
     pub(super) fn bucket_fault(&mut self, id: NodeId, lasts_ms: u64) {

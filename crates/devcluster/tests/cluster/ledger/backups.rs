@@ -1,0 +1,115 @@
+//! Backups in real buckets: written by the nodes, checked, copied and restored.
+
+mod bucket {
+    use std::path::Path;
+
+    use lanternpost_admin::{BackupState, ClusterStatus, LedgerState};
+
+    use super::super::churn::Churn;
+    use super::super::{cut_power, wait_for};
+    use crate::commands::Shell;
+    use crate::files::flip_a_bit;
+    use crate::s3_server::S3Server;
+    use crate::uploader::Uploader;
+    use crate::world::{Cluster, PATIENCE};
+
+    fn command(cluster: &Cluster, line: &str) -> String {
+        format!("cluster --operator {}/operator {line}", cluster.dir().display())
+    }
+
+    /// The bucket's URL, and the options that give its key.
+    fn way_to(server: &S3Server) -> (String, String) {
+        let key = format!("--region here --credentials {}", server.s3.credentials.display());
+        (server.access().url(), key)
+    }
+
+    fn await_backup(cluster: &Cluster, state: BackupState) -> ClusterStatus {
+        cluster.wait_for_status(&format!("the bucket's backup is {state:?}"), |status| {
+            status.bucket_backup.as_ref().is_some_and(|it| it.state == state)
+        })
+    }
+
+    fn restore(cluster: &mut Cluster, from: &Path) -> usize {
+        let new = cluster.restore_from(from).unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+        new[0]
+    }
+
+    fn nodes_back_up_and_are_restored(mut server: S3Server) {
+        let (mut cluster, shell, (url, key)) = (Cluster::new(3), Shell::new(), way_to(&server));
+        let mut uploader = Uploader::sign_up(&cluster);
+        uploader.send(&cluster, 0).unwrap();
+        shell.fails(&command(&cluster, &format!("backup {url} --follow")), "--credentials");
+        let said = shell.run(&command(&cluster, &format!("backup {url} --follow {key}")));
+        assert!(said.contains("by themselves"), "{said}");
+        uploader.send(&cluster, 1).unwrap();
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        let churn = Churn::start(&cluster);
+        churn.wait_for(3);
+        assert!(shell.run(&command(&cluster, &format!("verify {url}"))).contains("is whole"));
+        churn.wait_for(3);
+        cut_power(&mut cluster);
+        let witnesses = churn.stop();
+
+        let node = restore(&mut cluster, Path::new(&url));
+        witnesses.check();
+        uploader.check(&cluster, node).unwrap();
+        wait_for(&cluster, LedgerState::Whole);
+        uploader.send(&cluster, node).unwrap();
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        let copy = shell.path("copy");
+        shell.run(&command(&cluster, &format!("copy-backup {url} {}", copy.display())));
+
+        server.kill();
+        uploader.say(&cluster, node, None);
+        let status = await_backup(&cluster, BackupState::Stopped).to_string();
+        assert!(status.contains("has stopped") && status.contains("refused"), "{status}");
+        server.start();
+        await_backup(&cluster, BackupState::Following);
+
+        cut_power(&mut cluster);
+        let node = restore(&mut cluster, &copy);
+        uploader.check(&cluster, node).unwrap();
+        let verify = format!("cluster verify {}", copy.display());
+        shell.run(&verify);
+        let mut files = walkdir::WalkDir::new(copy.join("backup/history")).into_iter().flatten();
+        flip_a_bit(files.find(|it| it.file_type().is_file()).unwrap().path());
+        shell.fails(&verify, "is missing or damaged");
+    }
+
+    #[test]
+    #[ignore = "it needs the program `garage`, which .ci/run installs"]
+    fn nodes_back_up_to_garage_and_are_restored_from_there() {
+        nodes_back_up_and_are_restored(S3Server::garage());
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn nodes_back_up_to_minio_and_are_restored_from_there() {
+        nodes_back_up_and_are_restored(S3Server::minio());
+    }
+
+    #[test]
+    #[ignore = "it needs the programs `garage` and `minio`, which .ci/run installs"]
+    fn a_single_backup_and_a_followers_folder_go_to_a_bucket_and_on_to_another() {
+        let (mut cluster, shell) = (Cluster::with(1, |it| it.replicas = 1), Shell::new());
+        let servers = [S3Server::minio(), S3Server::garage()];
+        let [(first, key), (second, other_key)] = servers.each_ref().map(way_to);
+        let mut uploader = Uploader::sign_up(&cluster);
+        uploader.send(&cluster, 0).unwrap();
+        shell.fails(&command(&cluster, &format!("verify {first} {key}")), "no finished backup");
+        shell.run(&command(&cluster, &format!("backup {first}")));
+        assert!(cluster.status().unwrap().bucket_backup.is_none());
+
+        cluster.follow(PATIENCE).unwrap();
+        uploader.send(&cluster, 0).unwrap();
+        cluster.kill_follower().unwrap();
+        let dir = cluster.backup_dir();
+        cluster.operator().back_up(&dir, &mut |_| Ok(())).unwrap();
+        shell.run(&command(&cluster, &format!("copy-backup {} {first}", dir.display())));
+        shell.run(&command(&cluster, &format!("copy-backup {first} {second} {other_key}")));
+        cut_power(&mut cluster);
+        let node = restore(&mut cluster, Path::new(&second));
+        uploader.check(&cluster, node).unwrap();
+    }
+}
