@@ -113,6 +113,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A backup that shows one instant](backups.md)
 - [A backup that follows](following-backup.md)
 - [Cuts without markers](cuts-without-markers.md)
+- [Backups in a bucket](backups-in-a-bucket.md)
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)

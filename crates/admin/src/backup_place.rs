@@ -33,6 +33,11 @@ pub(crate) fn bucket_url(name: &Path) -> Option<&str> {
     name.to_str().filter(|it| it.contains("://")).map(|it| it.trim().trim_end_matches('/'))
 }
 
+/// Checks all that a restore from the folder `dir` would read. The backup may be growing meanwhile.
+pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
+    BackupPlace::folder(dir).verify()
+}
+
 impl BackupPlace {
     /// A folder, or the URL of a bucket to which the operator's folder has a key. A folder needs no such folder.
     pub fn find(name: &Path, operator_dir: &Path) -> Result<Self> {

@@ -10,8 +10,8 @@ mod operator;
 mod restore;
 mod source;
 
-pub use archive::{BackupSummary, convert_backup, verify_backup};
-pub use backup_place::BackupPlace;
+pub use archive::{BackupSummary, convert_backup};
+pub use backup_place::{BackupPlace, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus,

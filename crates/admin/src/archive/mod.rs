@@ -177,12 +177,12 @@ pub struct BackupSummary {
     pub lost_pieces: usize,
     /// How many it lacks because a bucket listed them and failed to read them. They may be sound.
     pub unreadable_pieces: usize,
-    /// How many it lacks because it leaves a bucket out. Only [`verify_backup`] counts them.
+    /// How many it lacks because it leaves a bucket out. Only [`verify_backup`](crate::verify_backup) counts them.
     pub pieces_left_out: usize,
 }
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
-pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
+pub(crate) fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
     let ledgers = LedgerFolder::all(dir)?;
     if !ledgers.is_empty() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanternpost_node::Time;
 use lanternpost_replica::{ShardId, Tapped};
 
-use super::site::{Leading, Look};
+use super::site::{Leading, Look, Opening};
 use super::{BucketStatus, Pace};
 use crate::format::{BaseLink, Files, Head, Lead, Stamp};
 use crate::objects::Span;
@@ -40,6 +40,7 @@ pub(super) struct Backlog {
     until: Option<u64>,
     /// As of the last look.
     pub leading: Option<Leading>,
+    pub opening: Option<Opening>,
     pub track: Option<Track>,
     /// The latest head that a pack has, until a pointer has it too.
     pub unpointed: Option<Head>,
@@ -118,11 +119,11 @@ impl Backlog {
             self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
 
-    fn take(&mut self, Look { writes, leading, .. }: Look, now_ms: u64) {
+    fn take(&mut self, Look { writes, leading, opening, .. }: Look, now_ms: u64) {
         if self.until.replace(writes.until) != Some(writes.since) {
             (self.reach, self.batches) = (writes.since, VecDeque::new());
         }
-        self.leading = leading;
+        (self.leading, self.opening) = (leading, opening);
         let (stamp, lead) = (leading.map(|it| it.stamp), self.lead());
         self.track.take_if(|it| Some(it.lead) != lead);
         if let Some(track) = self.track.as_mut().filter(|it| it.end() == writes.until) {
@@ -164,7 +165,7 @@ impl State {
         self.time = time;
         for (shard, backlog) in &mut self.shards {
             if !looks.iter().any(|it| it.shard == *shard) {
-                (backlog.leading, backlog.track) = (None, None);
+                (backlog.leading, backlog.opening, backlog.track) = (None, None, None);
             }
         }
         looks.into_iter().for_each(|look| self.shard(look.shard).take(look, time.steady_ms));

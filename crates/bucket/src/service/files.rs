@@ -62,6 +62,7 @@ impl BucketService {
         target: &Target,
         name: PieceName,
     ) -> Result<(), Error> {
+        let _turn = self.piece_turns.acquire().await;
         let piece = match files.clone().run(Task::BackUp(name)).await {
             Ok(Answer::Piece(bytes)) => Some(bytes),
             Err(Failure::Denied(Denial::FileLost)) => None,

@@ -3,8 +3,6 @@
 
 use futures_util::future::pending;
 use lanternpost_replica::{DiskError, Pages, ShardId, Writes};
-use lanternpost_store::Moment;
-use lanternpost_wire::era_rank;
 use tokio::sync::oneshot;
 
 use super::BucketService;
@@ -82,25 +80,15 @@ impl Leader<'_> {
             return pending().await;
         }
         self.base = Some(head.base.clone());
-        if self.has_passed(head.stamp.moment).await {
+        if service.has_passed(shard, head.stamp.moment).await {
             return service.change(|state| state.begin_track(shard, Some(&head)));
         }
-        // Only a restore or `trust-disk` gives up what the bucket has. Each begins an era.
-        while era_rank(head.lead.claim.era()) >= era_rank(self.lead.claim.era()) {
-            service.note_trouble(format!("shard {shard} lacks messages that the bucket has"));
-            service.halt(shard, self.lead).await;
-            service.sleep(service.config.pace.pack_ms).await;
+        // Machines that go back with their memory make no opening, so this is their first comparison.
+        if head.lead.claim.era() == self.lead.claim.era() {
+            let round = service.until(|state| Some(state.shard(shard).leading?.round)).await;
+            service.stop_as_forked(shard, round).await;
         }
         None
-    }
-
-    async fn has_passed(&self, moment: Moment) -> bool {
-        loop {
-            match self.service.has_passed(self.shard, moment).await {
-                Some(has_passed) => return has_passed,
-                None => self.service.sleep(self.service.config.pace.pack_ms).await,
-            }
-        }
     }
 
     /// Points readers at the track's head, and makes its next base once that is due. `None` if the track
@@ -175,7 +163,7 @@ impl Leader<'_> {
         let (mut shared, mut most) = (0, history.len());
         while shared < most {
             let middle = (shared + most).div_ceil(2);
-            match self.has_passed(history[middle - 1].moment).await {
+            match self.service.has_passed(self.shard, history[middle - 1].moment).await {
                 true => shared = middle,
                 false => most = middle - 1,
             }

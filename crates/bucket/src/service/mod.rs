@@ -8,6 +8,7 @@
 //! | `line` | Requests that are repeated until they are answered |
 //! | `packing` | One PUT a second, with the latest writes of all those shards |
 //! | `leading` | Taking a shard over, folding its layers, and copying it |
+//! | `witness` | Stopping a shard that lacks what the bucket has |
 //! | `files` | Copying the pieces of its files |
 
 mod backlog;
@@ -16,6 +17,7 @@ mod leading;
 mod line;
 mod packing;
 mod site;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -31,6 +33,7 @@ use self::backlog::State;
 pub use self::site::Site;
 use self::site::Target;
 use crate::bases::PART_BYTES;
+use crate::objects::AT_ONCE;
 
 /// What a node's service is started with.
 pub struct Config {
@@ -94,20 +97,22 @@ pub struct BucketService {
     changed: Notify,
     /// One shard is copied at a time.
     copy_turn: Semaphore,
+    piece_turns: Semaphore,
 }
 
 impl BucketService {
     /// It does nothing until it is [run](Self::run).
     pub fn new(config: Config) -> Arc<Self> {
         let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Semaphore::new(1));
-        Arc::new(Self { config, state, changed, copy_turn })
+        Arc::new(Self { config, state, changed, copy_turn, piece_turns: Semaphore::new(AT_ONCE) })
     }
 
     /// Writes to whichever bucket the cluster names, for good.
     pub async fn run(self: Arc<Self>) {
         loop {
             if let Some(target) = self.target().await {
-                let shards = join_all((0..target.shards).map(|shard| self.keep(&target, shard)));
+                let tend = |shard| join(self.keep(&target, shard), self.witness(&target, shard));
+                let shards = join_all((0..target.shards).map(tend));
                 select(pin!(self.pack(&target)), pin!(shards)).await;
                 *self.state() = State::default();
                 self.end_taps().await;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures_util::future::{BoxFuture, join_all};
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
-use lanternpost_node::{Host, Inquiry, Node, Time};
+use lanternpost_node::{Inquiry, Node, Time};
 use lanternpost_replica::{Export, Kv, ShardId, Tapped};
-use lanternpost_store::ledger::GateStep;
+use lanternpost_store::ledger::{Gate, GateStep};
 use lanternpost_store::{Command, Copier, Moment, Shard};
 use tokio::sync::{mpsc, oneshot};
 
@@ -36,6 +36,15 @@ pub(super) struct Look {
     pub shard: ShardId,
     pub writes: Tapped,
     pub leading: Option<Leading>,
+    pub opening: Option<Opening>,
+}
+
+/// A shard that this node leads, and that waits to be compared with the backup.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Opening {
+    /// Its gate's.
+    pub round: u64,
+    pub era: u64,
 }
 
 /// A shard that this node leads, and whose changes are all recorded in the target's ledger.
@@ -44,6 +53,8 @@ pub(super) struct Leading {
     pub lead: Lead,
     pub stamp: Stamp,
     pub file_log_end: u64,
+    /// Its gate's.
+    pub round: u64,
 }
 
 /// A bucket counts as a follower whose run is the number of its ledger.
@@ -108,11 +119,21 @@ impl BucketService {
                     };
                     let (ledger, at_ms) = (Some((own, next)), time.unix_ms);
                     let stamp = Stamp { moment, ledger, version, era, shards, at_ms, files };
-                    Some(Leading { lead: Lead { claim: next.claim, term }, stamp, file_log_end })
+                    Some(Leading {
+                        lead: Lead { claim: next.claim, term },
+                        stamp,
+                        file_log_end,
+                        round: gate.round,
+                    })
                 };
                 let leading =
                     writes.term.and_then(|term| host.read(shard, |it, kv| lead(term, it, kv))?);
-                Some(Look { shard, writes, leading })
+                let waits = |gate: &Gate| gate.ledger() == Some(ledger) && gate.awaits_witness();
+                let gate = writes.term.and_then(|_| host.read(shard, |it, _| it.gate().clone()));
+                let opening = gate
+                    .filter(|it| waits(it))
+                    .map(|it| Opening { round: it.round, era: host.era() });
+                Some(Look { shard, writes, leading, opening })
             };
             Some((time, Vec::from_iter((0..shards).filter_map(look))))
         };
@@ -131,7 +152,11 @@ impl BucketService {
     }
 
     pub(super) async fn end_taps(&self) {
-        self.visit(|node| Some(node.host_mut()).map(Host::end_taps)).await;
+        let end = |node: &mut Node| {
+            node.host_mut().end_taps();
+            None::<()>
+        };
+        self.visit(end).await;
     }
 
     pub(super) async fn export(&self, shard: ShardId) -> Option<(Moment, Export)> {
@@ -143,22 +168,30 @@ impl BucketService {
         .pop()
     }
 
-    /// Whether the shard's history leads through `moment`. `None` if the replica can't say.
-    pub(super) async fn has_passed(&self, shard: ShardId, moment: Moment) -> Option<bool> {
-        self.read(shard, move |it, kv| it.has_surely_passed(moment, kv)).await
+    /// Whether the shard's history leads through `moment`. It waits until the replica can say.
+    pub(super) async fn has_passed(&self, shard: ShardId, moment: Moment) -> bool {
+        loop {
+            match self.read(shard, move |it, kv| it.has_surely_passed(moment, kv)).await {
+                Some(has_passed) => return has_passed,
+                None => self.sleep(self.config.pace.pack_ms).await,
+            }
+        }
     }
 
     /// Stops a shard until an operator restores the cluster or trusts its disks.
-    pub(super) async fn halt(&self, shard: ShardId, lead: Lead) {
+    pub(super) async fn halt(&self, shard: ShardId, round: u64) {
         self.visit(move |node| {
             let host = node.host_mut();
             let (gate, holding) = host.read(shard, |it, _| (it.gate().clone(), it.holding()))?;
-            let (round, claim) = (gate.round, gate.claim);
-            holding.filter(|it| it.next.claim == lead.claim)?;
-            let step = GateStep::Halt { round, halt: Halt::Forked, holding, claim };
+            let step = GateStep::Halt { round, halt: Halt::Forked, holding, claim: gate.claim };
             host.propose(shard, Command::Gate { shard, step }.encode()).ok().map(drop)
         })
         .await;
+    }
+
+    /// Lets a shard go on with its opening.
+    pub(super) async fn clear(&self, shard: ShardId, round: u64) {
+        self.visit(move |node| node.host().leads(shard).then(|| node.witness(shard, round))).await;
     }
 
     /// How far the shard knows the target to have its files. `None` if the replica can't say.

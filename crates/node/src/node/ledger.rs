@@ -65,6 +65,12 @@ impl Node {
         }
     }
 
+    /// Says that a shard which it leads, and whose gate is in this `round`, has all that the backup in the
+    /// ledger's bucket has. To be repeated while the gate [waits for that](lanternpost_store::ledger::Gate::awaits_witness).
+    pub fn witness(&mut self, shard: lanternpost_replica::ShardId, round: u64) {
+        self.shards(|it, cx| it.witness(cx, shard, round));
+    }
+
     /// The time of its last turn.
     pub fn time(&self) -> Time {
         Time { unix_ms: self.time.unix_ms(), ..self.time.now }

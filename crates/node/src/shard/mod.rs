@@ -254,6 +254,11 @@ impl Shards {
         self.tend_ledger(cx, shard, false);
     }
 
+    pub fn witness(&mut self, cx: &mut Context, shard: ShardId, round: u64) {
+        self.keepers.witness(shard, round);
+        self.tend_ledger(cx, shard, false);
+    }
+
     /// How the shards that it leads stand with the ledger.
     pub fn ledger_status(&self, cx: &mut Context) -> Vec<(ShardId, ShardLedger)> {
         let own = self.own(cx);

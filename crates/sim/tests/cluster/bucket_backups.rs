@@ -32,7 +32,7 @@ fn objects(world: &mut World) -> BTreeMap<String, (usize, usize)> {
 
 fn caught_up(world: &mut World) -> BucketCopy {
     assert!(world.await_bucket_backup(60_000), "{:?}", world.bucket_ages_ms());
-    world.bucket_now().unwrap()
+    world.bucket_now().expect("the bucket has every shard")
 }
 
 fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) -> Vec<String> {
@@ -58,6 +58,7 @@ fn a_node_makes_one_put_a_second_however_many_of_its_shards_are_busy_and_none_wh
     }
     let (mut after, seconds) = (objects(&mut world), (world.now_ms() - began_ms) as usize / 1_000);
     let packs = after.insert("packs".into(), before["packs"]).unwrap().0 - before["packs"].0;
+    println!("{:?} became {:?} in {seconds} s", before["packs"], objects(&mut world)["packs"]);
     assert!(packs <= 3 * (seconds + 1), "{packs} packs in {seconds} s");
     assert_eq!(after, before);
     world.run_for(20_000);
@@ -125,7 +126,7 @@ fn a_cluster_that_was_restored_from_an_earlier_cut_keeps_none_of_the_later_histo
 }
 
 #[test]
-fn disks_that_lack_only_messages_stop_and_the_bucket_keeps_those() {
+fn disks_that_lack_only_messages_never_serve_and_the_bucket_keeps_those() {
     for is_trusted in [false, true] {
         let (mut world, people @ [ada, bob]) = chatting(5, 1, Pace::default());
         let disks = world.copy_disks();
@@ -133,7 +134,10 @@ fn disks_that_lack_only_messages_stop_and_the_bucket_keeps_those() {
         caught_up(&mut world);
         [ada, bob].into_iter().for_each(|who| world.crash(who));
         world.boot_on(disks);
-        assert!(world.run_until(10_000, |it| it.is_ledger(LedgerStage::Halted(Halt::Forked))));
+        assert!(world.run_until(10_000, |world| {
+            assert!(world.shard_ledgers().values().all(|it| !it.serves));
+            world.is_ledger(LedgerStage::Halted(Halt::Forked))
+        }));
         world.run_for(10_000);
         let (copy, texts) = if is_trusted {
             world.trust_disks(&[]);
@@ -144,6 +148,19 @@ fn disks_that_lack_only_messages_stop_and_the_bucket_keeps_those() {
         };
         assert_eq!(restored_texts(&mut world, &copy, people), texts);
     }
+}
+
+#[test]
+fn machines_that_go_back_with_their_memory_do_not_outrank_what_the_bucket_has() {
+    let (mut world, people @ [ada, bob]) = chatting(7, 1, Pace::default());
+    let disks = world.copy_disks();
+    world.say(ada, "@bob", "only in the bucket");
+    caught_up(&mut world);
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.resume_on(disks);
+    assert!(world.run_until(10_000, |it| it.is_ledger(LedgerStage::Halted(Halt::Forked))));
+    let copy = world.bucket_now().unwrap();
+    assert_eq!(restored_texts(&mut world, &copy, people), ["first", "only in the bucket"]);
 }
 
 #[test]

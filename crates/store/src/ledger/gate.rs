@@ -105,6 +105,12 @@ impl Gate {
         self.choice.as_ref()?.live()
     }
 
+    /// Whether it opens only once it has been compared with the backup that is beside its ledger.
+    pub fn awaits_witness(&self) -> bool {
+        self.closed.is_some_and(|it| !it.is_recovery && self.halt.is_none())
+            && self.choice.as_ref().and_then(Choice::backup).is_some()
+    }
+
     /// Whether only an operator's recovery can open it.
     pub fn awaits_recovery(&self) -> bool {
         self.closed.is_some_and(|it| self.halt.is_some() || it.has_lost_ledger && !it.is_recovery)

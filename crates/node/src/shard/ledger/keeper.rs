@@ -58,6 +58,8 @@ pub(super) struct Keeper {
     audited: Option<(u64, u64)>,
     alarms: u64,
     has_raised_alarm: bool,
+    /// The round in which the shard was found to have all that the bucket's backup has.
+    pub witnessed: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -250,6 +252,12 @@ impl Keeper {
                     Some(reply) => opening.handle(reply),
                     None => return Ok(Next::Wait),
                 },
+                // A new claim would outrank the messages that only the backup has.
+                Progress::WouldClaim(_)
+                    if it.gate.awaits_witness() && self.witnessed != Some(self.round) =>
+                {
+                    return Ok(Next::Wait);
+                }
                 Progress::WouldClaim(claim) if it.gate.claim != Some(claim) => {
                     self.claim = Some(claim);
                     return Ok(Next::log(it.gate(GateStep::Claim { round: self.round, claim })));

@@ -95,6 +95,10 @@ impl Keepers {
         cx.host.read(shard, |it, _| it.is_closed()) == Some(true)
     }
 
+    pub fn witness(&mut self, shard: ShardId, round: u64) {
+        self.keepers.entry(shard).and_modify(|keeper| keeper.witnessed = Some(round));
+    }
+
     pub fn done(&mut self, cx: &Context, shard: ShardId, ticket: u64, result: LedgerResult) {
         if let Some(keeper) = self.keepers.get_mut(&shard) {
             keeper.line.done(ticket, result, cx.now_ms);

@@ -1,0 +1,48 @@
+//! The backup as a witness of what a shard has saved.
+//!
+//! Old disks look like a power cut, and the ledger shows only lost changes. So a shard that opens is
+//! first compared with its head. Only a restore or `trust-disk` gives that up, and each begins an era.
+
+use std::pin::pin;
+
+use futures_util::future::select;
+use lanternpost_replica::ShardId;
+
+use super::BucketService;
+use super::line::Line;
+use super::site::{Opening, Target};
+use crate::heads;
+
+impl BucketService {
+    /// It never ends.
+    pub(super) async fn witness(&self, target: &Target, shard: ShardId) {
+        loop {
+            let opening = self.until(|state| state.shard(shard).opening).await;
+            let end = self.until(|it| (it.shard(shard).opening != Some(opening)).then_some(()));
+            select(pin!(end), pin!(self.compare(target, shard, opening))).await;
+        }
+    }
+
+    /// A head that is damaged shows nothing. One of a later era is for the ledger to refuse.
+    async fn compare(&self, target: &Target, shard: ShardId, Opening { round, era }: Opening) {
+        let head = heads::find(&Line(self, target), shard).await.ok().flatten();
+        if let Some(head) = head.filter(|it| it.lead.claim.era() == era)
+            && !self.has_passed(shard, head.stamp.moment).await
+        {
+            self.stop_as_forked(shard, round).await;
+        }
+        loop {
+            self.clear(shard, round).await;
+            self.sleep(self.config.pace.pack_ms / 5).await;
+        }
+    }
+
+    /// It never ends, since a proposal may be lost.
+    pub(super) async fn stop_as_forked(&self, shard: ShardId, round: u64) {
+        loop {
+            self.note_trouble(format!("shard {shard} lacks messages that the bucket has"));
+            self.halt(shard, round).await;
+            self.sleep(self.config.pace.pack_ms).await;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+# Backups in a bucket
+
+## The problem
+
+One follower carried every byte into one folder. At the target's 44 TB, a first backup was calculated at 29 hours, and a restore at over 20: one thread checked it all, and then 24 nodes pulled it from one machine. That folder also
+holds commands, so it can be read only with every old rule. We wanted the nodes to write to a bucket side by side, to lose at most 2 s, and to leave objects that old history can later be served from.
+
+Only the chosen designs were built. The others have calculated figures, at list prices of $5 for a million PUTs and $0.40 for a million GETs.
+
+## How many requests
+
+| Design | PUTs a month, for 24 nodes and 256 shards | Verdict |
+|---|---|---|
+| An object for each shard each second | 663 million, or $3,300 | The simplest, and each shard's objects could be listed. Too dear. |
+| **A pack for each node each second** | 62 million, and about 13 million for folds | Chosen. |
+
+Packs make it hard to find a shard's latest state. Listing every node's packs takes longer the older the bucket is. Logging each head in Raft would make idle shards write. So a leader writes a pointer that names its own packs, and each pack
+ends with its heads. With inverted numbers, a new leader needs two short listings and two reads. At first we ranked pointers by their count of commands. A deposed leader's last word would then have hidden its successor's packs, so the term comes first.
+
+## Commands or rows
+
+| The last minutes are | For | Against |
+|---|---|---|
+| The Raft log, as for a follower | It is on every replica's disk already, and costs the shard nothing. | It needs the old rules. Turning it into rows takes the follower's inventories, which scan every key and are a tenth of the data, and which we could not delete. |
+| **The writes themselves** | A fold is a merge of bytes that the node has just sent. `verify` and a restore apply nothing. | A tap on each write, a flush of the leader's caches each second, and 15 s of writes in each replica's memory. |
+
+We began with the log, and changed our minds over the inventories. A layer may repeat earlier writes, so a new leader needs no exact boundary, only writes that reach back far enough. That rests on the store's caches never deleting a row when they write back.
+The simulator compares the bucket with each leader byte for byte, after leaders have changed many times.
+
+## Why it needs the ledger
+
+Nodes that write by themselves have no rounds, so they can't [take accounts after messages](cuts-without-markers.md). The ledger is ahead of every message, though, so the backup goes wherever the ledger is, and is one more field of the word that names it. It gets the ledger's claims,
+keys and retirement for nothing. A copy reads the heads, and then lists the ledger once for each tier. The end of a restore is the same code as for a follower's folder.
+
+The follower's folder keeps its own format. Its witness, its forks and its lists of files are well tested, and a cluster at version 5 needs it. It becomes objects by a restore onto a scratch disk, which works for every release.
+
+## What we got wrong on the way
+
+- **A trail with no step passes for any history.** That suits a follower, which never outlives a restore. A bucket does, and the restored shard would have kept the segments of the messages that it had given up. It now needs the very step.
+- **The first witness came a second late.** A leader compared itself with its head once it served, and so could save messages that a restore then lost. The opening now waits for the comparison before it claims.
+- **A copy was to be a link in the chain of layers.** Layers would then have waited for it, and a copy that outlasts the backlog would never have ended. A head has two links instead.
+- 12 of the first 200 seeds failed after a restore without a ledger. That was the simulator, which went on offering the bucket to a cluster that had done without it. No runtime does.
+
+## What comes next
+
+1. **Deleting.** Put rule 14 of the ledger into the model first: a DELETE follows an applied record that names it. Candidates are packs that every shard has folded past, and rows and bases behind the last copy. Those are over half of the bytes. A cut in a token or in `cuts/` must hold its objects.
+2. **Serving before the history.** `Contents` already gives rows, segments and layers apart. A node would load the rows and layers, merge the segments' indexes into its own, and read runs on demand.
+3. **Merging segments.** A busy shard gets one every few minutes, so a quiet conversation's runs are short, and a copy's list grows by some 20 MB a year.
+4. **A scrub,** which mends a lost object from the replicas.
+5. **A first copy that resumes** under the next leader. Its segments are named by their content, but only a finished base lists them.
+6. **Single backups by the nodes.** Today they pass through the operator's machine, since a cluster whose ledger is elsewhere has no order between its nodes.
+
+A hash chain is read one link at a time. That is up to 600 layers and 1,024 folds, or about 50 s at 30 ms each, for all shards at once in `restore` and again for each shard in `node join`.
