@@ -23,6 +23,7 @@ const MAX_STEPS: usize = 200;
 const START_MS: u64 = 2_000_000_000_000;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every step is an answer")]
 enum Step {
     /// To the oldest open call.
     Answer(Result<Answer, Failure>),

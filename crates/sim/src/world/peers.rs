@@ -176,7 +176,7 @@ impl World {
                     self.host_at(end).is_some()
                         && self.process(node_of_host(end)).is_some_and(|it| it.frozen.is_none())
                 };
-                if !(awake(a) && awake(b) && !self.is_blocked(a, b) && !self.is_blocked(b, a)) {
+                if !awake(a) || !awake(b) || self.is_blocked(a, b) || self.is_blocked(b, a) {
                     if *self.route(a, b).silent_since_ms.get_or_insert(now_ms) + LINK_TIMEOUT_MS
                         <= now_ms
                     {

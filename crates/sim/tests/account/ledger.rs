@@ -174,7 +174,8 @@ fn strict_club<const N: usize>(seed: u64, revoke: u8) -> (World, [Who; N], Who) 
 
 /// `signers` ask in turn, and only the last one bars.
 fn bar_together(world: &mut World, signers: &[Who], stolen: Who, bob: Who) {
-    let (remove, (last, others)) = (removal(world, stolen), signers.split_last().unwrap());
+    let (remove, (last, others)) =
+        (removal(world, stolen), signers.split_last().expect("a signer"));
     for who in others {
         assert_eq!(world.call(*who, remove.clone()).err(), Some(Error::UnwrittenSignature));
     }

@@ -29,7 +29,7 @@ impl Chatting {
     fn say_to_all(&mut self) {
         for (n, (_, said)) in self.others.iter_mut().enumerate() {
             said.push(format!("text {}", said.len()));
-            let sent = self.world.send(self.ada, &format!("@bo{n}"), said.last().unwrap());
+            let sent = self.world.send(self.ada, &format!("@bo{n}"), said.last().expect("a text"));
             assert_eq!(sent.status, SendStatus::Saved);
         }
     }
@@ -73,7 +73,7 @@ impl Chatting {
 
 fn is_whole(world: &World) -> bool {
     let is_well = |id: NodeId| {
-        let status = world.node_status(id).unwrap();
+        let status = world.node_status(id).expect("it runs");
         status.waiting.is_empty() && status.shards.iter().all(|it| it.in_place)
     };
     world.are_lanes_settled() && world.is_serving() && world.node_ids().into_iter().all(is_well)

@@ -313,7 +313,7 @@ fn loses_more_places_than_logs_skip(cuts: usize, messages: u64) {
     }
     for _ in 0..messages.div_ceil(64) {
         let sends = Vec::from_iter((0..64).map(|_| world.start_send(ada, "@bob", "lost")));
-        sends.into_iter().for_each(|it| drop(world.finish(it).unwrap()));
+        sends.into_iter().for_each(|it| drop(world.finish(it).expect("it is answered")));
     }
     world.boot_on(disks);
     reaches(&mut world, LedgerStage::Halted(Halt::Forked));
@@ -321,7 +321,9 @@ fn loses_more_places_than_logs_skip(cuts: usize, messages: u64) {
     reaches(&mut world, LedgerStage::Whole);
     world.say(ada, "@bob", "after");
     world.sync(ada);
-    assert!(world.history(ada, "@bob").pop().unwrap().seq > 1 << lanternpost_wire::ERA_SHIFT);
+    assert!(
+        world.history(ada, "@bob").pop().expect("a message").seq > 1 << lanternpost_wire::ERA_SHIFT
+    );
 }
 
 #[test]

@@ -15,14 +15,14 @@ fn lose_a_removal(world: &mut World) {
     world.node_ids().into_iter().for_each(|id| world.kill_node(id));
     STAYING.into_iter().zip(disks).for_each(|(id, disk)| world.put_machine_back(id, disk));
     world.run_for(5_000);
-    let map = world.node(1).unwrap().host().map().unwrap();
+    let map = world.node(1).expect("it runs").host().map().expect("a map");
     assert_eq!(map.nodes[&4].state, NodeState::Active);
 }
 
 fn refuses(world: &World, id: u16) -> bool {
-    let node = world.node(id).unwrap();
+    let node = world.node(id).expect("it runs");
     let is_listed = node.node_list().addresses.iter().any(|it| it.id == 4);
-    node.retired().unwrap().nodes.contains(&4) && !is_listed
+    node.retired().expect("a list").nodes.contains(&4) && !is_listed
 }
 
 #[test]
