@@ -35,7 +35,7 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         if disk.is_only_restored() && files::read_text(&note).is_ok_and(|it| it == purpose) {
             return Ok(());
         }
-        let (config, chunks) = (host_config(settings), &mut |shard| backup.chunks(shard));
+        let (config, chunks) = (host_config(settings, 1), &mut |shard| backup.chunks(shard));
         let loaded = lanternpost_replica::Restore::begin(
             disk,
             &config,

@@ -18,14 +18,14 @@ pub(crate) struct CountFile {
     changed: mpsc::SyncSender<()>,
 }
 
-pub(crate) fn path(dir: &Path) -> PathBuf {
-    dir.join("writes")
+pub(crate) fn path(dir: &Path, lane: u8) -> PathBuf {
+    crate::lanes::file(dir.join("writes"), lane)
 }
 
 impl CountFile {
     /// Also returns what the file holds. One that can't be read shows nothing.
-    pub fn open(dir: &Path) -> io::Result<(Self, Vec<u8>)> {
-        let (path, (changed, changes)) = (path(dir), mpsc::sync_channel(1));
+    pub fn open(dir: &Path, lane: u8) -> io::Result<(Self, Vec<u8>)> {
+        let (path, (changed, changes)) = (path(dir, lane), mpsc::sync_channel(1));
         let (found, file) = (fs::read(&path), Self { latest: Arc::default(), changed });
         let (latest, mut has_warned) = (file.latest.clone(), false);
         std::thread::Builder::new().name("count".into()).spawn(move || {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
-use lanternpost_replica::{Counter, Outside};
+use lanternpost_replica::{Counter, MAX_LANES, Outside};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -36,7 +36,9 @@ const COUNT_BYTES: usize = 512;
 
 struct SharedMemory {
     /// Locked. Without it, every start is like the first after a reboot.
-    file: Option<File>,
+    file: Option<Arc<File>>,
+    /// Where this lane's count is in it.
+    offset: u64,
     copy: CountFile,
     joined: PathBuf,
     note_joining: Once,
@@ -54,7 +56,7 @@ impl SharedMemory {
 impl Counter for SharedMemory {
     fn read(&self) -> Vec<u8> {
         let mut bytes = vec![0; COUNT_BYTES];
-        let read = self.file.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok());
+        let read = self.file.as_ref().and_then(|file| file.read_at(&mut bytes, self.offset).ok());
         bytes.truncate(read.unwrap_or(0));
         bytes
     }
@@ -66,7 +68,7 @@ impl Counter for SharedMemory {
                 self.note(JOINED_TEXT);
             }
         });
-        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))?;
+        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, self.offset))?;
         self.copy.write(bytes)
     }
 
@@ -85,6 +87,15 @@ fn meetings_in(joined: &Path) -> u32 {
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
 pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outside> {
+    open_lanes(dir, settings, patience)?(0)
+}
+
+/// The same, for any of its lanes. Each has its own count, and its own note of whom it has met.
+pub(crate) fn open_lanes(
+    dir: &Path,
+    settings: &Settings,
+    patience: Duration,
+) -> Result<impl Fn(u8) -> Result<Outside>> {
     let path = path(dir, settings)?;
     let file = open_own(&path).inspect_err(|error| {
         let path = path.display();
@@ -99,28 +110,32 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
             std::thread::sleep(Duration::from_millis(20));
         }
     }
-    let joined = dir.join(JOINED);
-    let meetings = meetings_in(&joined);
     // Only the tokens of `cluster init` begin at 1.
     let needs_backup = settings.first_number() > 1;
     // Version 0.2.0 wrote no `joined_at`, and no note of having been in a cluster.
     let may_have_joined = settings.joined_at.is_none() && !needs_backup;
-    let (copy, earlier_count) = CountFile::open(dir)?;
-    Ok(Outside {
-        earlier_count,
-        followers: Arc::new(FollowerFile::open(dir)?),
-        authority: authority(dir)?,
-        has_joined: joined.exists() || may_have_joined,
-        meetings,
-        needs_backup,
-        awaits_order: true,
-        counter: Arc::new(SharedMemory {
-            file: file.ok(),
-            copy,
-            joined,
-            note_joining: Once::new(),
-            meetings: meetings.into(),
-        }),
+    let (file, followers) = (file.ok().map(Arc::new), Arc::new(FollowerFile::open(dir)?));
+    Ok(move |lane| {
+        let joined = crate::lanes::file(dir.join(JOINED), lane);
+        let meetings = meetings_in(&joined);
+        let (copy, earlier_count) = CountFile::open(dir, lane)?;
+        Ok(Outside {
+            earlier_count,
+            followers: followers.clone(),
+            authority: authority(dir)?,
+            has_joined: joined.exists() || may_have_joined,
+            meetings,
+            needs_backup,
+            awaits_order: true,
+            counter: Arc::new(SharedMemory {
+                file: file.clone(),
+                offset: u64::from(lane) * COUNT_BYTES as u64,
+                copy,
+                joined,
+                note_joining: Once::new(),
+                meetings: meetings.into(),
+            }),
+        })
     })
 }
 
@@ -147,7 +162,7 @@ pub fn forget(dir: &Path) -> Result<()> {
 
 /// Deletes the count in the folder of a node that is not running, as if that had gone back with its data.
 pub fn forget_earlier_count(dir: &Path) {
-    fs::remove_file(count_file::path(dir)).ok();
+    (0..MAX_LANES).for_each(|lane| _ = fs::remove_file(count_file::path(dir, lane)));
 }
 
 /// Moves the counter of a node that is not running to a file beside its folder. A copy of the
@@ -194,7 +209,12 @@ fn open_own(path: &Path) -> io::Result<File> {
         return Err(io::Error::other("another user made it"));
     }
     // No later write can then fail for want of room.
-    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, COUNT_BYTES as u64)?;
+    rustix::fs::fallocate(
+        &file,
+        rustix::fs::FallocateFlags::KEEP_SIZE,
+        0,
+        u64::from(MAX_LANES) * COUNT_BYTES as u64,
+    )?;
     Ok(file)
 }
 

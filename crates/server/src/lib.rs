@@ -9,6 +9,7 @@ pub mod faults;
 pub mod files;
 mod follower_file;
 pub mod front_key;
+pub mod lanes;
 pub mod ledger;
 pub mod pieces;
 pub mod pki;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_node::AccountLimits;
-use lanternpost_replica::{NodeId, NodeInfo, Tuning};
+use lanternpost_replica::{MAX_LANES, MAX_NODE_ID, NodeId, NodeInfo, Tuning};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -53,6 +53,9 @@ pub struct Settings {
     pub http: Option<SocketAddr>,
     /// The folder of stored state.
     pub data: PathBuf,
+    /// Among how many lanes it divides its shards. All nodes should have the same. Without it, a founder
+    /// goes by its CPUs and memory, and any other node has one.
+    pub lanes: Option<u8>,
     // Pinning lets a measurement give a node known CPUs. Whether it makes a node faster was not
     // measured. It is off because a pinned node can't use idle CPUs. Set it to measure, or to share
     // a machine. See journal/overload.md for a use.
@@ -211,6 +214,11 @@ impl Settings {
             "`wakeups.contact` must begin with mailto: or https://"
         );
         self.cluster.check()?;
+        ensure!(self.node.id <= MAX_NODE_ID, "a node's number must be at most {MAX_NODE_ID}");
+        ensure!(
+            self.lanes.is_none_or(|lanes| (1..=MAX_LANES).contains(&lanes)),
+            "`lanes` must be from 1 to {MAX_LANES}"
+        );
         ensure!(self.limits.memory_mib >= 64, "`limits.memory_mib` must be at least 64");
         let AccountLimits { total_bytes, bytes_per_s, burst_bytes, chats_per_hour, burst_chats } =
             self.accounts;

@@ -35,6 +35,9 @@ pub struct Token {
     pub node: NodeInfo,
     /// What the cluster was founded with.
     pub plan: Plan,
+    /// How many lanes the cluster's nodes have, if that is several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lanes: Option<u8>,
     /// The nodes that it first calls.
     pub seeds: Vec<NodeInfo>,
     /// Its key and certificate.
@@ -91,6 +94,7 @@ impl Token {
             joined_at: Some(self.node.addr.clone()),
             http: Some((Ipv4Addr::LOCALHOST, port.checked_add(1).unwrap_or(HTTP_PORT)).into()),
             data,
+            lanes: self.lanes,
             cpus: Vec::new(),
             faults: None,
             node: self.node.clone(),

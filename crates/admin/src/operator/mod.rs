@@ -17,6 +17,7 @@ mod headway;
 mod holdings;
 mod init;
 mod invitations;
+mod lanes;
 mod ledger;
 mod ledger_links;
 mod ledger_status;
@@ -173,6 +174,7 @@ impl Operator {
         // word. A node that the folder knows gets its token even while none answers.
         let contact = self.contact(&mut roster);
         self.save(&roster)?;
+        let lanes = contact.as_ref().ok().and_then(|it| it.status(&roster).usual_lanes());
         if roster.awaits_restore() || roster.at(site)?.is_none() {
             let founded = contact.and_then(|contact| {
                 ensure!(contact.map.is_some(), "the cluster's founders have not met yet");
@@ -192,7 +194,8 @@ impl Operator {
             }
         }
         let node = roster.at(site)?.context("the node has been removed")?;
-        self.issue(&roster, node, roster.era, roster.others(node.id))
+        let token = self.issue(&roster, node, roster.era, roster.others(node.id))?;
+        Ok(Token { lanes: lanes.filter(|lanes| *lanes > 1), ..token })
     }
 
     /// Whether this folder has ever found its cluster founded.
@@ -216,6 +219,7 @@ impl Operator {
         Ok(Token {
             node: node.clone(),
             plan: roster.plan,
+            lanes: None,
             seeds,
             credentials: Authority::load(&self.dir)?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,

@@ -568,6 +568,7 @@ impl fmt::Display for ClusterStatus {
         self.bucket_backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
+        self.unlike_lanes().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         let troubles = self.map_trouble().or_else(|| self.map_shortage());
         self.cost_of_a_loss().iter().chain(&troubles).try_for_each(|line| write!(f, "\n{line}"))?;
         for node in shown() {

@@ -58,6 +58,8 @@ pub struct LocalOptions {
     pub cpus: Vec<usize>,
     /// If above 0, the nodes do not share `cpus`: each in turn gets this many of them.
     pub cpus_each: usize,
+    /// How many lanes each new node has. With `None` it goes by its share of the CPUs, and its memory.
+    pub lanes: Option<u8>,
     /// Whether signing up takes an invitation.
     pub invitations: bool,
     // It lets a resumed cluster's nodes vouch for their disks, which has no figure. It is off because
@@ -82,7 +84,7 @@ pub struct LocalOptions {
 }
 
 impl LocalOptions {
-    /// `nodes` nodes with default settings and open sign-up.
+    /// `nodes` nodes with one lane each, open sign-up, and otherwise default settings.
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
         Self {
             program: program.into(),
@@ -93,6 +95,7 @@ impl LocalOptions {
             zones: 0,
             cpus: Vec::new(),
             cpus_each: 0,
+            lanes: Some(1),
             invitations: false,
             lasts: false,
             has_ledger: false,
@@ -285,6 +288,7 @@ impl LocalCluster {
             (all, 0) => all.clone(),
             (all, each) => all.iter().cycle().skip(index * each).take(each).copied().collect(),
         };
+        settings.lanes = self.options.lanes.or(settings.lanes);
         settings.limits = self.options.limits.clone();
         settings.accounts = self.options.accounts;
         settings.load = self.options.load;

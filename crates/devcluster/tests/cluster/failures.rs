@@ -32,6 +32,13 @@ fn killing_any_node_under_load_loses_nothing() {
 }
 
 #[test]
+fn killing_or_stopping_nodes_with_several_lanes_loses_nothing() {
+    to_each_node_of(Cluster::with(3, |options| options.lanes = Some(3)), |cluster, node| {
+        if node == 1 { cluster.stop(node) } else { cluster.kill(node) }.unwrap()
+    });
+}
+
+#[test]
 fn gateways_that_move_between_threads_and_are_killed_there_lose_nothing() {
     let mut cluster = Cluster::with(3, |options| options.limits.socket_threads = 3);
     let mut people = People::sign_up(&cluster.cluster_file(), 8);

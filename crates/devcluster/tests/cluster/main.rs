@@ -19,6 +19,7 @@ mod growth;
 mod health;
 mod identity;
 mod input;
+mod lanes;
 mod ledger;
 mod limits;
 mod neighbours;

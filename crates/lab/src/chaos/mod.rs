@@ -67,6 +67,9 @@ pub struct ChaosArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=64))]
     nodes: u16,
+    /// How many lanes each has
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    lanes: u8,
     /// How many zones to deal them into, or 0 for none
     #[arg(long, default_value_t = 0)]
     zones: u8,
@@ -125,7 +128,8 @@ impl ChaosArgs {
             regroup_growth: 3,
             ..options.tuning
         };
-        let options = LocalOptions { zones: self.zones.into(), tuning, ..options };
+        let options =
+            LocalOptions { zones: self.zones.into(), lanes: Some(self.lanes), tuning, ..options };
         let cluster = tokio::task::block_in_place(|| LocalCluster::start(options))?;
         let file = read_cluster_file(&cluster.cluster_file())?;
         let longest = Duration::from_secs(self.hold_secs);

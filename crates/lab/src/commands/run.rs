@@ -55,6 +55,9 @@ pub struct RunArgs {
     /// Each node's memory for caches, buffers and queues [default: the node's own]
     #[arg(long, value_name = "MIB", conflicts_with = "cluster")]
     memory_mib: Option<u32>,
+    /// Each node's number of lanes [default: the node's own choice]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8), conflicts_with = "cluster")]
+    lanes: Option<u8>,
     // It makes capacity and faults measurable on one machine, which has no figure of its own. It is
     // off because it needs more cores than the nodes are given. Turn it on for any run near a
     // cluster's limit. See journal/faults-at-capacity.md.
@@ -215,6 +218,7 @@ impl RunArgs {
             zones,
             cpus,
             memory_mib: self.memory_mib,
+            lanes: self.lanes,
             push_stub: self.wakeups.map(|_| stub),
             host: Ipv4Addr::LOCALHOST,
         })

@@ -35,6 +35,8 @@ pub struct Layout {
     pub cpus: Vec<Vec<usize>>,
     /// Each node's budget of memory.
     pub memory_mib: Option<u32>,
+    /// Each node's number of lanes, unless it is to choose.
+    pub lanes: Option<u8>,
     /// The one push service that nodes call.
     pub push_stub: Option<SocketAddr>,
     /// Where the nodes of a new cluster listen.
@@ -149,6 +151,7 @@ impl Layout {
         let mut settings: Table = files::read_text(path)?.parse()?;
         settings.insert("faults".into(), "faults.json".into());
         settings.insert("cpus".into(), Value::try_from(self.cpus_of(index))?);
+        settings.extend(self.lanes.map(|lanes| ("lanes".into(), lanes.into())));
         let memory_mib = self.memory_mib.map(Value::from);
         let stub = self.push_stub.map(|addr| addr.to_string().into());
         let connections = (self.fronts > 0).then_some(CONNECTIONS_BEHIND_FRONTS.into());

@@ -34,7 +34,8 @@ impl Disk {
 
     /// Whether it holds no replica, nor any state that may be one's.
     pub fn is_vacant(&self) -> bool {
-        self.log.slots().iter().all(|slot| *slot == NODE_SLOT)
+        !self.was_damaged
+            && self.log.slots().iter().all(|slot| *slot == NODE_SLOT)
             && self.state.slots().is_ok_and(|slots| slots.is_empty())
     }
 

@@ -79,8 +79,12 @@ impl NodeControl {
     }
 
     fn is_served(&self) -> bool {
-        let shards = self.map().map_or(0, |map| map.placement.len() as ShardId);
-        shards > 0 && (0..shards).all(|shard| !self.lane.has(shard) || self.leader(shard).is_some())
+        self.map().is_some() && self.leaderless() == 0
+    }
+
+    pub fn leaderless(&self) -> usize {
+        let shards = self.map().map_or(self.config.shards, |map| map.placement.len() as ShardId);
+        (0..shards).filter(|shard| self.lane.has(*shard) && self.leader(*shard).is_none()).count()
     }
 
     /// Tells the node's other lanes how this one stands. Returns whether any of their disks hangs.

@@ -41,7 +41,8 @@ impl NodeControl {
     }
 
     pub fn is_alone(&self) -> bool {
-        self.peers().iter().all(|peer| self.liveness(peer.id) == Liveness::Down)
+        let is_own = |peer: &NodeInfo| crate::node_of_host(peer.id) == self.node();
+        self.peers().iter().all(|peer| is_own(peer) || self.liveness(peer.id) == Liveness::Down)
     }
 
     /// Acts on the header of a frame, and returns those of its items that count.

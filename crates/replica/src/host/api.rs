@@ -228,6 +228,11 @@ impl<M: Machine> Host<M> {
         self.control.leader(shard)
     }
 
+    /// How many of this lane's shards have no leader within reach.
+    pub fn leaderless(&self) -> usize {
+        self.control.leaderless()
+    }
+
     /// Whether every shard has a leader that one of this node's lanes reaches.
     pub fn is_cluster_served(&self) -> bool {
         self.control.is_cluster_served()

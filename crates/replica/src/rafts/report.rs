@@ -33,9 +33,7 @@ impl<M: Machine> RaftHost<M> {
                 .range(..MAP_GROUP)
                 .map(|(_, group)| self.shard_status(control, group))
                 .collect(),
-            leaderless: (0..shards)
-                .filter(|shard| control.lane.has(*shard) && leader(*shard).is_none())
-                .count(),
+            leaderless: control.leaderless(),
             leaders: (0..shards).map(leader).collect(),
             degraded: self.degraded(control).filter(|shard| *shard != MAP_GROUP).count(),
             any_degraded: self.knows_of_degraded(control)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanternpost_files::{PieceName, Task};
 use lanternpost_node::Node;
-use lanternpost_node::backup::{Ask, Pin, Point, Reader};
+use lanternpost_node::backup::{Answering, Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
 use lanternpost_wire::{Answer, Denial, Failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Shared;
-use super::input::visit;
+use super::input::{visit_lanes, visit_shard};
 use super::peer_check::Own;
 use crate::control::{MAX_LINE_BYTES, Reply};
 
@@ -34,7 +34,8 @@ impl Backup {
             Own::by_map(node).check_backup(&own, ask.era());
             node.ask_for_backup(ask)
         };
-        let answering = visit(shared, take).await?;
+        let answers = visit_lanes(shared, take).await?.into_iter();
+        let answering = answers.reduce(Answering::join).context("a node has a lane")?;
         *self = Self::Answer(
             spawn_blocking(|| lanternpost_wire::cbor::to_vec(&answering.run())).await?,
         );
@@ -60,7 +61,8 @@ impl Backup {
         reader: Reader,
         cut: Option<Point>,
     ) -> Result<Pin> {
-        let export = visit(shared, move |node| node.export(shard, reader, cut)).await?;
+        let export =
+            visit_shard(shared, shard, move |node| node.export(shard, reader, cut)).await?;
         let (pin, export) = export
             .with_context(|| format!("it has no current replica of shard {shard} to copy"))?;
         *self = Self::Export(export);

@@ -109,7 +109,7 @@ impl Shared {
 
     pub fn ring(&self, thread: usize) {
         match thread {
-            HUB => self.hub.ring(),
+            HUB => self.lane(0).ring(),
             _ => self.crew.bells[thread - 1].ring(),
         }
     }

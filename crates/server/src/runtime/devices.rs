@@ -366,7 +366,7 @@ impl Sockets {
         match output {
             Output::ToDevice { conn, frame } => self.send(conn, frame),
             Output::Close(conn) => self.close(conn),
-            Output::WakeLane(_) => self.shared.ring(HUB),
+            Output::WakeLane(lane) => self.shared.lane(lane).ring(),
             Output::File(ticket, task) => {
                 let (shared, core) = (self.shared.clone(), self.core.index());
                 self.shared.files.wait().run(task, move |result| {

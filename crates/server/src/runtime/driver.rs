@@ -1,4 +1,4 @@
-//! The hub's thread: it feeds the node all that has arrived, advances it once, and carries out the result.
+//! A lane's thread: it feeds the lane all that has arrived, advances it once, and carries out the result.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,17 +13,13 @@ use tokio::sync::oneshot;
 
 use super::Shared;
 use super::bad_link::BadLink;
-use super::devices::HUB;
 use super::front::Dialler;
-use super::headroom::{Headroom, process_cpu};
 use super::input::Input;
 use super::links::Links;
-use super::pace::Pace;
+use super::pace::Saturation;
 use super::peer_check::Presence;
-use super::shift::Shift;
-use super::staffing::Staffing;
+use super::steward::Steward;
 use super::workers::Workers;
-use crate::faults::Faults;
 
 const TEND_EVERY: Duration = Duration::from_millis(50);
 /// How long a stopping node waits for others to take over what it leads, and for devices to leave.
@@ -32,8 +28,6 @@ const HAND_OVER: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_millis(100);
 /// How long it stands still to see who is at a broken link's address. That machine has just answered.
 const GLANCE: Duration = Duration::from_millis(200);
-/// Peers would take the node for alive, and some of its devices' calls and of its errands would wait for ever.
-const LONGEST_STUCK_MS: u64 = 15_000;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -41,9 +35,9 @@ pub(super) struct Driver {
     poll: Poll,
     workers: Workers,
     links: Links,
-    shift: Shift,
+    /// Only the first lane has one.
+    steward: Option<Steward>,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
-    faults: Faults,
     bad_link: BadLink,
     presence: Presence,
     /// The fences that looks bring from peers.
@@ -57,14 +51,14 @@ impl Driver {
         node: Node,
         poll: Poll,
         workers: Workers,
-        dialler: Dialler,
+        mut dialler: Dialler,
     ) -> Self {
+        dialler.lane = node.lane();
         let settings = &shared.settings;
         Self {
-            links: Links::new(settings.node.id, dialler, settings.limits.link_bytes()),
-            shift: Shift::new(shared.clone(), HUB),
+            links: Links::new(node.host().id(), dialler, settings.limits.link_bytes()),
+            steward: (node.lane() == 0).then(|| Steward::new(&shared)),
             changes: BTreeMap::new(),
-            faults: Faults::default(),
             bad_link: BadLink::on(&shared.wire),
             presence: Presence::default(),
             incarnation_table: mpsc::channel(),
@@ -85,72 +79,74 @@ impl Driver {
         }
         let mut tend_at = Instant::now();
         let mut timeout = Duration::ZERO;
-        let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
-        let mut headroom = Headroom::new(tend_at, process_cpu());
-        let mut staffing = Staffing::new(self.shared.crew.cores(), tend_at);
+        let (shared, mut saturation) = (self.shared.clone(), Saturation::new(tend_at));
+        let desk = &shared.lanes[usize::from(self.node.lane())];
         loop {
-            self.shared.hub.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
+            desk.mailbox.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
             let now = Instant::now();
-            events
-                .iter()
-                .filter(|event| !self.shift.note(event))
-                .for_each(|event| self.links.note(event));
+            for event in &events {
+                if !self.steward.as_mut().is_some_and(|it| it.shift.note(event)) {
+                    self.links.note(event);
+                }
+            }
             mail.drain(..).for_each(|input| self.take(input));
-            self.shift.take_in(self.poll.registry(), now)?;
-            let taken_in = Instant::now();
-            self.links.read(&mut self.node, now);
+            if let Some(steward) = &mut self.steward {
+                steward.shift.take_in(self.poll.registry(), now)?;
+            }
+            let (taken_in, may_read) = (Instant::now(), !self.node.is_backed_up());
+            if may_read {
+                self.links.read(&mut self.node, now);
+            }
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
-                self.shared
-                    .hub_seen_ms
-                    .store((now - self.shared.started).as_millis() as u64, Relaxed);
-                self.links.judge_rivals(&mut self.node, self.poll.registry(), now);
-                if self.links.is_refused(now) {
-                    bail!(crate::counter::twin(&self.shared.settings.node.name));
-                }
-                if self.node.stuck_ms() > LONGEST_STUCK_MS {
-                    bail!(
-                        "stopping, since one of the node's cores has not run for {LONGEST_STUCK_MS} ms"
-                    );
-                }
-                let worked = self.shared.crew.take_work();
-                let needed = staffing.hands(&worked, now);
-                let is_forced = self.faults.forces_gateway_threads;
-                self.shared.set_hands(if is_forced { self.shared.crew.cores() } else { needed });
-                self.links.tend(&mut self.node, now);
-                self.shared.peer_check.note_incarnation_table(&self.node);
-                pace.note(worked.iter().sum());
-                round = pace.round(self.node.stats().saved, now);
-                headroom.note(now, process_cpu(), worked.iter().copied().max().unwrap_or_default());
-                let is_busy = headroom.is_used_up() || pace.is_saturated();
-                self.node.host_mut().set_busy(is_busy);
-                self.node.set_headroom(!is_busy && headroom.is_ample());
-                self.node.host_mut().set_append_gap(pace.append_gap_ms());
-                self.shared.round_us.store(round.as_micros() as u64, Relaxed);
+                self.tend(saturation.is_saturated(now), now)?;
                 if self.has_stopped(now) {
-                    match self.node.host().leading() {
-                        0 => tracing::info!("stopped, having handed over all it led"),
-                        left => tracing::info!("stopped, with no one to take over {left} shards"),
-                    }
                     return Ok(());
                 }
             }
-            self.node.advance(self.shared.time(), &mut self.shift.cores());
+            let mut cores = self.steward.as_mut().map(|it| it.shift.cores()).unwrap_or_default();
+            self.node.advance(shared.time(), &mut cores);
             if self.must_end() {
                 return Ok(());
             }
-            let again = self.carry_out(now)? || self.links.has_unread();
-            self.shared.counters.core_rounds.record(taken_in.elapsed());
-            let done = self.shift.give_out(now);
-            let due_in =
-                self.shared.until(self.node.wake_at_ms(), done).min(self.shift.due_in(done));
+            let again = self.carry_out(now)? || may_read && self.links.has_unread();
+            shared.counters.core_rounds.record(taken_in.elapsed());
+            let (done, due_in) = match &mut self.steward {
+                Some(Steward { shift, .. }) => {
+                    let done = shift.give_out(now);
+                    (done, shift.due_in(done))
+                }
+                None => {
+                    desk.worked_us.fetch_add(now.elapsed().as_micros() as u64, Relaxed);
+                    (Instant::now(), Duration::MAX)
+                }
+            };
+            let due_in = due_in.min(shared.until(self.node.wake_at_ms(), done));
             let dues = self.links.write_at().into_iter().chain(self.bad_link.due_at());
             let wake_at = dues.fold(tend_at, Instant::min);
             timeout = if again { Duration::ZERO } else { due_in.min(wake_at - done) };
+            let round = Duration::from_micros(shared.round_us.load(Relaxed));
             let rest = (now + round - done).min(timeout);
             std::thread::sleep(rest);
             timeout -= rest;
         }
+    }
+
+    fn tend(&mut self, is_saturated: bool, now: Instant) -> Result<()> {
+        self.links.judge_rivals(&mut self.node, self.poll.registry(), now);
+        if let Some(steward) = &mut self.steward {
+            // Only one lane may judge, or twins that have each won some links could both stop.
+            if self.links.is_refused(now) {
+                bail!(crate::counter::twin(&self.shared.settings.node.name));
+            }
+            steward.tend(&self.shared, &mut self.node, is_saturated, now)?;
+        }
+        self.links.tend(&mut self.node, now);
+        self.shared.peer_check.note_incarnation_table(&self.node);
+        let host = self.node.host_mut();
+        host.set_busy(is_saturated || self.shared.is_used_up.load(Relaxed));
+        host.set_append_gap(self.shared.append_gap_ms.load(Relaxed));
+        Ok(())
     }
 
     /// Asked before any output, so that a node that returns after a restore or `trust-disk` saves nothing.
@@ -186,16 +182,19 @@ impl Driver {
                 self.changes.insert(self.node.host_mut().admin(change), answer);
             }
             Input::Faults => {
-                self.faults = self.shared.faults.borrow().clone();
-                self.shared.offsets.follow(&self.faults);
-                self.links.deaf_to.clone_from(&self.faults.deaf_to);
-                self.presence.is_blind = self.faults.clocks_miss_pauses;
-                self.bad_link.faults = self.faults.link;
+                let faults = self.shared.faults.borrow().clone();
+                self.shared.offsets.follow(&faults);
+                self.links.deaf_to = faults.deaf_to;
+                self.presence.is_blind = faults.clocks_miss_pauses;
+                self.bad_link.faults = faults.link;
             }
             Input::Stop => {
                 if !self.shared.stopping.swap(true, Relaxed) {
                     tracing::info!("handing over, to stop");
                     self.stop_at = Some(Instant::now() + HAND_OVER);
+                    for lane in &self.shared.lanes[1..] {
+                        lane.mailbox.send(Input::Visit(Box::new(Node::step_aside)));
+                    }
                     self.node.step_aside();
                 } else {
                     self.stop_at = Some(Instant::now());
@@ -236,8 +235,10 @@ impl Driver {
                     // The operator may have hung up.
                     self.changes.remove(&token).map(|answer| answer.send(result));
                 }
-                Output::Wakeup(job) => super::wakeups::post(&self.shared, job),
-                Output::Ledger(request) => super::ledger::send(&self.shared, *request),
+                Output::Wakeup(job) => super::wakeups::post(&self.shared, self.node.lane(), job),
+                Output::Ledger(request) => {
+                    super::ledger::send(&self.shared, self.node.lane(), *request)
+                }
                 Output::NoteLedger(word) => self.shared.ledger.note(word),
                 Output::Fatal(error) => {
                     bail!("stopping, since {error} ({})", self.shared.settings.data.display())
@@ -252,21 +253,36 @@ impl Driver {
 
     fn follow_map(&mut self) {
         self.links.refresh(&mut self.node);
+        if self.steward.is_none() {
+            return;
+        }
         self.shared.peer_check.note_removed(&self.node);
         if let Some(map) = self.node.host().map() {
             self.shared.files.wait().service.set_map(map);
         }
     }
 
+    /// Only the first lane says so, once all have handed over.
     fn has_stopped(&mut self, now: Instant) -> bool {
+        if !self.shared.stopping.load(Relaxed) {
+            return false;
+        }
+        let (host, lanes) = (self.node.host(), &self.shared.lanes);
+        let own = &lanes[usize::from(self.node.lane())];
+        own.leading.store(host.leading(), Relaxed);
+        own.has_handed_over.store(host.leading() == 0 && !self.node.holds_wakeups(), Relaxed);
         let Some(stop_at) = &mut self.stop_at else { return false };
         let stats = self.node.stats();
-        let host = self.node.host();
-        let is_idle = host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0;
+        let is_idle = stats.open_calls == 0 && stats.connections == 0;
         let is_idle = is_idle && !self.shared.wakeups.are_under_way();
-        if host.is_alone() || is_idle && !self.node.holds_wakeups() {
+        if host.is_alone() || is_idle && lanes.iter().all(|it| it.has_handed_over.load(Relaxed)) {
             *stop_at = (now + LINGER).min(*stop_at);
         }
-        now >= *stop_at
+        match lanes.iter().map(|it| it.leading.load(Relaxed)).sum() {
+            _ if now < *stop_at => return false,
+            0 => tracing::info!("stopped, having handed over all it led"),
+            left @ 1usize.. => tracing::info!("stopped, with no one to take over {left} shards"),
+        }
+        true
     }
 }

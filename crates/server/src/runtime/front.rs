@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::Gate;
-use lanternpost_replica::NodeId;
+use lanternpost_replica::{MAX_LANES, NodeId, host_id, lane_of_host, node_of_host};
 use lanternpost_wire::{
     BINDING_LABEL, Binding, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK,
     Preamble, SOCKET_PATH,
@@ -58,10 +58,10 @@ const MAX_INCARNATION_TABLE_BYTES: u64 = 2 << 20;
 ///
 /// A dial's two numbers are random, and differ only in their last bit, which the bulk one has set.
 #[derive(Default)]
-pub(super) struct Halves(Mutex<BTreeMap<NodeId, (u64, Stream)>>);
+pub(super) struct Halves(Mutex<BTreeMap<(u8, NodeId), (u64, Stream)>>);
 
 impl Halves {
-    fn join(&self, peer: NodeId, number: u64, stream: Stream) -> Option<Link> {
+    fn join(&self, peer: (u8, NodeId), number: u64, stream: Stream) -> Option<Link> {
         let mut halves = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         match halves.remove(&peer).filter(|(other, _)| other ^ number == 1) {
             Some((_, live)) if number & 1 == 1 => Some(Link::new(live, stream)),
@@ -71,6 +71,33 @@ impl Halves {
                 None
             }
         }
+    }
+}
+
+/// What the caller of a link says after its number. Without lanes, that is just its cluster.
+#[derive(Debug, PartialEq, Eq)]
+struct Call {
+    cluster: Option<u32>,
+    from_lane: u8,
+    to_lane: u8,
+}
+
+impl Call {
+    fn parse(word: u64) -> Self {
+        match word {
+            NO_CLUSTER => Self { cluster: None, from_lane: 0, to_lane: 0 },
+            _ => Self {
+                cluster: Some(word as u32),
+                from_lane: (word >> 32) as u8,
+                to_lane: (word >> 40) as u8,
+            },
+        }
+    }
+
+    /// Only a node that is in a cluster knows of any lane but the first.
+    fn word(self) -> u64 {
+        let lanes = u64::from(self.from_lane) << 32 | u64::from(self.to_lane) << 40;
+        self.cluster.map_or(NO_CLUSTER, |cluster| lanes | u64::from(cluster))
     }
 }
 
@@ -140,6 +167,7 @@ pub(super) fn start(
         tokio::spawn(monitoring::serve_plain(shared.clone(), listen::bind(addr)?, patience));
     }
     Ok(Dialler {
+        lane: 0,
         shared: shared.clone(),
         connector: credentials.client_config(PEER_PROTOCOL)?.into(),
         looker: credentials.client_config(CONTROL_PROTOCOL)?.into(),
@@ -183,8 +211,13 @@ async fn greet(
         Some(PEER_PROTOCOL) => {
             let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
             let (peer, number) = (caller.id, tls.read_u64().await?);
-            let cluster = u32::try_from(tls.read_u64().await?).ok();
-            ensure!(peer != shared.settings.node.id, "it claims to be this node");
+            let Call { cluster, from_lane, to_lane } = Call::parse(tls.read_u64().await?);
+            ensure!(
+                (peer, from_lane) != (shared.settings.node.id, to_lane),
+                "it claims to be this node"
+            );
+            let has_lanes = from_lane < MAX_LANES && usize::from(to_lane) < shared.lanes.len();
+            ensure!(has_lanes, "it calls a lane that this node does not have");
             shared.faults.subscribe().wait_for(|faults| !faults.deaf_to.contains(&peer)).await?;
             match Verdict::on_caller(shared, caller, cluster).await? {
                 Verdict::Welcome => {}
@@ -197,10 +230,10 @@ async fn greet(
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
             let (socket, tls) = tls.into_inner();
-            let stream =
-                Stream::new(socket.socket, tls, Vec::new())?.closing_first(shared.peers_fd);
-            if let Some(link) = shared.halves.join(peer, number, stream) {
-                shared.hub.send(Input::Link(peer, Box::new(link)));
+            let stream = Stream::new(socket.socket, tls, Vec::new())?.closing_first(shared.peers_fd);
+            let peer = host_id(peer, from_lane);
+            if let Some(link) = shared.halves.join((to_lane, peer), number, stream) {
+                shared.lane(to_lane).send(Input::Link(peer, Box::new(link)));
             }
         }
         Some(FILES_PROTOCOL) => {
@@ -312,10 +345,22 @@ impl Look {
     }
 }
 
+/// Where a node reaches its own other lanes. Its public address may not lead back to it.
+fn own_address(mut listen: SocketAddr) -> String {
+    match listen.ip() {
+        IpAddr::V4(ip) if ip.is_unspecified() => listen.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(ip) if ip.is_unspecified() => listen.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    listen.to_string()
+}
+
 /// Opens links to peers.
 #[derive(Clone)]
 pub(super) struct Dialler {
     shared: Arc<Shared>,
+    /// The lane that dials.
+    pub lane: u8,
     connector: TlsConnector,
     /// Its protocol neither queues behind devices nor opens a link.
     looker: TlsConnector,
@@ -325,37 +370,42 @@ pub(super) struct Dialler {
 impl Dialler {
     /// Returns at once. The core gets the link, if one opens, and then [`Input::DialEnded`].
     pub fn dial(&self, peer: NodeId, addr: String) {
-        let dialler = self.clone();
+        let (dialler, settings) = (self.clone(), &self.shared.settings);
+        let addr = if node_of_host(peer) == settings.node.id {
+            own_address(settings.listen)
+        } else {
+            addr
+        };
         self.front.spawn(async move {
-            let hub = &dialler.shared.hub;
+            let (lane, node) = (dialler.shared.lane(dialler.lane), node_of_host(peer));
             match timeout(DIAL_TIMEOUT, dialler.open(peer, &addr))
                 .await
                 .map_err(io::Error::from)
                 .flatten()
             {
-                Ok(Some(link)) => hub.send(Input::Link(peer, Box::new(link))),
+                Ok(Some(link)) => lane.send(Input::Link(peer, Box::new(link))),
                 // No more dials to this peer: the stop is under way.
                 Ok(None) => {
                     tracing::error!(
-                        "node {peer} says that this node has been removed from the cluster, so it stops; \
+                        "node {node} says that this node has been removed from the cluster, so it stops; \
                          to use this machine again, give it a new token and an empty folder"
                     );
-                    return hub.send(Input::Stop);
+                    return dialler.shared.lane(0).send(Input::Stop);
                 }
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     let other_version =
                         rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
                     match error.get_ref().and_then(|error| error.downcast_ref()) == Some(&other_version) {
-                        true => tracing::error!("node {peer} runs another version; upgrade the older node"),
+                        true => tracing::error!("node {node} runs another version; upgrade the older node"),
                         false => tracing::warn!(
-                            "what answers at {addr} is not node {peer} of this cluster: {error}"
+                            "what answers at {addr} is not node {node} of this cluster: {error}"
                         ),
                     }
                     tokio::time::sleep(DIAL_TIMEOUT).await;
                 }
-                Err(error) => tracing::debug!("can't reach node {peer} at {addr}: {error}"),
+                Err(error) => tracing::debug!("can't reach node {node} at {addr}: {error}"),
             }
-            hub.send(Input::DialEnded(peer));
+            lane.send(Input::DialEnded(peer));
         });
     }
 
@@ -376,7 +426,11 @@ impl Dialler {
                 let greet = |socket| looker.connect(Holder::AnyNode.name(), socket);
                 let mut tls = lanternpost_dial::direct(&addr, greet).await?;
                 own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
-                tls.write_all(b"\n").await?;
+                let lane = Some(lane_of_host(peer)).filter(|lane| *lane > 0);
+                tls.write_all(
+                    format!("{}\n", lane.map(|it| it.to_string()).unwrap_or_default()).as_bytes(),
+                )
+                .await?;
                 tls.flush().await?;
                 let mut incarnation_table = Vec::new();
                 tls.take(MAX_INCARNATION_TABLE_BYTES).read_to_end(&mut incarnation_table).await?;
@@ -391,6 +445,9 @@ impl Dialler {
     async fn open(&self, peer: NodeId, addr: &str) -> io::Result<Option<Link>> {
         let number = rand::random::<u64>() << 1;
         let own = Own::of(&self.shared).await.map_err(io::Error::other)?;
+        if own.cluster.is_none() && (self.lane, lane_of_host(peer)) != (0, 0) {
+            return Err(io::Error::other("the first lane has yet to hear of the cluster"));
+        }
         let (live, bulk) = tokio::try_join!(
             self.connect(own, peer, addr, number),
             self.connect(own, peer, addr, number | 1)
@@ -411,8 +468,8 @@ impl Dialler {
             Ok(tls)
         };
         let mut tls = lanternpost_dial::direct(addr, greet).await?;
-        let cluster = own.cluster.map_or(NO_CLUSTER, u64::from);
-        tls.write_all(&[number.to_be_bytes(), cluster.to_be_bytes()].concat()).await?;
+        let call = Call { cluster: own.cluster, from_lane: self.lane, to_lane: lane_of_host(peer) };
+        tls.write_all(&[number.to_be_bytes(), call.word().to_be_bytes()].concat()).await?;
         tls.flush().await?;
         // The certificate has already proved who answers. This says whether it takes the link.
         if tls.read_u16().await? == REMOVED {

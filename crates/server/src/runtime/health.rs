@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternpost_files::LogEnds;
-use lanternpost_node::Node;
+use lanternpost_node::{LedgerStatus, Node};
 use lanternpost_replica::{NodeState, ShardStatus, Status};
 
 use super::http::{OK, Response, UNAVAILABLE};
-use super::input::visit;
+use super::input::{visit, visit_lanes};
 use super::{Shared, input, stranded};
 use crate::control::Report;
 
@@ -48,18 +48,32 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
 
 pub(super) fn stuck_core(node: &mut Node) -> Option<String> {
     let is_stuck = Duration::from_millis(node.stuck_ms()) > CORE_TIMEOUT;
-    is_stuck.then(|| "one of the node's cores does not answer".into())
+    is_stuck.then(|| "one of the node's cores or lanes does not answer".into())
 }
 
 async fn status(shared: &Shared) -> Result<Status> {
     probe_disk(shared).await?;
-    visit(shared, |node| node.host().status()).await
+    status_now(shared).await
+}
+
+async fn status_now(shared: &Shared) -> Result<Status> {
+    let mut lanes = visit_lanes(shared, |node| node.host().status()).await?.into_iter();
+    let mut status = lanes.next().unwrap_or_default();
+    lanes.for_each(|lane| status.add_lane(lane));
+    Ok(status)
+}
+
+async fn ledger_status(shared: &Shared) -> Result<LedgerStatus> {
+    let mut lanes = visit_lanes(shared, Node::ledger_status).await?.into_iter();
+    let mut status = lanes.next().unwrap_or_default();
+    status.shards.extend(lanes.flat_map(|lane| lane.shards));
+    Ok(status)
 }
 
 /// Where the file logs of this node's shards end now. A replica that can't be read has no entry.
 async fn file_log_ends(shared: &Shared) -> Result<LogEnds> {
     let (me, service) = (shared.settings.node.id, shared.files.wait().service.clone());
-    visit(shared, move |node| {
+    let of_lanes = visit_lanes(shared, move |node| {
         let placement = node.host().map().into_iter().flat_map(|map| &map.placement);
         let own = (0..).zip(placement).filter(|(_, homes)| homes.contains(&me));
         let own = Vec::from_iter(own.map(|it| it.0));
@@ -67,8 +81,11 @@ async fn file_log_ends(shared: &Shared) -> Result<LogEnds> {
         let ends = LogEnds::from_iter(own.into_iter().filter_map(end));
         ends.iter().for_each(|(shard, end)| service.set_log_end(*shard, *end));
         ends
-    })
-    .await
+    });
+    let mut ends = Vec::from_iter(of_lanes.await?.into_iter().flatten());
+    // While a replica changes lanes, the later end counts.
+    ends.sort_unstable();
+    Ok(ends.into_iter().collect())
 }
 
 /// Why some file may need this node. Each home of its shards must say that it has all their pieces.
@@ -120,16 +137,19 @@ const FOLLOWERS_WORD_LASTS: Duration = Duration::from_secs(8);
 
 /// Returns once the disk has taken a write, or is known not to.
 pub(super) async fn probe_disk(shared: &Shared) -> Result<()> {
-    let probe = visit(shared, |node| node.host_mut().probe_disk()).await?;
-    wait_until(shared, move |node| node.host().has_probed(probe)).await
+    let probes = visit_lanes(shared, |node| node.host_mut().probe_disk()).await?;
+    let has_probed =
+        move |node: &mut Node| node.host().has_probed(probes[usize::from(node.lane())]);
+    wait_until(shared, has_probed).await
 }
 
+/// Returns once that holds in every lane.
 pub(super) async fn wait_until(
     shared: &Shared,
-    is_done: impl Fn(&mut Node) -> bool + Copy + Send + 'static,
+    is_done: impl Fn(&mut Node) -> bool + Clone + Send + 'static,
 ) -> Result<()> {
     let mut pause = Duration::from_millis(1);
-    while !visit(shared, is_done).await? {
+    while visit_lanes(shared, is_done.clone()).await?.contains(&false) {
         tokio::time::sleep(pause).await;
         pause = (2 * pause).min(Duration::from_millis(50));
     }
@@ -138,11 +158,10 @@ pub(super) async fn wait_until(
 
 pub(super) async fn report(shared: &Shared) -> Result<Report> {
     // Before the probe, so that a write ends between this and the answer.
-    let acting_on_trust = visit(shared, |node| node.is_acting_on_trust()).await?;
+    let acting_on_trust = visit_lanes(shared, Node::is_acting_on_trust).await?.contains(&true);
     probe_disk(shared).await?;
-    let (status, map, stats) =
-        visit(shared, |node| (node.host().status(), node.host().map().cloned(), node.stats()))
-            .await?;
+    let status = status_now(shared).await?;
+    let (map, stats) = visit(shared, |node| (node.host().map().cloned(), node.stats())).await?;
     let files = shared.files.wait().service.checked_status(file_log_ends(shared).await?).await;
     let data = shared.settings.data.clone();
     let measure = move || {
@@ -173,7 +192,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         },
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
-        ledger: visit(shared, Node::ledger_status).await?,
+        ledger: ledger_status(shared).await?,
         ledger_routes: shared.ledger.places(),
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
@@ -193,23 +212,24 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
 /// would take them all away.
 pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
     let me = shared.settings.node.id;
+    let led = ledger_status(shared).await?.shards;
+    let is_lagging = visit_lanes(shared, |node| node.host().is_lagging()).await?.contains(&true);
+    let leaderless: usize =
+        visit_lanes(shared, |node| node.host().leaderless()).await?.iter().sum();
     let reason = visit(shared, move |node| {
         let Some(map) = node.host().map() else {
             let why = stranded::reason(node).map(|why| format!(": {why}"));
             return Some(format!("it has not joined a cluster yet{}", why.unwrap_or_default()));
         };
         let shards = map.placement.len();
-        let leaderless =
-            (0..shards).filter(|&shard| node.host().leader(shard as u16).is_none()).count();
         let state = map.nodes.get(&me).map(|member| member.state);
-        let led = node.ledger_status().shards;
         match state {
             None | Some(NodeState::Reserved) => Some("it has not joined the cluster yet".into()),
             Some(NodeState::Removed) => Some("it has been removed from the cluster".into()),
             _ if node.host().is_disk_hung() => {
                 Some("a write to its disk is overdue; check the disk".into())
             }
-            _ if node.host().is_lagging() => {
+            _ if is_lagging => {
                 Some("it is too busy for its replicas to keep up; give it more CPU".into())
             }
             _ if 2 * led.values().filter(|it| !it.serves).count() > led.len() => {

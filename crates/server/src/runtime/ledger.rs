@@ -102,12 +102,12 @@ async fn in_time(operation: impl Future<Output = LedgerResult>) -> LedgerResult 
 }
 
 /// Never waits.
-pub(super) fn send(shared: &Arc<Shared>, request: LedgerRequest) {
+pub(super) fn send(shared: &Arc<Shared>, lane: u8, request: LedgerRequest) {
     let (LedgerRequest { ticket, place, op, .. }, own) = (request, shared.clone());
     shared.ledger.runtime.spawn(async move {
         let result = own.ledger.run(&place, op).await;
         let result = result.map_err(|cause| format!("{}: {cause}", own.settings.node.name));
-        own.hub.send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
+        own.lane(lane).send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
     });
 }
 

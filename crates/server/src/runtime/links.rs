@@ -1,6 +1,6 @@
-//! The core thread's links to its peers: one to each, which it dials, judges and closes.
+//! A lane's links to its peers: one to each, which it dials, judges and closes.
 //!
-//! The core reads and writes them itself, so a message between nodes passes through no other thread.
+//! The lane reads and writes them itself, so a message between nodes passes through no other thread.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_node::{Channel, Node, Priority};
-use lanternpost_replica::{NodeId, NodeInfo, NodeState};
+use lanternpost_replica::{NodeId, NodeInfo, NodeState, lane_of_host, node_of_host};
 use mio::Registry;
 use mio::event::Event;
 
@@ -109,10 +109,14 @@ impl Links {
         for id in node.retired().unwrap_or_default().nodes {
             let state = node.host().map().and_then(|map| Some(map.nodes.get(&id)?.state));
             self.banned.entry(id).or_insert_with(Instant::now);
-            self.wanted.remove(&id);
+            self.wanted.retain(|peer, _| node_of_host(*peer) != id);
             // It left before this map was put back, so it has no calls to finish.
             if state != Some(NodeState::Removed) {
-                self.drop_link(node, id, "it has left the cluster");
+                for peer in
+                    Vec::from_iter(self.links.keys().copied().filter(|it| node_of_host(*it) == id))
+                {
+                    self.drop_link(node, peer, "it has left the cluster");
+                }
             }
         }
     }
@@ -136,8 +140,12 @@ impl Links {
         heard: &Sender<Vec<u8>>,
     ) -> Look {
         let own = Own::by_map(node);
-        let peers =
-            self.wanted.iter().filter(|(peer, _)| is_meant(peer) && !self.deaf_to.contains(peer));
+        let is_meant =
+            |peer: &NodeId| is_meant(peer) && node_of_host(*peer) != node_of_host(self.me);
+        let peers = self
+            .wanted
+            .iter()
+            .filter(|(peer, _)| is_meant(peer) && !self.deaf_to.contains(&node_of_host(**peer)));
         let addrs = peers.flat_map(|(peer, it)| it.addrs.iter().map(|addr| (*peer, addr.clone())));
         self.dialler.look_at(own, addrs.filter(|_| own.cluster.is_some()), heard)
     }
@@ -148,12 +156,12 @@ impl Links {
             self.rivals.insert(peer, Rival { link, rounds: 0 });
             return;
         }
-        if self.banned.contains_key(&peer) || link.register(registry, peer).is_err() {
+        if self.banned.contains_key(&node_of_host(peer)) || link.register(registry, peer).is_err() {
             return;
         }
         self.drop_link(node, peer, "it was replaced");
         self.links.insert(peer, link);
-        tracing::info!("linked to node {peer}");
+        tracing::info!("linked to {}", name(peer));
         node.link_up(peer);
     }
 
@@ -170,7 +178,10 @@ impl Links {
             }
             rival.rounds += 1;
             if rival.rounds == RIVAL_ROUNDS {
-                tracing::warn!("refused a second link from node {peer}, whose first still works");
+                tracing::warn!(
+                    "refused a second link from {}, whose first still works",
+                    name(peer)
+                );
                 rival.link.refuse(&mut self.scratch);
             }
             if rival.rounds < 2 * RIVAL_ROUNDS {
@@ -202,7 +213,7 @@ impl Links {
 
     fn drop_link(&mut self, node: &mut Node, peer: NodeId, why: impl std::fmt::Display) {
         if self.links.remove(&peer).is_some() {
-            tracing::info!("lost the link to node {peer}: {why}");
+            tracing::info!("lost the link to {}: {why}", name(peer));
             if peer > self.me {
                 self.dial_later(peer);
             }
@@ -217,13 +228,16 @@ impl Links {
     }
 
     pub fn has_unread(&self) -> bool {
-        self.links.iter().any(|(peer, link)| link.has_unread() && !self.deaf_to.contains(peer))
+        self.links
+            .iter()
+            .any(|(peer, link)| link.has_unread() && !self.deaf_to.contains(&node_of_host(*peer)))
     }
 
     /// Gives the node what has arrived on each link.
     pub fn read(&mut self, node: &mut Node, now: Instant) {
         let mut failed = Vec::new();
-        for (&peer, link) in self.links.iter_mut().filter(|(peer, _)| !self.deaf_to.contains(peer))
+        for (&peer, link) in
+            self.links.iter_mut().filter(|(peer, _)| !self.deaf_to.contains(&node_of_host(**peer)))
         {
             let take = |channel, frame| node.peer_frame(peer, channel, frame);
             if let Err(error) = link.read(&mut self.scratch, now, take) {
@@ -276,8 +290,15 @@ impl Links {
         let polled = std::mem::replace(&mut self.tended_at, now);
         let ended: Vec<(NodeId, &str)> = (self.links.iter())
             .filter_map(|(peer, link)| {
-                match self.banned.get(peer).is_some_and(|&since| now - since > FAREWELL) {
+                match self
+                    .banned
+                    .get(&node_of_host(*peer))
+                    .is_some_and(|&since| now - since > FAREWELL)
+                {
                     true => Some((*peer, "it has left the cluster")),
+                    false if node.host().is_needless(*peer) => {
+                        Some((*peer, "the lanes are alike again"))
+                    }
                     false => {
                         let is_cut = polled - link.heard > CUT_SILENCE
                             && node.host().way_to(*peer).is_some();
@@ -290,12 +311,20 @@ impl Links {
         ended.into_iter().for_each(|(peer, why)| self.drop_link(node, peer, why));
         self.links.values_mut().for_each(|link| link.keep_alive(now));
         for (&peer, wanted) in &mut self.wanted {
-            let missing = !self.links.contains_key(&peer) && !self.deaf_to.contains(&peer);
+            let missing =
+                !self.links.contains_key(&peer) && !self.deaf_to.contains(&node_of_host(peer));
             if missing && wanted.dial_at.take_if(|at| *at <= now).is_some() {
                 self.dialler.dial(peer, wanted.addrs[0].clone());
                 wanted.addrs.rotate_left(1);
             }
         }
+    }
+}
+
+fn name(peer: NodeId) -> String {
+    match lane_of_host(peer) {
+        0 => format!("node {peer}"),
+        lane => format!("lane {lane} of node {}", node_of_host(peer)),
     }
 }
 

@@ -63,6 +63,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     let figures = [
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
         ("uptime_seconds", "How long the node has run.", report.uptime_s),
+        ("lanes", "Lanes among which it divides its shards.", status.lanes.into()),
         ("core_threads", "Threads that serve devices, besides the hub's.", shared.crew.hands() as u64),
         ("core_threads_free", "How many more may.", (shared.crew.cores() - shared.crew.hands()) as u64),
         ("connections", "Connected devices.", stats.connections),

@@ -3,12 +3,13 @@
 //! | Thread | Work |
 //! |---|---|
 //! | front | Accepting, dialling and handshakes; operators, the ledger, metrics and health checks |
-//! | hub | The [`Node`](lanternpost_node::Node), the links to its peers, and every core while it has the time |
+//! | hub | The first [lane](lanternpost_node::Node), its links to peers, and every core while it has the time |
+//! | lane | Each further lane, with its links |
 //! | core | Some [`Core`](lanternpost_node::Core)s, with their devices' sockets and signature checks |
 //! | edge | The links that carry fronts' devices |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | wakeups | Requests to push services |
-//! | log, state, bulk, load, read, page | Whatever waits for the disk |
+//! | log, state, bulk, load, read, page | Whatever waits for the disk. Each lane has the first three to itself. |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
 //! keep a beat instead: see [`pace`].
@@ -54,6 +55,7 @@ mod shift;
 mod socket;
 mod sources;
 mod staffing;
+mod steward;
 mod stranded;
 mod stream;
 mod wakeups;
@@ -72,7 +74,6 @@ use self::driver::Driver;
 pub use self::health::against_stopping;
 use self::input::Input;
 pub use self::log::{LAST_WAIT, exit_soon};
-use self::mailbox::Mailbox;
 use self::metrics::Counters;
 pub use self::open::{disk_to_restore, host_config, is_restored, store_config};
 pub use self::process::raise_open_file_limit;
@@ -90,14 +91,16 @@ const READERS_PER_CPU: usize = 4;
 const BYTES_PER_CPU: usize = 32 << 20;
 /// The same for a core, whose thread's heap keeps what its devices' frames have taken.
 const BYTES_PER_CORE: usize = 128 << 20;
-/// With more cores than this, the hub is the limit.
-const MOST_CORES: usize = 8;
+/// With more cores than this for each lane, the lanes are the limit.
+const CORES_PER_LANE: usize = 8;
 
 /// What all of a node's threads share.
 struct Shared {
     settings: Settings,
     started: Instant,
-    hub: Mailbox<Input>,
+    /// All that run. Shards belong in the first `lane_count`.
+    lanes: Vec<input::LaneDesk>,
+    lane_count: u8,
     crew: crew::Crew,
     /// Devices' unfinished frames in and unsent frames out.
     held_bytes: AtomicUsize,
@@ -122,6 +125,10 @@ struct Shared {
     hub_seen_ms: AtomicU64,
     /// The least time between two of a thread's rounds.
     round_us: AtomicU64,
+    /// The same for writes of entries to a log.
+    append_gap_ms: AtomicU64,
+    /// Whether the node's own threads fill its processors.
+    is_used_up: AtomicBool,
     faults: watch::Sender<Faults>,
     offsets: clock::Offsets,
     wire: bad_link::Wire,
@@ -145,6 +152,7 @@ fn serve(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
     peer_check::ensure_not_barred(dir)?;
+    let machine_cpus = std::thread::available_parallelism()?.get();
     process::prepare(&settings.cpus)?;
     if !credentials.names_its_issuers_key()? {
         tracing::warn!(
@@ -172,14 +180,18 @@ fn serve(dir: &Path) -> Result<()> {
     let _entered = front.enter();
     let signals = StopSignals::listen_as_service()?;
     let _lock = open::claim(dir, &settings)?;
-    let cores = match settings.limits.socket_threads {
-        0 => cpus.min(settings.limits.memory_share(BYTES_PER_CORE)).clamp(1, MOST_CORES),
-        chosen => chosen.min(devices::MAX_CORES),
+    let cores = |lanes: usize| match settings.limits.socket_threads {
+        0 => {
+            cpus.min(settings.limits.memory_share(BYTES_PER_CORE)).clamp(1, CORES_PER_LANE * lanes)
+        }
+        chosen => chosen,
     };
-    let (mut node, cores) = open::node(dir, &settings, cores)?;
-    let ledger = ledger::Routes::open(dir, &mut node)?;
+    let cores = |lanes| cores(lanes).min(devices::MAX_CORES);
+    let (mut lanes, cores) = open::node(dir, &settings, machine_cpus, cores)?;
+    let ledger = ledger::Routes::open(dir, &mut lanes[0])?;
 
-    let (hub, hub_poll) = Mailbox::new()?;
+    let (desks, lane_polls): (_, Vec<_>) =
+        lanes.iter().map(|_| input::LaneDesk::new()).collect::<std::io::Result<_>>()?;
     let (crew, polls) = crew::Crew::new(cores.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let room = room::Room::new(settings.limits.connections, seats);
@@ -187,7 +199,8 @@ fn serve(dir: &Path) -> Result<()> {
     let shared = Arc::new(Shared {
         settings,
         started: Instant::now(),
-        hub,
+        lanes: desks,
+        lane_count: lanes[0].host().lane().count,
         crew,
         held_bytes: AtomicUsize::new(0),
         room,
@@ -196,13 +209,15 @@ fn serve(dir: &Path) -> Result<()> {
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
         files: Default::default(),
-        peer_check: peer_check::PeerCheck::new(&credentials, &node),
+        peer_check: peer_check::PeerCheck::new(&credentials, &lanes),
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
         hub_seen_ms: AtomicU64::new(0),
         backup_lacked_files: Default::default(),
         round_us: AtomicU64::new(0),
+        append_gap_ms: AtomicU64::new(0),
+        is_used_up: AtomicBool::new(false),
         faults: watch::Sender::new(faults),
         offsets: Default::default(),
         wire: Default::default(),
@@ -234,9 +249,18 @@ fn serve(dir: &Path) -> Result<()> {
         me.name
     );
 
-    let driver = Driver::new(shared.clone(), node, hub_poll, workers, dialler);
-    let hub = std::thread::Builder::new().name("hub".into()).spawn(|| driver.run())?;
-    let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
+    if lanes.len() > 1 {
+        tracing::info!("its shards belong in {} lanes", shared.lane_count);
+    }
+
+    // The node ends with the first of its lanes to end.
+    let (ended, first_end) = std::sync::mpsc::channel();
+    for ((lane, poll), workers) in lanes.into_iter().zip(lane_polls).zip(workers) {
+        let (name, ended) = (if lane.lane() == 0 { "hub" } else { "lane" }, ended.clone());
+        let driver = Driver::new(shared.clone(), lane, poll, workers, dialler.clone());
+        process::spawn(name, move || Ok(_ = ended.send(driver.run())))?;
+    }
+    let result = first_end.recv()?;
     drop(_entered);
     front.shutdown_background();
     edge.shutdown_background();

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Secret;
 use lanternpost_node::{Core, Node};
-use lanternpost_replica::{Config, Disk, DiskError, Host};
+use lanternpost_replica::{Config, Disk, DiskError, Host, Lane, MAX_LANES};
 
+use crate::lanes;
 use crate::pki::Credentials;
 use crate::settings::Settings;
 use crate::token::InvitationKey;
@@ -34,15 +35,53 @@ pub(super) fn claim(dir: &Path, settings: &Settings) -> Result<File> {
     Ok(lock)
 }
 
-pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Node, Vec<Core>)> {
+/// Opens the lanes that the node is to have, and any further ones that still hold replicas.
+fn hosts(
+    dir: &Path,
+    settings: &Settings,
+    machine_cpus: usize,
+) -> Result<Vec<lanternpost_node::Host>> {
+    let outside = crate::counter::open_lanes(dir, settings, PREDECESSOR)?;
+    let (data, wanted) = (&settings.data, lanes::count(dir, settings, machine_cpus)?);
+    let found =
+        (1..MAX_LANES).rfind(|lane| lanes::folder(data, *lane).exists()).map_or(1, |last| last + 1);
+    let unusable = |lane| format!("can't use the data in {}", lanes::folder(data, lane).display());
+    let open = |lane, parts: u8| {
+        let cache_bytes = settings.limits.memory_share(8 * usize::from(parts)) as u64;
+        private_disk(&lanes::folder(data, lane), cache_bytes).with_context(|| unusable(lane))
+    };
+    let (mut count, mut disks) = (wanted, vec![open(0, wanted.max(found))?]);
+    if count > 1 && disks[0].is_before_lanes() {
+        tracing::warn!("this node has one lane until it is restarted after `cluster upgrade`");
+        disks.clear();
+        (count, disks) = (1, vec![open(0, found)?]);
+    }
+    for lane in 1..count.max(found) {
+        disks.push(open(lane, count.max(found))?);
+    }
+    while disks.len() > count.into() && disks.pop_if(|disk| disk.is_vacant()).is_some() {
+        lanes::discard(data, disks.len() as u8)?;
+    }
+    let (config, shard) =
+        (host_config(settings, disks.len()), store_config(settings, disks.len() as u16));
+    let host = |(lane, disk): (Lane, Disk)| {
+        let index = lane.index;
+        Host::open_lane(config.clone(), shard, disk, outside(index)?, lane, 0)
+            .with_context(|| unusable(index))
+    };
+    Lane::all(count, disks.len() as u8).into_iter().zip(disks).map(host).collect()
+}
+
+pub(super) fn node(
+    dir: &Path,
+    settings: &Settings,
+    machine_cpus: usize,
+    cores: impl Fn(usize) -> usize,
+) -> Result<(Vec<Node>, Vec<Core>)> {
     let cluster_key = Secret::from_bytes(InvitationKey::load(dir)?.0);
     let share = |parts| settings.limits.memory_share(parts);
-    let shard = store_config(settings, 1);
-    let outside = crate::counter::open(dir, settings, PREDECESSOR)?;
-    let host = (disk(&settings.data, settings).map_err(Into::into))
-        .and_then(|disk| Host::open_with(host_config(settings), shard, disk, outside, 0));
-    let host =
-        host.with_context(|| format!("can't use the data in {}", settings.data.display()))?;
+    let hosts = hosts(dir, settings, machine_cpus)?;
+    let cores = cores(hosts[0].lane().count.into());
     let mut limits = settings.load;
     limits.open_bytes = limits.open_bytes.min(share(8));
     // Each is held about four times over: for its device, and for each home.
@@ -53,7 +92,7 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
     limits.receipt_bytes = limits.receipt_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
-    let (mut node, cores) = Node::new(
+    let (mut lanes, cores) = Node::with_lanes(
         lanternpost_node::Config {
             holds_resignations: true,
             me: settings.node.id,
@@ -67,11 +106,11 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
             operator_key: Credentials::load(dir)?.operator_key()?,
             limits,
         },
-        host,
+        hosts,
         cores,
     );
-    node.set_account_limits(settings.accounts);
-    Ok((node, cores))
+    lanes[0].set_account_limits(settings.accounts);
+    Ok((lanes, cores))
 }
 
 /// Whether a restore has filled the node's data folder.
@@ -112,14 +151,15 @@ pub fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Confi
     lanternpost_store::Config { cache_bytes }
 }
 
-/// What a node's replicas are opened with.
-pub fn host_config(settings: &Settings) -> Config {
-    let mut tuning = settings.tuning.clone();
-    tuning.flush_after_bytes =
-        tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);
-    tuning.recent_history_bytes = tuning.recent_history_bytes.min(settings.limits.memory_share(8));
-    tuning.row_cache_bytes = tuning.row_cache_bytes.min(settings.limits.memory_share(12));
-    tuning.retain_log_bytes = tuning.retain_log_bytes.min(settings.limits.memory_share(1) as u64);
+/// What the replicas of each of a node's `lanes` are opened with. They share its budgets.
+pub fn host_config(settings: &Settings, lanes: usize) -> Config {
+    let (mut tuning, share) =
+        (settings.tuning.clone(), |parts| settings.limits.memory_share(parts));
+    tuning.flush_after_bytes = tuning.flush_after_bytes.min(share(32 * lanes) as u64);
+    tuning.recent_history_bytes = tuning.recent_history_bytes.min(share(8)) / lanes;
+    tuning.row_cache_bytes = tuning.row_cache_bytes.min(share(12)) / lanes;
+    tuning.retain_log_bytes = tuning.retain_log_bytes.min(share(1) as u64) / lanes as u64;
+    tuning.copy_bytes_per_s /= lanes as u64;
     Config {
         me: settings.node.clone(),
         founders: settings.seeds.clone(),

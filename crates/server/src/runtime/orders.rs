@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::backup::Backup;
 use super::health::{probe_disk, report, wait_until};
-use super::input::visit;
+use super::input::{visit, visit_lanes};
 use super::socket::Accepted;
 use super::{Input, Shared, ledger};
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
@@ -46,13 +46,15 @@ pub(super) async fn serve(shared: Arc<Shared>, tls: Accepted) -> Result<()> {
     }
 }
 
-/// Answers a caller that is no operator. A node's empty line is a look, and all else is refused.
+/// Answers a caller that is no operator. A node's line is a look if it is empty or names a lane, and
+/// all else is refused.
 pub(super) async fn answer_other(shared: &Shared, tls: &mut Accepted) -> io::Result<()> {
     // Closing with the order unread would reset the connection, and lose the answer.
     let mut line = String::new();
     BufReader::new(&mut *tls).take(4096).read_line(&mut line).await?;
-    if line == "\n" && node_behind(tls.get_ref().1).is_some() {
-        tls.write_all(&shared.peer_check.incarnation_table()).await?;
+    let lane = if line == "\n" { Some(0) } else { line.trim_end().parse().ok() };
+    if let Some(lane) = lane.filter(|_| node_behind(tls.get_ref().1).is_some()) {
+        tls.write_all(&shared.peer_check.incarnation_table(lane)).await?;
         return tls.shutdown().await;
     }
     send(tls, &Reply::Failed("this needs the operator's credentials".into())).await
@@ -78,7 +80,7 @@ async fn obey(
         }
         Order::Change(change) => {
             let (answer, answered) = oneshot::channel();
-            shared.hub.send(Input::Change(change, answer));
+            shared.lane(0).send(Input::Change(change, answer));
             answered.await??;
         }
         Order::Backup(ask) => backup.ask(shared, ask).await?,
@@ -96,7 +98,7 @@ async fn obey(
         }
         Order::RetireBackup(folder) => {
             tracing::warn!(?folder, "an operator retires a backup");
-            visit(shared, move |node| node.retire_follower(&folder)).await?;
+            visit_lanes(shared, move |node| node.retire_follower(&folder)).await?;
             probe_disk(shared).await?;
         }
         Order::Ledger(order) => ledger::obey(shared, order).await?,
@@ -108,7 +110,7 @@ async fn obey(
         Order::Brief(mut briefing) => {
             closures.append(&mut briefing.closures);
             briefing.closures.clone_from(closures);
-            visit(shared, move |node| node.brief(&briefing)).await?;
+            visit_lanes(shared, move |node| node.brief(&briefing)).await?;
         }
         Order::TrustDisk(gone, era) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");
@@ -118,7 +120,7 @@ async fn obey(
                 // One of them may start, and look, as soon as the operator has the reply.
                 own.peer_check.note_incarnation_table(node);
             };
-            visit(shared, trust).await?;
+            visit_lanes(shared, trust).await?;
         }
     }
     Ok(Reply::Done)

@@ -79,15 +79,34 @@ fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+/// The processor time that this thread has had, and its share of late.
+pub(super) struct Saturation {
+    cpu: Duration,
+    share: f64,
+    counted_at: Instant,
+}
+
+impl Saturation {
+    pub fn new(now: Instant) -> Self {
+        Self { cpu: thread_cpu(), share: 0.0, counted_at: now }
+    }
+
+    /// Whether the thread has more work than it can do. One that is starved of processor time never
+    /// rests either, but another node would do its work faster.
+    pub fn is_saturated(&mut self, now: Instant) -> bool {
+        let passed = now - std::mem::replace(&mut self.counted_at, now);
+        let before = std::mem::replace(&mut self.cpu, thread_cpu());
+        self.share = blend(self.share, self.cpu.saturating_sub(before).as_secs_f64(), passed);
+        self.share > SATURATED_SHARE
+    }
+}
+
 pub(super) struct Pace {
     saved: u64,
     worked: Duration,
     counted_at: Instant,
     per_s: f64,
     busy: f64,
-    /// The processor time that the core has had, and its share of late.
-    cpu: Duration,
-    cpu_share: f64,
     /// How much of the round is for sparse work.
     sparse: Duration,
 }
@@ -100,21 +119,13 @@ impl Pace {
             counted_at: now,
             per_s: 0.0,
             busy: 0.0,
-            cpu: thread_cpu(),
-            cpu_share: 0.0,
             sparse: Duration::ZERO,
         }
     }
 
-    /// The hub and the cores have worked for this long.
+    /// The lanes and the cores have worked for this long.
     pub fn note(&mut self, worked: Duration) {
         self.worked += worked;
-    }
-
-    /// Whether the core has more work than it can do. One that is starved of processor time never
-    /// rests either, but another node would do its work faster.
-    pub fn is_saturated(&self) -> bool {
-        self.cpu_share > SATURATED_SHARE
     }
 
     /// Takes the number of entries `saved` since the start, and gives the length of the core's round.
@@ -123,9 +134,6 @@ impl Pace {
         let passed = now - std::mem::replace(&mut self.counted_at, now);
         self.per_s = blend(self.per_s, new as f64, passed);
         self.busy = blend(self.busy, std::mem::take(&mut self.worked).as_secs_f64(), passed);
-        let before = std::mem::replace(&mut self.cpu, thread_cpu());
-        self.cpu_share =
-            blend(self.cpu_share, self.cpu.saturating_sub(before).as_secs_f64(), passed);
         let by_rate = ((self.per_s - SPARSE_PER_S) / (BUSY_PER_S - SPARSE_PER_S)).clamp(0.0, 1.0);
         let (from, to) = SPARSE_SHARES;
         let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
@@ -164,13 +172,10 @@ mod tests {
     #[test]
     fn a_core_that_never_rests_is_saturated_only_if_it_gets_the_processor() {
         let (start, span) = (Instant::now(), Duration::from_secs(60));
-        let mut pace = Pace::new(start);
-        pace.note(span);
-        pace.round(0, start + span);
-        assert!(pace.busy > 0.99 && !pace.is_saturated());
-        while thread_cpu() < pace.cpu + MEMORY {}
-        pace.round(0, start + span + MEMORY / 10);
-        assert!(pace.is_saturated());
+        let mut thread = Saturation::new(start);
+        assert!(!thread.is_saturated(start + span));
+        while thread_cpu() < thread.cpu + MEMORY {}
+        assert!(thread.is_saturated(start + span + MEMORY / 10));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use lanternpost_node::Node;
-use lanternpost_replica::NodeId;
+use lanternpost_replica::{NodeId, node_of_host};
 use lanternpost_wire::{Certified, era_rank};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,18 +33,19 @@ pub(super) struct PeerCheck {
     era: Option<u64>,
     /// Why what this node saves would be lost, once that is known.
     outdated: OnceLock<String>,
-    /// What a peer that looks is told. The core may be looking too, so it leaves this here.
-    incarnation_table: Mutex<Vec<u8>>,
+    /// What a peer that looks is told. A lane may be looking too, so each leaves this here.
+    incarnation_tables: Vec<Mutex<Vec<u8>>>,
     removed: Mutex<BTreeSet<NodeId>>,
 }
 
 impl PeerCheck {
-    pub fn new(credentials: &Credentials, node: &Node) -> Self {
-        let incarnation_table = node.host().incarnation_table().into();
+    pub fn new(credentials: &Credentials, lanes: &[Node]) -> Self {
+        let incarnation_tables =
+            lanes.iter().map(|it| it.host().incarnation_table().into()).collect();
         Self {
             era: credentials.era(),
             outdated: OnceLock::new(),
-            incarnation_table,
+            incarnation_tables,
             removed: Mutex::default(),
         }
     }
@@ -58,13 +59,16 @@ impl PeerCheck {
             node.retired().unwrap_or_default().nodes;
     }
 
-    pub fn incarnation_table(&self) -> Vec<u8> {
-        self.incarnation_table.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    pub fn incarnation_table(&self, lane: u8) -> Vec<u8> {
+        let table = self.incarnation_tables.get(usize::from(lane));
+        table
+            .map(|it| it.lock().unwrap_or_else(PoisonError::into_inner).clone())
+            .unwrap_or_default()
     }
 
     pub fn note_incarnation_table(&self, node: &Node) {
-        *self.incarnation_table.lock().unwrap_or_else(PoisonError::into_inner) =
-            node.host().incarnation_table();
+        let table = &self.incarnation_tables[usize::from(node.lane())];
+        *table.lock().unwrap_or_else(PoisonError::into_inner) = node.host().incarnation_table();
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -199,7 +203,7 @@ impl Own {
         }
         let fault = match callee {
             _ if eras.is_some_and(|(theirs, ours)| theirs != ours) => "a restore lies between them",
-            Some(callee) if callee.id == peer => return Ok(()),
+            Some(callee) if callee.id == node_of_host(peer) => return Ok(()),
             _ => "it has another node's certificate",
         };
         Err(io::Error::new(io::ErrorKind::InvalidData, fault))

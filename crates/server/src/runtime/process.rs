@@ -99,7 +99,7 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
         loop {
             signals.next().await;
             signalled.is_signalled.store(true, Relaxed);
-            signalled.hub.send(Input::Stop);
+            signalled.lane(0).send(Input::Stop);
         }
     });
     if std::env::var_os(STOP_WITH_STDIN).is_none() {
@@ -110,12 +110,12 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
         for _ in io::stdin().lines().map_while(Result::ok) {
             if let Some(path) = &shared.settings.faults {
                 shared.faults.send_replace(Faults::load(path).map_err(io::Error::other)?);
-                shared.hub.send(Input::Faults);
+                shared.tell_lanes(|| Input::Faults);
                 (0..shared.crew.cores())
                     .for_each(|core| shared.tell_core(core, devices::Input::Faults));
             }
         }
-        shared.hub.send(Input::Stop);
+        shared.lane(0).send(Input::Stop);
         Ok(())
     })
 }

@@ -35,11 +35,11 @@ impl Wakeups {
 }
 
 /// Never waits.
-pub(super) fn post(shared: &Arc<Shared>, job: Box<WakeupJob>) {
+pub(super) fn post(shared: &Arc<Shared>, lane: u8, job: Box<WakeupJob>) {
     let Wakeups { thread, room, .. } = &shared.wakeups;
     let (Some(thread), Ok(place)) = (thread.get_or_init(start), room.clone().try_acquire_owned())
     else {
-        return finish(shared, *job, WakeupFate::Failed);
+        return finish(shared, lane, *job, WakeupFate::Failed);
     };
     let shared = shared.clone();
     thread.spawn(async move {
@@ -47,7 +47,7 @@ pub(super) fn post(shared: &Arc<Shared>, job: Box<WakeupJob>) {
         let open =
             || Pusher::new(VapidKey::of_cluster(cluster_key), shared.settings.wakeups.clone());
         let fate = pusher.get_or_init(open).post(&job.to.subscription, &job.wakeup).await;
-        finish(&shared, *job, fate);
+        finish(&shared, lane, *job, fate);
         drop(place);
     });
 }
@@ -64,12 +64,12 @@ fn start() -> Option<Handle> {
     started.inspect_err(|error| tracing::error!(%error, "no device can be woken")).ok()
 }
 
-fn finish(shared: &Shared, WakeupJob { wakeup, to }: WakeupJob, fate: WakeupFate) {
+fn finish(shared: &Shared, lane: u8, WakeupJob { wakeup, to }: WakeupJob, fate: WakeupFate) {
     let counters = &shared.counters;
     let is_taken = fate == WakeupFate::Taken;
     if is_taken { &counters.wakeups } else { &counters.failed_wakeups }.fetch_add(1, Relaxed);
     // The node has nothing to do about the usual case.
     if !is_taken || wakeup == Wakeup::Alert {
-        shared.hub.send(Input::Visit(Box::new(move |node| node.wakeup_done(to, fate))));
+        shared.lane(lane).send(Input::Visit(Box::new(move |node| node.wakeup_done(to, fate))));
     }
 }

@@ -10,20 +10,25 @@ use lanternpost_replica::{Done, Job, JobQueue};
 use super::queue::Queue;
 use super::{Input, Shared, process};
 
-/// The node bounds these queues: one job a queue, the reads that its replicas are yet to apply,
-/// and its limit on open reads.
+/// A job, and the lane that waits for it.
+type Jobs<J> = Arc<Queue<(u8, J)>>;
+
+/// One lane's ways to the disk. The node bounds these queues: one job in each of the first three, the
+/// reads that its replicas are yet to apply, and its limit on open reads.
 pub(super) struct Workers {
-    log: Arc<Queue<Job>>,
-    state: Arc<Queue<Job>>,
-    bulk: Arc<Queue<Job>>,
-    loads: Arc<Queue<Job>>,
-    reads: Arc<Queue<ReadJob>>,
+    lane: u8,
+    log: Jobs<Job>,
+    state: Jobs<Job>,
+    bulk: Jobs<Job>,
+    loads: Jobs<Job>,
+    reads: Jobs<ReadJob>,
     /// Pages of history, which a live message must not wait behind.
-    pages: Arc<Queue<ReadJob>>,
+    pages: Jobs<ReadJob>,
 }
 
 impl Workers {
-    pub fn start(shared: &Arc<Shared>, readers: usize, pagers: usize) -> io::Result<Self> {
+    /// Returns those of each lane. All share the threads that only read.
+    pub fn start(shared: &Arc<Shared>, readers: usize, pagers: usize) -> io::Result<Vec<Self>> {
         let disk = |shared: &Shared, job: Job| Input::JobDone(run(shared, job));
         let log = |shared: &Shared, job: Job| {
             let started = Instant::now();
@@ -32,14 +37,21 @@ impl Workers {
             Input::JobDone(done)
         };
         let read = |_: &Shared, job: ReadJob| Input::ReadDone(job.run());
-        Ok(Self {
-            log: pool(shared, "log", 1, 0, log)?,
-            state: pool(shared, "state", 1, process::UPKEEP_NICENESS, disk)?,
-            bulk: pool(shared, "bulk", 1, process::UPKEEP_NICENESS, disk)?,
-            loads: pool(shared, "load", readers, 0, disk)?,
-            reads: pool(shared, "read", readers, process::FEEDER_NICENESS, read)?,
-            pages: pool(shared, "page", pagers, process::FEEDER_NICENESS, read)?,
-        })
+        let loads = pool(shared, "load", readers, 0, disk)?;
+        let reads = pool(shared, "read", readers, process::FEEDER_NICENESS, read)?;
+        let pages = pool(shared, "page", pagers, process::FEEDER_NICENESS, read)?;
+        let of_lane = |lane| {
+            Ok(Self {
+                lane,
+                log: pool(shared, "log", 1, 0, log)?,
+                state: pool(shared, "state", 1, process::UPKEEP_NICENESS, disk)?,
+                bulk: pool(shared, "bulk", 1, process::UPKEEP_NICENESS, disk)?,
+                loads: loads.clone(),
+                reads: reads.clone(),
+                pages: pages.clone(),
+            })
+        };
+        (0..shared.lanes.len() as u8).map(of_lane).collect()
     }
 
     pub fn run(&self, job: Job) {
@@ -49,14 +61,14 @@ impl Workers {
             JobQueue::Bulk => &self.bulk,
             JobQueue::Load => &self.loads,
         };
-        queue.push(job);
+        queue.push((self.lane, job));
     }
 
     pub fn read(&self, job: ReadJob) {
         match job.urgency() {
-            Urgency::Live => self.reads.push(job),
-            Urgency::Return => self.reads.push_behind(job),
-            Urgency::Bulk => self.pages.push(job),
+            Urgency::Live => self.reads.push((self.lane, job)),
+            Urgency::Return => self.reads.push_behind((self.lane, job)),
+            Urgency::Bulk => self.pages.push((self.lane, job)),
         }
     }
 }
@@ -83,14 +95,15 @@ fn pool<J: Send + 'static>(
     threads: usize,
     niceness: i32,
     work: fn(&Shared, J) -> Input,
-) -> io::Result<Arc<Queue<J>>> {
+) -> io::Result<Jobs<J>> {
     let jobs = Arc::new(Queue::new());
     for _ in 0..threads {
         let (shared, jobs) = (shared.clone(), jobs.clone());
         process::spawn(name, move || {
             process::yield_cpu(niceness);
             loop {
-                shared.hub.send(work(&shared, jobs.pop()));
+                let (lane, job) = jobs.pop();
+                shared.lane(lane).send(work(&shared, job));
             }
         })?;
     }

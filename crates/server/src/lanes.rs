@@ -1,0 +1,89 @@
+//! How many lanes a node has, and where each keeps its data.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use lanternpost_replica::MAX_LANES;
+
+use crate::settings::Settings;
+use crate::{counter, files};
+
+/// Beside the settings: the number that a founder has chosen for itself.
+const CHOSEN: &str = "lanes";
+/// Lanes do a little under half of a node's work, and an idle one still costs packets and syncs.
+const CPUS_PER_LANE: usize = 3;
+/// Each has caches and buffers of its own.
+const MIB_PER_LANE: u64 = 256;
+
+/// The number of lanes that suits a new node with so many CPUs to itself.
+pub fn usual_count(cpus: usize, memory_mib: u64) -> u8 {
+    let most = (memory_mib / MIB_PER_LANE).min(MAX_LANES.into()) as usize;
+    (cpus / CPUS_PER_LANE).min(most).max(1) as u8
+}
+
+/// Among how many lanes the node in `dir` is to divide its shards. Unless its settings say, a founder
+/// chooses before it first joins, and keeps to that whatever becomes of its machine or its data.
+pub(crate) fn count(dir: &Path, settings: &Settings, machine_cpus: usize) -> Result<u8> {
+    let path = dir.join(CHOSEN);
+    let is_founder = settings.seeds.iter().any(|seed| seed.id == settings.node.id);
+    if let Some(count) = settings.lanes {
+        return Ok(count);
+    } else if is_founder && settings.joined_at.is_some() && !counter::has_joined(dir) {
+        let host = |addr: &str| addr.rsplit_once(':').map(|it| it.0.to_owned());
+        let neighbours =
+            settings.seeds.iter().filter(|it| host(&it.addr) == host(&settings.node.addr));
+        let own = Some(settings.cpus.len()).filter(|cpus| *cpus > 0).unwrap_or(usize::MAX);
+        let count = usual_count(
+            own.min(machine_cpus / neighbours.count().max(1)),
+            settings.limits.memory_mib,
+        );
+        if count > 1 || path.exists() {
+            files::write(&path, &format!("{count}\n"))?;
+        }
+    }
+    if !path.exists() {
+        return Ok(1);
+    }
+    let count =
+        files::read_text(&path)?.trim().parse().ok().filter(|it| (1..=MAX_LANES).contains(it));
+    count.with_context(|| format!("{} is damaged; set `lanes` in the settings", path.display()))
+}
+
+/// The first lane has the data folder itself, as a node without lanes does.
+pub(crate) fn folder(data: &Path, lane: u8) -> PathBuf {
+    if lane == 0 { data.into() } else { data.join(format!("lane-{lane}")) }
+}
+
+/// A lane's own file of a kind that each has.
+pub(crate) fn file(path: PathBuf, lane: u8) -> PathBuf {
+    if lane == 0 { path } else { path.with_extension(lane.to_string()) }
+}
+
+/// Deletes the folder of a lane that has handed everything over. Half of one would stop a start.
+pub(crate) fn discard(data: &Path, lane: u8) -> Result<()> {
+    let (folder, aside) = (folder(data, lane), data.join("lane-discarded"));
+    fs::remove_dir_all(&aside).ok();
+    fs::rename(&folder, &aside)?;
+    lanternpost_replica::sync_path(data)?;
+    Ok(fs::remove_dir_all(aside)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_node_has_as_many_lanes_as_its_cpus_and_its_memory_can_use() {
+        let machines = [
+            (0, 64),
+            (2, 8_192),
+            (6, 8_192),
+            (8, 8_192),
+            (16, 16_384),
+            (16, 1_024),
+            (128, 1 << 20),
+        ];
+        assert_eq!(machines.map(|(cpus, mib)| usual_count(cpus, mib)), [1, 1, 2, 2, 5, 4, 8]);
+    }
+}

@@ -1,0 +1,73 @@
+//! What the first lane's thread does for the whole node: it deals the cores to threads, runs those that
+//! no other has, and sets the beat.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use lanternpost_node::Node;
+
+use super::Shared;
+use super::devices::HUB;
+use super::headroom::{Headroom, process_cpu};
+use super::pace::Pace;
+use super::shift::Shift;
+use super::staffing::Staffing;
+
+/// Peers would take the node for alive, and some of its devices' calls and of its errands would wait for ever.
+const LONGEST_STUCK_MS: u64 = 15_000;
+/// Past this, a ping is not answered without a core, which would hide that a lane stands still.
+const LATE_MS: u64 = 300;
+
+pub(super) struct Steward {
+    pub shift: Shift,
+    pace: Pace,
+    headroom: Headroom,
+    staffing: Staffing,
+}
+
+impl Steward {
+    pub fn new(shared: &Arc<Shared>) -> Self {
+        let now = Instant::now();
+        Self {
+            shift: Shift::new(shared.clone(), HUB),
+            pace: Pace::new(now),
+            headroom: Headroom::new(now, process_cpu()),
+            staffing: Staffing::new(shared.crew.cores(), now),
+        }
+    }
+
+    pub fn tend(
+        &mut self,
+        shared: &Shared,
+        node: &mut Node,
+        is_saturated: bool,
+        now: Instant,
+    ) -> Result<()> {
+        let stuck_ms = node.stuck_ms();
+        ensure!(
+            stuck_ms <= LONGEST_STUCK_MS,
+            "stopping, since one of the node's cores or lanes has not run for {LONGEST_STUCK_MS} ms"
+        );
+        if stuck_ms <= LATE_MS || shared.lanes.len() == 1 {
+            shared.hub_seen_ms.store((now - shared.started).as_millis() as u64, Relaxed);
+        }
+        let mut worked = shared.crew.take_work();
+        let needed = self.staffing.hands(&worked, now);
+        let is_forced = shared.faults.borrow().forces_gateway_threads;
+        shared.set_hands(if is_forced { shared.crew.cores() } else { needed });
+
+        worked.extend(
+            shared.lanes.iter().map(|it| Duration::from_micros(it.worked_us.swap(0, Relaxed))),
+        );
+        self.pace.note(worked.iter().sum());
+        let round = self.pace.round(node.stats().saved, now);
+        shared.round_us.store(round.as_micros() as u64, Relaxed);
+        shared.append_gap_ms.store(self.pace.append_gap_ms(), Relaxed);
+        self.headroom.note(now, process_cpu(), worked.iter().copied().max().unwrap_or_default());
+        shared.is_used_up.store(self.headroom.is_used_up(), Relaxed);
+        node.set_headroom(!is_saturated && self.headroom.is_ample());
+        Ok(())
+    }
+}
