@@ -164,6 +164,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Splitting the node's state, and a design for several cores](splitting-the-node.md)
 - [Running a node's shards on several threads](spreading-the-shards.md)
 - [A hub and cores](a-hub-and-cores.md)
+- [Lanes](lanes.md)
 - [The last try for a third of the CPU](a-flat-profile.md)
 - [Cheaper connections](cheaper-connections.md)
 

@@ -1,3 +1,52 @@
 # Lanes
 
-A lane is a whole `Host` with some of a node's shards, its own log and its own links. It replaces [the spreading of shards](spreading-the-shards.md).
+## The problem
+
+One thread, the hub, had all of a node's links and its one log. [Spreading](spreading-the-shards.md) lent the shards to other threads between ticks, but every frame and every write still passed through the hub, and every tick stopped all of them.
+One node saved only 2.6 times as much on eight cores as on two. A prototype with a stand-in for the store's work gained 2.1 times from six cores with one replicating thread, and 5.5 with one on each core.
+
+So each thread was to own some shards, a log and links for good. That had been [turned down before](splitting-the-node.md), because threads that share one node's identity have to restate every rule on which saved data rests.
+
+## What a lane is to its peers
+
+The hard part was not running several `Host`s. It was how a cluster with one gets to several while it serves.
+
+| Option | Verdict |
+|---|---|
+| Lanes share the node's incarnation and fences, so that their number is each node's own affair. | A fence would have to reach every thread before any reads on, and an answer would wait for several logs. That is the design that was turned down. |
+| Each lane is a cluster of its own among the same nodes, with the same number everywhere. A change clones each disk at a restart. | It is the simplest while nothing changes. But nodes with different numbers can't talk, so a change is a rolling partition, with a moment at which no side has a majority. It needs new code that clones a log and a tree, and could never lower the number. |
+| Each lane is a node of the map. | Changes are free, but every lane talks to every other. Twelve nodes already cost 1.5 times the CPU of six. |
+| **Raft takes each lane for a node, while the map lists machines.** | **Built.** |
+
+A host's id is its node's number with the lane in the top bits, so the first lane is the node of earlier releases. The map has each node's number of lanes. From it each host derives a map of hosts, in which a shard's homes are the right lanes of its
+nodes, and which lists only hosts of its own lane. All of replication runs on that derived map unchanged.
+
+A change of number is then only a change of homes. The replica is copied, promoted and swapped as when a node is drained. That works upward and downward, for one node at a time or all at once, and after a restore. It needed no new rule about disks.
+A lane that is lost or put back is a node that is lost or put back.
+
+Three things did need a rule.
+
+- **Two voters on one machine.** A swap has both for a moment. If another voter left then, that machine alone would be a majority. So a swap takes the voter of its own node, only one node is doubled at a time, and nothing else leaves meanwhile.
+- **Who links to whom.** Finding a cut link, a detour or a slow peer assumes that all listed hosts should reach each other. Linking only those that share a shard would break that, so during a change all link to all, and afterwards only like lanes do.
+- **A first lane from before a change.** It has stale replicas of shards that now live in other lanes, and its map's group may be stopped, so the map can't be told. `trust-disk` would have chosen among the hosts in reach, and so the stale replica. We found that by reasoning.
+  A host with such a replica now links to all, whatever the map says.
+
+## What was one for each node
+
+| Thing | Now | Why |
+|---|---|---|
+| Incarnations, counts of writes, fences, witnesses, detours | Each lane's | They are about a log, or a link. |
+| Verdicts on slow nodes | Each lane's. Devices hear those of the first. | One busy lane is a reason to move its shards, and passing verdicts between threads gained nothing. |
+| The map | The first lane's group. Lanes share the newest copy. | Only committed maps are passed on, so any source will do. |
+| The date | The first lane's | Cores already ran it on from a bulletin. |
+| The running time | One count behind a lock | A leader judges a command's time by it, and a node counts as current once it leads. Either may be in any lane. |
+| Presence ahead of rounds | In each lane's queue and link | It costs a message for each lane. |
+| Device sets ahead of entries | Unchanged | A shard has one lane. |
+| Wake-ups | A saved message is handed to the other lanes | Its readers' shards are there, and so are the links to their leaders. |
+| A follower's note | Joined from all lanes | Cuts at version 6 need no order between shards. |
+
+A queue to a core is bounded by leaving the links unread. Dropping pushes and declaring a gap was the other option, and would have made every device of that core ask again just when it was behind.
+
+## The default
+
+Only founders choose, and only once. If every start chose by the CPUs, a node on a larger machine would move all its data and leave the cluster mixed for good.
