@@ -35,8 +35,8 @@ pub struct Token {
     pub node: NodeInfo,
     /// What the cluster was founded with.
     pub plan: Plan,
-    /// How many lanes the cluster's nodes have, if that is several.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// How many lanes the cluster's nodes have, if that is several. It is then the token's last byte.
+    #[serde(skip)]
     pub lanes: Option<u8>,
     /// The nodes that it first calls.
     pub seeds: Vec<NodeInfo>,
@@ -129,11 +129,13 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = lanternpost_wire::to_bytes(self);
         let closures = self.restore.as_ref().map_or(&[][..], |it| &it.closures);
-        let ledger = (self.ledger != TokenLedger::default()).then_some(&self.ledger);
+        let ledger =
+            (self.ledger != TokenLedger::default() || self.lanes.is_some()).then_some(&self.ledger);
         if !closures.is_empty() || ledger.is_some() {
             cbor::append(&mut bytes, closures);
         }
         bytes.extend(ledger.iter().flat_map(lanternpost_wire::to_bytes));
+        bytes.extend(self.lanes);
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -160,7 +162,8 @@ impl FromStr for Token {
             let closures = decoder.decode().context(DAMAGED)?;
             token.restore = token.restore.map(|restore| Restore { closures, ..restore });
             if let rest @ [_, ..] = &rest[decoder.position()..] {
-                token.ledger = postcard::from_bytes(rest).context(DAMAGED)?;
+                let (ledger, rest) = postcard::take_from_bytes(rest).context(DAMAGED)?;
+                (token.ledger, token.lanes) = (ledger, rest.first().copied());
             }
         }
         Ok(token)

@@ -1,5 +1,7 @@
 //! A cluster's number of lanes.
 
+use lanternpost_server::token::Token;
+
 use crate::world::{Cluster, PATIENCE, People};
 
 fn lanes_of(cluster: &Cluster, node: usize) -> u8 {
@@ -35,7 +37,8 @@ fn a_new_node_gets_the_clusters_number_and_a_lost_lane_is_rebuilt() {
     let people = People::sign_up(&cluster.cluster_file(), 4);
     people.all_send();
     let site = crate::founding::site("new", &crate::commands::free_addr());
-    assert_eq!(cluster.operator().token(&site).unwrap().lanes, Some(2));
+    let token: Token = cluster.operator().token(&site).unwrap().to_string().parse().unwrap();
+    assert_eq!(token.settings("data".into()).lanes, Some(2));
 
     cluster.stop(0).unwrap();
     std::fs::remove_dir_all(cluster.nodes()[0].data.join("lane-1")).unwrap();
