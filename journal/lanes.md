@@ -27,9 +27,12 @@ A lane that is lost or put back is a node that is lost or put back.
 Three things did need a rule.
 
 - **Two voters on one machine.** A swap has both for a moment. If another voter left then, that machine alone would be a majority. So a swap takes the voter of its own node, only one node is doubled at a time, and nothing else leaves meanwhile.
+  Our first rule still let a swap that was held up end with both as plain voters, as other swaps do. In 1 of 600 seeds that node then lost its disk, and the shard two voters of four.
 - **Who links to whom.** Finding a cut link, a detour or a slow peer assumes that all listed hosts should reach each other. Linking only those that share a shard would break that, so during a change all link to all, and afterwards only like lanes do.
 - **A first lane from before a change.** It has stale replicas of shards that now live in other lanes, and its map's group may be stopped, so the map can't be told. `trust-disk` would have chosen among the hosts in reach, and so the stale replica. We found that by reasoning.
   A host with such a replica now links to all, whatever the map says.
+
+The mode `lanes` also found, in 3 of 600 seeds, that `trust-disk` waited for lanes which a stale map listed and their nodes no longer ran. Heartbeats now say how many run.
 
 ## What was one for each node
 

@@ -634,6 +634,9 @@ impl Node {
     fn take_mail(&mut self) {
         let (mut mail, now_ms) = (std::mem::take(&mut self.mail), self.now_ms());
         std::mem::swap(&mut mail, &mut lock(&self.post.lanes[usize::from(self.lane())].mail));
+        if !mail.is_empty() {
+            self.host.hear_lanes_version();
+        }
         for item in mail.drain(..) {
             match item {
                 ToLane::Message(PeerMessage::Presence { prefix, online }) => {

@@ -149,7 +149,7 @@ impl<'a> ClusterView<'a> {
     }
 
     pub fn active_version(self) -> Version {
-        self.snapshot.active_version
+        self.lanes.iter().map(|it| it.active_version).max().unwrap_or_default()
     }
 
     /// The Unix time, as far as it is known.

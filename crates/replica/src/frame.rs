@@ -221,6 +221,9 @@ pub(crate) struct Heartbeat {
     /// The sender keeps links to hosts in other lanes than its own.
     #[cbor(n(24), default)]
     pub needs_all_lanes: bool,
+    /// How many lanes its node runs. The map may not have heard yet.
+    #[n(25)]
+    pub running_lanes: Option<u8>,
 }
 
 /// A copy of a shard as it was at this `index`, on its way `to` a replica.

@@ -4,11 +4,13 @@
 //! saved data holds for a lane as it does for a node, and a replica changes lanes as it changes nodes.
 //! See `journal/lanes.md`.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU16;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::ids::lane_of;
 use crate::stored::Charter;
-use crate::{ClusterMap, ShardId, Version};
+use crate::{ClusterMap, NodeId, ShardId, Version};
 
 /// The first version whose nodes can have several lanes.
 pub const LANES_VERSION: Version = 6;
@@ -24,6 +26,8 @@ pub struct Lane {
     /// How many lanes run.
     pub running: u8,
     board: Arc<Mutex<Board>>,
+    /// The highest that any lane has heard of.
+    pub(crate) active_version: Arc<AtomicU16>,
 }
 
 /// What a node's lanes share. Each looks at it at every tick, and nothing needs it sooner.
@@ -31,8 +35,9 @@ pub struct Lane {
 pub(crate) struct Board {
     /// The newest that any of them has.
     pub cluster: Option<Arc<(Charter, ClusterMap)>>,
-    pub active_version: Version,
     pub era: u64,
+    /// How many lanes each peer runs that the first lane hears.
+    pub peers: BTreeMap<NodeId, u8>,
     pub lanes: Vec<LaneState>,
 }
 
@@ -53,7 +58,8 @@ impl Lane {
         let running = running.max(count);
         let lanes = vec![LaneState::default(); running.into()];
         let board = Arc::new(Mutex::new(Board { lanes, ..Board::default() }));
-        (0..running).map(|index| Self { index, count, running, board: board.clone() }).collect()
+        let first = Self { index: 0, count, running, board, active_version: Arc::default() };
+        (0..running).map(|index| Self { index, ..first.clone() }).collect()
     }
 
     /// Whether a shard belongs in this lane.

@@ -1,6 +1,7 @@
 //! Which hosts a lane deals with, and what it takes from its node's other lanes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::{Context, NodeControl};
 use crate::ids::{MAX_LANES, host_id, lane_of_host, node_of_host};
@@ -48,14 +49,13 @@ impl NodeControl {
                 || self.map().is_some_and(|map| map.nodes.contains_key(host))
         };
         let named = gone.iter().flat_map(|node| (0..MAX_LANES).map(|lane| host_id(*node, lane)));
-        let has_ended = |host: &&HostId| {
-            let member = self.cluster_map().and_then(|map| map.nodes.get(&node_of_host(**host)));
-            member.is_some_and(|it| lane_of_host(**host) >= it.running_lanes())
+        let running = self.lane.board().peers.clone();
+        let has_ended = |host: &HostId| {
+            running.get(&node_of_host(*host)).is_some_and(|it| lane_of_host(*host) >= *it)
         };
-        named
-            .filter(is_known)
-            .chain(self.incarnations.others.keys().filter(has_ended).copied())
-            .collect()
+        let listed = self.map().into_iter().flat_map(|map| map.nodes.keys());
+        let ended = listed.chain(self.incarnations.others.keys()).copied().filter(has_ended);
+        named.filter(is_known).chain(ended).collect()
     }
 
     /// What the map should say of this node's lanes.
@@ -103,7 +103,11 @@ impl NodeControl {
         let mut board = self.lane.board();
         board.lanes[usize::from(self.lane.index)] =
             LaneState { disk, has_strays, is_hung, is_served };
-        board.active_version = board.active_version.max(self.active_version);
+        if self.lane.index == 0 {
+            let heard = self.links.peers.keys().filter_map(|id| Some((*id, self.links.up(*id)?)));
+            let running = heard.map(|(id, it)| (id, it.heartbeat.running_lanes.unwrap_or(1)));
+            board.peers = running.chain([(self.me(), self.lane.running)]).collect();
+        }
         board.era =
             std::cmp::max_by_key(board.era, self.era, |it| crate::era::date_of_recovery(*it));
         let known = board.cluster.as_ref().map(|it| it.1.version);
@@ -113,14 +117,18 @@ impl NodeControl {
         board.lanes.iter().any(|it| it.is_hung)
     }
 
+    pub fn hear_lanes_version(&mut self, cx: &mut Context<impl Machine>) {
+        self.learn_version(cx, self.lane.active_version.fetch_max(self.active_version, SeqCst));
+    }
+
     /// Takes from them what a peer could have said too.
     pub fn hear_lanes(&mut self, cx: &mut Context<impl Machine>) {
-        let (cluster, version, era) = {
+        let (cluster, era) = {
             let board = self.lane.board();
-            (board.cluster.clone(), board.active_version, board.era)
+            (board.cluster.clone(), board.era)
         };
+        self.hear_lanes_version(cx);
         let Some((charter, map)) = cluster.as_deref() else { return };
-        self.learn_version(cx, version);
         let fault = if self.cluster_id().is_some_and(|id| id != charter.id) {
             "its lanes hold the data of two clusters"
         } else if self.lane.running > 1 && self.active_version < LANES_VERSION {

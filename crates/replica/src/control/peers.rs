@@ -192,6 +192,7 @@ impl NodeControl {
             is_new: !self.has_past(cx.shared),
             restored: self.restored.filter(|_| self.cluster.is_none()),
             later_disks: self.later_disks().filter(|_| self.cluster.is_none()),
+            running_lanes: Some(self.lane.running).filter(|lanes| *lanes > 1),
             needs_all_lanes: self.needs_all_lanes(),
             disk_full: self.disk_full,
             reserve_spent: cx.shared.reserve_spent,

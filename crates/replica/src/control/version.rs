@@ -43,6 +43,7 @@ impl NodeControl {
         self.active_version =
             record.map_or(Ok(v2_map::ACTIVE_VERSION), |bytes| stored::decode(&bytes))?;
         self.config.check_version(self.active_version)?;
+        self.hear_lanes_version(cx);
         self.learn_version(cx, OLDEST_VERSION.min(self.config.version));
         Ok(())
     }
@@ -52,8 +53,11 @@ impl NodeControl {
         if let Err(error) = self.config.check_version(active) {
             cx.shared.fail(error);
         } else if active > self.active_version {
-            tracing::info!("protocol version {active} is active");
+            if self.lane.index == 0 {
+                tracing::info!("protocol version {active} is active");
+            }
             (self.active_version, cx.shared.news) = (active, true);
+            self.lane.active_version.fetch_max(active, std::sync::atomic::Ordering::SeqCst);
             cx.shared.log.ops.push(LogOp::Put(
                 NODE_SLOT,
                 ACTIVE_VERSION_KEY,

@@ -253,6 +253,12 @@ impl<M: Machine> Host<M> {
         self.control.active_version()
     }
 
+    /// Raises that to what the node's other lanes have heard. To be called before any work is taken
+    /// that one of them may have caused.
+    pub fn hear_lanes_version(&mut self) {
+        self.control(NodeControl::hear_lanes_version)
+    }
+
     /// The newest version that both this node and `node` speak, if that one is up.
     pub fn version_with(&self, node: NodeId) -> Option<Version> {
         self.control.version_with(node)

@@ -39,7 +39,10 @@ fn direct(world: &mut World, a: Who, b: Who) -> ChatId {
 
 fn home(world: &mut World, who: Who) -> NodeId {
     let shard = world.keys(who).0.shard(Setup::default().shards);
-    world.node(1).and_then(|it| it.host().leader(shard)).expect("the shard has a leader")
+    world
+        .node_status(1)
+        .and_then(|it| it.leaders[usize::from(shard)])
+        .expect("the shard has a leader")
 }
 
 #[test]

@@ -37,9 +37,14 @@ pub(crate) struct Membership {
     pub removal: Option<Position>,
 }
 
-/// Whether two replicas are in lanes of the same node.
-fn are_on_one_node(a: ReplicaId, b: ReplicaId) -> bool {
-    node_of_host(node_of(a)) == node_of_host(node_of(b))
+/// The voter in another lane of the same node as `id`, if there is one.
+fn sibling_of(voters: &[ReplicaId], id: ReplicaId) -> Option<ReplicaId> {
+    let node = |id| node_of_host(node_of(id));
+    voters.iter().copied().find(|other| node_of(*other) != node_of(id) && node(*other) == node(id))
+}
+
+fn has_siblings(voters: &[ReplicaId]) -> bool {
+    voters.iter().any(|id| sibling_of(voters, *id).is_some())
 }
 
 impl Membership {
@@ -295,8 +300,8 @@ impl Membership {
         id != replica.record.id && self.peer_replica(replica, cx.control, id).is_none_or(is_stuck)
     }
 
-    /// A leader that must go hands over first. A working voter stays while another is down, and any
-    /// stays while two others are on one node, which would then be a majority alone.
+    /// A leader that must go hands over first. A working voter stays while another is down, unless its
+    /// node has a second. Then only one of those two may go, or that node would be a majority alone.
     pub(super) fn may_leave<M: Machine>(
         &self,
         cx: &Context<M>,
@@ -305,13 +310,16 @@ impl Membership {
     ) -> bool {
         let voters = &replica.applied.members.voters;
         let mut rest = voters.iter().filter(|it| **it != id);
-        let has_sibling = |a: &ReplicaId| voters.iter().any(|b| a != b && are_on_one_node(*a, *b));
-        voters.len() > cx.control.homes(replica.shard()).len()
-            && (has_sibling(&id) || !voters.iter().any(has_sibling))
-            && !replica.is_home(cx, id)
-            && id != replica.record.id
-            && (self.is_down(cx, replica, id)
-                || rest.all(|it| self.keeps_up(cx, replica, *it, self.changed_at)))
+        let keeps_up = |id: &ReplicaId| self.keeps_up(cx, replica, *id, self.changed_at);
+        let is_spare = match sibling_of(voters, id) {
+            Some(sibling) => self.is_down(cx, replica, id) || keeps_up(&sibling),
+            None => {
+                voters.len() > cx.control.homes(replica.shard()).len()
+                    && !has_siblings(voters)
+                    && (self.is_down(cx, replica, id) || rest.all(keeps_up))
+            }
+        };
+        is_spare && !replica.is_home(cx, id) && id != replica.record.id
     }
 
     pub(super) fn next_change<M: Machine>(
@@ -330,11 +338,9 @@ impl Membership {
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
             return Some(change(replica.salvaging_change(*id), *id));
         }
-        // Only one node at a time has two voters, so that every majority spans enough nodes.
-        let is_doubled = |id: &ReplicaId| {
-            members.voters.iter().any(|other| other != id && are_on_one_node(*other, *id))
-        };
-        let must_wait = |id: &ReplicaId| is_doubled(id) && members.voters.iter().any(is_doubled);
+        // Only one node at a time has two voters, and only within a swap.
+        let has_sibling = |id: &ReplicaId| sibling_of(&members.voters, *id).is_some();
+        let must_wait = |id: &ReplicaId| has_sibling(id) && has_siblings(&members.voters);
         let mut learners = members.learners.iter().filter(|id| !must_wait(id));
         if let Some(id) = learners.find(|id| self.keeps_up(cx, replica, **id, self.changed_at)) {
             let leaver = self.leaver_for(cx, replica, *id).unwrap_or_default();
@@ -359,7 +365,7 @@ impl Membership {
             return None;
         }
         match members.learners.first() {
-            Some(id) => (!cx.control.takes_copies(node_of(*id)))
+            Some(id) => (!cx.control.takes_copies(node_of(*id)) && !has_sibling(id))
                 .then(|| change(ConfChangeType::AddNode, *id)),
             None => new.next().map(add),
         }

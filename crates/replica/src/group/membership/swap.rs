@@ -11,7 +11,7 @@ use raft::eraftpb::{
     Entry, EntryType,
 };
 
-use super::{Membership, are_on_one_node};
+use super::{Membership, sibling_of};
 use crate::Machine;
 use crate::context::Context;
 use crate::group::replica::Replica;
@@ -33,18 +33,15 @@ impl Membership {
         joiner: ReplicaId,
     ) -> Option<ReplicaId> {
         let (map, voters) = (cx.control.map()?, &replica.applied.members.voters);
+        if let Some(sibling) = sibling_of(voters, joiner) {
+            return Some(sibling).filter(|_| voters.len() > 1);
+        }
         // With other counts, the quorums would be the plain majorities.
         let gains = voters.len() >= 3 && voters.len() % 2 == 1;
         let zone = |id| map.nodes.get(&node_of(id)).map(|it| &it.info.zone);
         let leavers = voters.iter().copied().filter(|id| !replica.is_home(cx, *id));
         leavers
-            .max_by_key(|id| {
-                (
-                    are_on_one_node(*id, joiner),
-                    zone(*id) == zone(joiner),
-                    self.is_down(cx, replica, *id),
-                )
-            })
+            .max_by_key(|id| (zone(*id) == zone(joiner), self.is_down(cx, replica, *id)))
             .filter(|_| gains)
     }
 
@@ -65,6 +62,11 @@ impl Membership {
         }
         if let Some(id) = pair.into_iter().find(|id| self.may_leave(cx, replica, *id)) {
             return Some(change(ConfChangeType::RemoveNode, id));
+        }
+        // Two lanes of one node fail together, so they never stay as plain voters.
+        if sibling_of(&members.voters, swap.joiner) == Some(swap.leaver) {
+            let down = pair.into_iter().find(|id| self.is_down(cx, replica, *id));
+            return down.map(|id| change(ConfChangeType::RemoveNode, id));
         }
         let is_about_to_end = pair.iter().any(|id| !replica.is_home(cx, *id))
             && members.voters.iter().all(|id| self.keeps_up(cx, replica, *id, 0));
