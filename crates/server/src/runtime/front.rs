@@ -230,7 +230,8 @@ async fn greet(
             tls.write_u16(shared.settings.node.id).await?;
             tls.flush().await?;
             let (socket, tls) = tls.into_inner();
-            let stream = Stream::new(socket.socket, tls, Vec::new())?.closing_first(shared.peers_fd);
+            let stream =
+                Stream::new(socket.socket, tls, Vec::new())?.closing_first(shared.peers_fd);
             let peer = host_id(peer, from_lane);
             if let Some(link) = shared.halves.join((to_lane, peer), number, stream) {
                 shared.lane(to_lane).send(Input::Link(peer, Box::new(link)));
