@@ -87,7 +87,10 @@ struct Threads {
 
 impl Site for Threads {
     fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>) {
-        self.shared.hub.send(input::Input::Visit(Box::new(move |node| act(node))));
+        for lane in &self.shared.lanes {
+            let act = act.clone();
+            lane.mailbox.send(input::Input::Visit(Box::new(move |node| act(node))));
+        }
     }
 
     fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, LedgerResult> {
