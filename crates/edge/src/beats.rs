@@ -45,7 +45,7 @@ impl Beats {
     pub fn say(&self, beat: &impl Serialize) -> io::Result<()> {
         let mut line = serde_json::to_vec(beat)?;
         line.push(b'\n');
-        self.stream.offer(line);
+        self.stream.offer(&line);
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 
+use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// What a writer may be ahead of its link.
@@ -74,7 +75,7 @@ pub(crate) struct Pipe {
 #[derive(Default)]
 pub(crate) struct Ends {
     pub inbox: VecDeque<u8>,
-    pub outbox: Vec<u8>,
+    pub outbox: BytesMut,
     /// What has been read, and not yet made room for.
     pub taken_bytes: usize,
     /// The user's.
@@ -147,7 +148,7 @@ impl Ends {
 
     /// What has come can still be read.
     pub fn cut(&mut self) {
-        (self.is_drained, self.is_broken, self.outbox) = (true, true, Vec::new());
+        (self.is_drained, self.is_broken, self.outbox) = (true, true, BytesMut::new());
     }
 
     fn wait<T>(&mut self, cx: &Context<'_>) -> Poll<T> {
@@ -231,10 +232,10 @@ impl Carried {
     }
 
     /// Writes all of `bytes` if nothing waits, and otherwise none.
-    pub(crate) fn offer(&self, bytes: Vec<u8>) {
+    pub(crate) fn offer(&self, bytes: &[u8]) {
         self.0.change(|ends| {
             if ends.outbox.is_empty() && !ends.is_broken {
-                ends.outbox = bytes;
+                ends.outbox.extend_from_slice(bytes);
             }
         });
         self.0.wake_by_ref();

@@ -1,8 +1,9 @@
 //! A server's TLS connection after its handshake, in little memory.
 //!
-//! `rustls` keeps 6 KiB for an idle connection beside its keys, most of it a buffer. For such cases it
+//! `rustls` keeps 7 KiB for an idle connection, most of it a buffer. For such cases it
 //! hands the keys over, as it does for a kernel's TLS, and its own encrypters then go on protecting
-//! each record. Only the cutting of records is done here, and only for TLS 1.3.
+//! each record. Only the cutting of records is done here, and only for TLS 1.3 with keys of
+//! 256 bits. Any other connection stays whole.
 //!
 //! A key can't be renewed then. So a connection ends if its peer renews one, or after the 16 million
 //! records that AES-GCM allows, and its device dials again.
@@ -15,7 +16,7 @@ mod tests;
 
 use std::io::{self, BufRead, ErrorKind, Write};
 
-use rustls::{Connection, ProtocolVersion};
+use rustls::Connection;
 
 use self::boundary::Boundary;
 pub use self::boundary::Tracked;
@@ -41,10 +42,11 @@ impl Tls {
 
     /// One that keeps only its keys from the first moment at which it holds no part of a record.
     pub fn shrinking<S>(stream: tokio_rustls::server::TlsStream<Tracked<S>>) -> (S, Self) {
-        let (Tracked { socket, boundary }, mut connection) = stream.into_inner();
+        let (Tracked { socket, boundary }, connection) = stream.into_inner();
+        let mut connection = Connection::from(connection);
         connection.set_buffer_limit(None);
-        let shrinks = connection.protocol_version() == Some(ProtocolVersion::TLSv1_3);
-        (socket, Self(State::Whole(Box::new(connection.into()), shrinks.then_some(boundary))))
+        let shrinks = records::fit_suite(&connection).is_some();
+        (socket, Self(State::Whole(Box::new(connection), shrinks.then_some(boundary))))
     }
 
     /// Appends what has come to `plaintext`. The end of the stream is [`ErrorKind::UnexpectedEof`].

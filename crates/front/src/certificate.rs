@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{CipherSuite, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
 use crate::read_text;
@@ -55,7 +55,10 @@ impl Certificate {
 fn acceptor(pem: &str, chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     let build = || {
         let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
-        let mut config = ServerConfig::builder_with_provider(lanternpost_dial::tunnel::provider())
+        let mut provider = Arc::unwrap_or_clone(lanternpost_dial::tunnel::provider());
+        // Browsers would choose it first, and a connection under it can't shrink.
+        provider.cipher_suites.retain(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())?)?;

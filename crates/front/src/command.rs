@@ -70,6 +70,9 @@ impl FrontArgs {
             balancers: self.balancer,
             site: self.serve_app.then_some(site),
         };
+        // One is resident as a whole while any part of it is in use.
+        #[cfg(target_os = "linux")]
+        rustix::thread::disable_transparent_huge_pages(true).ok();
         let runtime = tokio::runtime::Runtime::new()?;
         let ended = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;

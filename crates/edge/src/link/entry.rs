@@ -101,9 +101,9 @@ impl Entry {
             let length = self.outbound.capacity().min(wanted);
             let bytes = match length == ends.outbox.len() {
                 true => std::mem::take(&mut ends.outbox),
-                false => ends.outbox.drain(..length).collect(),
+                false => ends.outbox.split_to(length),
             };
-            self.outbound.send_data(bytes.into(), false)?;
+            self.outbound.send_data(bytes.freeze(), false)?;
             (*room_bytes, ends.has_moved) = (*room_bytes - length, true);
         }
         if !ends.outbox.is_empty() {

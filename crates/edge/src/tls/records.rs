@@ -2,10 +2,11 @@
 
 use std::io::{self, ErrorKind, Write};
 
-use rustls::crypto::cipher::{
-    AeadKey, InboundOpaqueMessage, Iv, MessageDecrypter, MessageEncrypter, OutboundPlainMessage,
+use rustls::crypto::cipher::{InboundOpaqueMessage, NONCE_LEN, OutboundPlainMessage};
+use rustls::{
+    Connection, ConnectionTrafficSecrets, ContentType, ProtocolVersion, Tls13CipherSuite,
 };
-use rustls::{Connection, ConnectionTrafficSecrets, ContentType, ProtocolVersion};
+use zeroize::Zeroizing;
 
 use super::boundary::HEADER_BYTES;
 
@@ -15,32 +16,55 @@ const MAX_BODY_BYTES: usize = MAX_PLAINTEXT_BYTES + 256;
 const VERSION: ProtocolVersion = ProtocolVersion::TLSv1_2;
 const CLOSE_NOTIFY: [u8; 2] = [1, 0];
 
+/// `rustls` takes no other length of key back.
+const KEY_BYTES: usize = 32;
+
 pub(super) struct Records {
-    encrypter: Box<dyn MessageEncrypter>,
-    decrypter: Box<dyn MessageDecrypter>,
-    /// The numbers of the next records.
-    sent: u64,
-    received: u64,
-    /// How many one key may protect.
-    most_sent: u64,
+    suite: &'static Tls13CipherSuite,
+    sending: Direction,
+    receiving: Direction,
     /// The start of a record.
     partial: Vec<u8>,
     unsent: Vec<u8>,
     written_bytes: usize,
 }
 
+/// A key is expanded anew for each use. That is quick, and the result takes twelve times the room.
+struct Direction {
+    key: Zeroizing<[u8; KEY_BYTES]>,
+    iv: [u8; NONCE_LEN],
+    /// The number of the next record.
+    next: u64,
+}
+
+impl Direction {
+    fn of((next, secrets): (u64, ConnectionTrafficSecrets)) -> Option<Self> {
+        use ConnectionTrafficSecrets::{Aes256Gcm, Chacha20Poly1305};
+        let (Aes256Gcm { key, iv } | Chacha20Poly1305 { key, iv }) = secrets else { return None };
+        let key = Zeroizing::new(key.as_ref().try_into().ok()?);
+        Some(Self { key, iv: iv.as_ref().try_into().ok()?, next })
+    }
+
+    /// No number is ever used twice, even after a failure.
+    fn take_number(&mut self) -> u64 {
+        self.next += 1;
+        self.next - 1
+    }
+}
+
+/// The connection's suite, if [`Records`] can take over.
+pub(super) fn fit_suite(connection: &Connection) -> Option<&'static Tls13CipherSuite> {
+    connection.negotiated_cipher_suite()?.tls13().filter(|it| it.aead_alg.key_len() == KEY_BYTES)
+}
+
 impl Records {
     pub fn of(connection: Connection) -> io::Result<Self> {
-        let suite = connection.negotiated_cipher_suite().and_then(|it| it.tls13());
-        let suite = suite.ok_or(ErrorKind::Unsupported)?;
+        let suite = fit_suite(&connection).ok_or(ErrorKind::Unsupported)?;
         let secrets = connection.dangerous_extract_secrets().map_err(io::Error::other)?;
-        let (sending, receiving) = (key_of(secrets.tx.1)?, key_of(secrets.rx.1)?);
         Ok(Self {
-            encrypter: suite.aead_alg.encrypter(sending.0, sending.1),
-            decrypter: suite.aead_alg.decrypter(receiving.0, receiving.1),
-            sent: secrets.tx.0,
-            received: secrets.rx.0,
-            most_sent: suite.common.confidentiality_limit,
+            suite,
+            sending: Direction::of(secrets.tx).ok_or(ErrorKind::Unsupported)?,
+            receiving: Direction::of(secrets.rx).ok_or(ErrorKind::Unsupported)?,
             partial: Vec::new(),
             unsent: Vec::new(),
             written_bytes: 0,
@@ -66,8 +90,10 @@ impl Records {
             let body;
             (body, rest) = rest[HEADER_BYTES..].split_at_mut(length);
             let sealed = InboundOpaqueMessage::new(ContentType::ApplicationData, VERSION, body);
-            let record = self.decrypter.decrypt(sealed, self.received).map_err(io::Error::other)?;
-            self.received += 1;
+            let (number, Direction { key, iv, .. }) =
+                (self.receiving.take_number(), &self.receiving);
+            let mut decrypter = self.suite.aead_alg.decrypter((**key).into(), (*iv).into());
+            let record = decrypter.decrypt(sealed, number).map_err(io::Error::other)?;
             match record.typ {
                 ContentType::ApplicationData => plaintext.extend_from_slice(record.payload),
                 ContentType::Alert => return Err(ErrorKind::UnexpectedEof.into()),
@@ -90,13 +116,13 @@ impl Records {
     }
 
     fn seal_record(&mut self, typ: ContentType, payload: &[u8]) -> io::Result<()> {
-        if self.sent >= self.most_sent {
+        if self.sending.next >= self.suite.common.confidentiality_limit {
             return Err(io::Error::other("the connection's key is used up"));
         }
         let record = OutboundPlainMessage { typ, version: VERSION, payload: payload.into() };
-        // No number is ever used twice, even after a failure.
-        self.sent += 1;
-        let sealed = self.encrypter.encrypt(record, self.sent - 1).map_err(io::Error::other)?;
+        let (number, Direction { key, iv, .. }) = (self.sending.take_number(), &self.sending);
+        let mut encrypter = self.suite.aead_alg.encrypter((**key).into(), (*iv).into());
+        let sealed = encrypter.encrypt(record, number).map_err(io::Error::other)?;
         match self.unsent.is_empty() {
             true => self.unsent = sealed.encode(),
             false => self.unsent.extend(sealed.encode()),
@@ -115,15 +141,5 @@ impl Records {
             (self.unsent, self.written_bytes) = (Vec::new(), 0);
         }
         Ok(written)
-    }
-}
-
-fn key_of(secrets: ConnectionTrafficSecrets) -> io::Result<(AeadKey, Iv)> {
-    use ConnectionTrafficSecrets::{Aes128Gcm, Aes256Gcm, Chacha20Poly1305};
-    match secrets {
-        Aes128Gcm { key, iv } | Aes256Gcm { key, iv } | Chacha20Poly1305 { key, iv } => {
-            Ok((key, iv))
-        }
-        _ => Err(ErrorKind::Unsupported.into()),
     }
 }

@@ -58,7 +58,8 @@ async fn every_suite_carries_all_bytes_however_they_are_cut() {
     let suites = suites.filter(|it| !format!("{it:?}").contains("RSA"));
     for (suite, piece_bytes) in suites.flat_map(|it| [7, 61, 4099, 1 << 20].map(|cut| (it, cut))) {
         let (mut client, mut server) = pair(suite, piece_bytes).await;
-        assert_eq!(matches!(server.tls.0, State::Keys(_)), suite.tls13().is_some());
+        let shrinks = suite.tls13().is_some() && !format!("{suite:?}").contains("128");
+        assert_eq!(matches!(server.tls.0, State::Keys(_)), shrinks);
         let (mut up, mut down) = (Vec::new(), Vec::new());
         let asking = async {
             client.write_all(&sent).await?;

@@ -1,0 +1,63 @@
+# The front as an edge
+
+## The problem
+
+A front opened a socket to a node for each tunnel. A process here may have 20,000 files, so a node stopped at 17,391 connections, where the target has 83,000 devices with two each.
+A frozen front held its devices for 14.7 s, since both of a device's connections could pass through it, and only an idle ping noticed. And an idle device took about 30 KiB at its nodes, and 42 more at its fronts.
+
+## Many devices on one link
+
+| Option | Verdict |
+|---|---|
+| `h2` | Chosen. It has windows for each stream, is already a dependency, and takes about 0.4 KiB for a stream. |
+| `yamux` | Not built. It would be a new dependency for the same job. |
+| Frames of our own | Not built. They would save about that 0.4 KiB at each end, and we would own the flow control. |
+| QUIC | Not built. A lost packet would hold up only its own streams, but links run inside a data centre. |
+
+We first meant to hand each stream's `h2` handles to whoever reads it. Reading the library's source showed three reasons not to:
+
+- It keeps each unread frame as a slice of its read buffer, in a queue entry of its own. So a window bounds a stream's bytes but not its memory, if a device sends single bytes to a node that is not reading yet.
+- Its guards against that, and against streams that are reset early, end the whole connection. One device could then throw out all the others.
+- It flushes after each frame of a few hundred bytes, and every handle takes one lock, which all of a node's cores would share.
+
+So only the link's task calls the library. It moves each stream's bytes to and from two plain buffers, reads at most 64 KiB in a turn, and writes once in a turn. That costs a copy each way.
+Streams with little to say go first, and the others take turns of 16 KiB. A process's streams share one budget, past which those that have stalled are ended.
+
+The link has TLS of its own, which is a third layer, but has one handshake for all devices. It hides callers' addresses, and its proof of the front's key can't be replayed as the preamble can.
+ALPN also settles the upgrade: a node of 0.5.0 picks HTTP/1.1, and gets a socket for each tunnel as before.
+
+At the node a stream is one more kind of socket. It lines up under its caller's address, takes a seat and moves between cores by the same code. Only the limit on files needed splitting from the limit on connections, since evicting a carried device frees no file.
+
+## Noticing a frozen front
+
+| Option | Cost at 2 million devices | Verdict |
+|---|---|---|
+| Each device pings twice a second | 4 million round trips a second, and a phone's radio never rests | No |
+| The front sends each device a beat | Half of that | No |
+| Nodes watch their links, and other fronts tell the standbys | 20 small writes a second for each link, or 96,000 with 200 fronts and 24 nodes | Chosen |
+
+A standby names the front of its active link, so only the devices concerned are told. The same word gives it another front: a front that is named refuses before it troubles a node, and the device dials again.
+After eight refusals it takes any, since a balancer may always pick the same.
+
+Silence is counted in a link's own ticks, so an end that was itself paused accuses no one. A front needs the word of most nodes, or one bad cable would move all of another's devices.
+Half a second leaves room for one retransmission. A notice closes nothing, and a device that hears from its node again forgets it.
+
+A killed process's sockets are closed from the highest descriptor down, at about 80 a millisecond. So links have high ones, and standbys can hear before the device's own socket has closed.
+
+Handshakes have threads of their own at the front too. Otherwise a storm would queue the links' beats behind thousands of signatures, and the nodes would call a busy front lost.
+
+## Where an idle device's bytes go
+
+MEMORY
+
+## A phone that vanishes
+
+A node wakes a phone when its connection closes, for all that was pushed since its last call. A balancer answers the kernel's probes, so that never happened.
+Acknowledging each push would cost a call for each message. Instead the front sends a WebSocket ping 20 s after news that nothing has followed, or after 75 s of silence, and closes 10 s later.
+An awake device pings its node sooner than that, so it is never asked. A balancer may hold a backlog for a slow line, so each 4 KiB that was sent adds a second.
+
+## What is left
+
+- No one tells a device that only its standby's front has frozen. It finds out at that link's next ping, within 66 s, and has no working standby meanwhile.
+- A device that reaches fronts by several addresses in DNS, with no balancer, tries them in the resolver's order, and so gets the same front twice.
+- A browser's own connection through a front was tested only with a module from before the notices.
