@@ -48,7 +48,19 @@ Handshakes have threads of their own at the front too. Otherwise a storm would q
 
 ## Where an idle device's bytes go
 
-MEMORY
+A device has two connections. For each, a node had 10.6 KiB and a front about 20, and each socket takes 3.9 KB in the kernel.
+
+| Part of one connection | Before | Now |
+|---|---|---|
+| `rustls`'s buffer for incoming records, at the front and at the node | 4 KiB each | None |
+| Its other state, and two expanded keys | About 3 KiB each | Two keys of 32 bytes |
+| The front's WebSocket and copying buffers, and their task | About 13 KiB | A small task, with buffers on its thread's stack |
+| Sockets | Three | One |
+
+`rustls` can't give its buffer up. Its unbuffered interface has no exporter, which a sign-in needs, and would still keep the second row. So once a connection holds no part of a record,
+we take its keys, as kernel TLS does, and call `rustls`'s own encrypter for each record. What is ours is cutting the stream into records, and counting them.
+The price is that a key can't be renewed, so the connection ends at AES-GCM's limit of 16 million records. Links between nodes, and to fronts, stay whole for that reason.
+`rustls` takes back only keys of 256 bits, so a front no longer offers AES-128 in TLS 1.3.
 
 ## A phone that vanishes
 

@@ -78,7 +78,8 @@ async fn every_suite_carries_all_bytes_however_they_are_cut() {
 
 #[tokio::test]
 async fn a_record_that_is_changed_repeated_or_left_out_ends_the_connection() {
-    let spoilers: [fn(Vec<u8>, Vec<u8>) -> Vec<u8>; 5] = [
+    type Spoiler = fn(Vec<u8>, Vec<u8>) -> Vec<u8>;
+    let spoilers: [Spoiler; 5] = [
         |first, _| [&first[..7], &[first[7] ^ 1], &first[8..]].concat(),
         |first, _| [&[21], &first[1..]].concat(),
         |first, _| first.repeat(2),
