@@ -78,7 +78,11 @@ impl<T: ByteField> ByteField for Vec<T> {
     }
 
     fn read(from: &mut Decoder<'_>) -> Result<Self, Error> {
-        from.array_iter()?.map(|item| item.map(|Blob(item)| item)).collect()
+        let mut all = Vec::with_capacity(room_for::<T>(from));
+        for item in from.array_iter()? {
+            all.push(item.map(|Blob(item)| item)?);
+        }
+        Ok(all)
     }
 }
 
@@ -96,4 +100,10 @@ impl<C, T: ByteField> Decode<'_, C> for Blob<T> {
     fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, Error> {
         T::read(from).map(Self)
     }
+}
+
+/// How many items to make room for before reading an array. Its length is only the sender's word.
+fn room_for<T>(from: &Decoder<'_>) -> usize {
+    let length = from.clone().array().ok().flatten().unwrap_or(0);
+    length.min((1024 / size_of::<T>().max(1)) as u64) as usize
 }

@@ -412,8 +412,8 @@ impl Target {
 }
 
 /// An earlier entry of the same device elsewhere, to be shown before this one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[serde(from = "(Position, HintRest)", into = "(Position, HintRest)")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Encode, Decode)]
+#[serde(from = "(Position, HintRest)")]
 pub struct Hint {
     /// The earlier entry.
     #[n(0)]

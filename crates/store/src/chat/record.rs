@@ -38,8 +38,8 @@ pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Optio
 
 #[derive(Serialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages, and none is kept")]
-pub(super) enum Record {
-    Message(Message),
+pub(super) enum Record<Hints = Vec<Hint>> {
+    Message(Message<Hints>),
     /// See [`Shelf::controls`].
     Control {
         /// It is here too because any record may be its log's last, as [`Kv::append`] explains.
@@ -60,7 +60,7 @@ impl Row for Record {
 
 /// A message, less what its place and its author's earlier records imply.
 #[derive(Serialize)]
-pub(super) struct Message {
+pub(super) struct Message<Hints = Vec<Hint>> {
     pub author: Authorship,
     /// The distance back to the author's previous entry, or to place 0.
     pub back: u64,
@@ -72,7 +72,7 @@ pub(super) struct Message {
     /// Zero, unless the entry is of version 1.
     pub generation: u64,
     pub signature: Signature,
-    pub hints: Vec<Hint>,
+    pub hints: Hints,
     /// As its author encoded it. Of an entry of version 1, only the ciphertext.
     pub payload: Bytes,
     #[serde(skip_serializing_if = "is_default")]
@@ -144,7 +144,7 @@ pub(super) fn write(
     saved: &SavedEntry,
 ) {
     let &SavedEntry { seq, prev_seq, at_ms, hash, ref entry, .. } = saved;
-    let hints = saved.hints.clone();
+    let hints = &saved.hints;
     kv.date(at_ms);
     let record = if let Body::Message { .. } = entry.body {
         let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
@@ -186,7 +186,7 @@ pub(super) fn write(
                 kv.append(shelf.seals(), position, encode(seal));
             }
         }
-        let control = Control { prev_seq, at_ms, entry: entry.clone(), hints, hash };
+        let control = Control { prev_seq, at_ms, entry: entry.clone(), hints: hints.clone(), hash };
         kv.append(shelf.controls(), seq, encode(&control));
         Record::Control { hash }
     };

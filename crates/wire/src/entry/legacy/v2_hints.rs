@@ -1,16 +1,16 @@
 //! Hints in postcard records. Those of 0.2.0 name a place, with no hash or rank.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Audience, Hint, LogHash, Position, Target};
 
 /// What follows a hint's place when it is encoded. Version 0.2.0 stored the first two.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum HintRest {
+pub(crate) enum HintRest<Readers = Vec<[u8; 8]>> {
     Everyone,
-    Only(Vec<[u8; 8]>),
+    Only(Readers),
     HashedForEveryone(LogHash, u64),
-    HashedForOnly(LogHash, u64, Vec<[u8; 8]>),
+    HashedForOnly(LogHash, u64, Readers),
 }
 
 impl From<(Position, HintRest)> for Hint {
@@ -25,15 +25,16 @@ impl From<(Position, HintRest)> for Hint {
     }
 }
 
-impl From<Hint> for (Position, HintRest) {
-    fn from(Hint { target: Target { chat, seq, entry, rank }, audience }: Hint) -> Self {
-        let rest = match (audience, (entry, rank) == Default::default()) {
+impl Serialize for Hint {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Target { chat, seq, entry, rank } = self.target;
+        let rest = match (&self.audience, (entry, rank) == Default::default()) {
             (Audience::Everyone, true) => HintRest::Everyone,
             (Audience::Only(readers), true) => HintRest::Only(readers),
             (Audience::Everyone, false) => HintRest::HashedForEveryone(entry, rank),
             (Audience::Only(readers), false) => HintRest::HashedForOnly(entry, rank, readers),
         };
-        (Position { chat, seq }, rest)
+        (Position { chat, seq }, rest).serialize(to)
     }
 }
 
