@@ -166,6 +166,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A hub and cores](a-hub-and-cores.md)
 - [Lanes](lanes.md)
 - [The last try for a third of the CPU](a-flat-profile.md)
+- [What a send itself costs](what-a-send-costs.md)
 - [Cheaper connections](cheaper-connections.md)
 
 ## Checking
