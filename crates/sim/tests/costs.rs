@@ -28,6 +28,7 @@ const SHAPES: [(u16, u16); 6] = [(3, 12), (3, 96), (6, 12), (6, 96), (12, 12), (
 /// The most of each count in each shape, with a quarter to spare. A change that lowers a count should lower its limit.
 const LIMITS: &[(&str, &str, [f64; SHAPES.len()])] = &[
     ("a send", "messages", [11.0, 15.0, 15.0, 23.0, 27.0, 41.0]),
+    ("a send", "messages: Raft's heartbeats", [0.1; 6]),
     ("a send", "urgent frames", [7.2, 7.2, 11.0, 11.0, 18.0, 19.0]),
     ("a send", "syncs", [3.2, 3.1, 3.5, 3.5, 3.6, 3.7]),
     ("a send", "allocations", [310.0, 340.0, 310.0, 320.0, 400.0, 420.0]),
@@ -138,7 +139,7 @@ fn sends_returns_and_idle_nodes_keep_to_their_budgets() {
     }
     for &(of, what, limits) in LIMITS {
         let found = row(&(of, what.into()));
-        assert!(found.iter().any(|it| *it > 0.0), "{of}: no {what} were counted");
+        assert!(all.iter().flat_map(Costs::keys).any(|it| it.1 == what), "no {what} are counted");
         let is_within = found.iter().zip(limits).all(|(found, most)| *found <= most);
         assert!(is_within, "{of}: the {what} are {found:?}, and may be {limits:?}");
     }
