@@ -64,11 +64,13 @@ pub struct Limits {
     pub account_file_bytes: u64,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
-    /// The bytes in which a node remembers which accounts each shard has had news for. With fewer,
-    /// returning devices ask more shards that have none.
-    pub summary_bytes: usize,
-    /// How finely it remembers when.
-    pub summary_period_ms: u64,
+    /// The bytes of memory in which a node keeps what it has been fed for the accounts whose home it is.
+    /// A device that has missed more than that, and than the inboxes' files hold, is answered by the shards.
+    #[serde(rename = "summary_bytes")]
+    pub inbox_bytes: usize,
+    /// How often a shard names a moment from which its homes can answer.
+    #[serde(rename = "summary_period_ms")]
+    pub period_ms: u64,
     /// The bytes in which it remembers delivery and read receipts.
     pub receipt_bytes: usize,
     /// The questions a second that a node puts to its peers at once, for returning devices. Past
@@ -102,12 +104,32 @@ impl Default for Limits {
             open_pieces: 64,
             account_file_bytes: 20 << 30,
             ring_bytes: 32 << 20,
-            summary_bytes: 256 << 20,
-            summary_period_ms: 4_000,
+            inbox_bytes: 256 << 20,
+            period_ms: 4_000,
             receipt_bytes: 1 << 30,
             round_questions_per_s: 500,
         }
     }
+}
+
+/// Where a core keeps the older part of its inbox. It may lose any of that at any time, and never waits.
+pub trait InboxFile: Send {
+    /// Takes the next chunk, which begins `at` that place in a row of bytes that only grows.
+    fn write(&mut self, at: u64, chunk: Bytes);
+
+    /// Fills `into` from that place in the row, if it can at once.
+    fn read(&self, at: u64, into: &mut [u8]) -> bool;
+}
+
+/// What an inbox has answered in place of a shard, for tests to compare.
+#[derive(Debug)]
+pub struct InboxAnswer {
+    /// What the shard would have been asked.
+    pub query: lanternpost_store::Query,
+    /// The answer.
+    pub outcome: lanternpost_store::Outcome,
+    /// It holds for the shard at this index, or at that of its cursor if that is later.
+    pub index: u64,
 }
 
 /// Which part of a node a peer's frame is for. Both share one link.
@@ -204,7 +226,7 @@ pub struct Stats {
     pub resyncs: u64,
     /// Shards that were asked what had moved for a device.
     pub shards_asked: u64,
-    /// Shards that were not, since their summaries showed nothing.
+    /// Shards that were not, since the inbox had all their news.
     pub shards_passed_over: u64,
     /// Receipts and words of typing that were passed on.
     pub signals: u64,

@@ -98,6 +98,17 @@ impl Core {
         self.index
     }
 
+    /// Gives it a place for the older part of its inbox.
+    pub fn set_inbox_file(&mut self, file: Box<dyn crate::InboxFile>) {
+        self.gateway.inbox.set_file(file);
+    }
+
+    /// What its inbox has answered since the last call. It keeps nothing before the first.
+    #[doc(hidden)]
+    pub fn take_inbox_answers(&mut self) -> Vec<crate::InboxAnswer> {
+        std::mem::take(self.gateway.inbox.answers.get_or_insert_default())
+    }
+
     /// A device has connected.
     pub fn connected(&mut self, conn: ConnId) {
         self.gateway(|it, cx| it.adopt(cx, conn, Session::default()));

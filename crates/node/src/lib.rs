@@ -44,7 +44,7 @@ mod time;
 mod view;
 mod wakeup;
 
-pub use api::{Channel, Config, ConnId, Host, Limits, Output, Stats, Time};
+pub use api::{Channel, Config, ConnId, Host, InboxAnswer, InboxFile, Limits, Output, Stats, Time};
 pub use cores::{Core, Departure};
 pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};

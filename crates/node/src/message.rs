@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
-use lanternpost_replica::{Fate, Refusal, ShardId, Terms};
-use lanternpost_store::{AccountChange, Commit, DeviceSet, Query, Quota, Reply, SavedEntry};
-use lanternpost_wire::{NodeId, Signal};
+use lanternpost_replica::{Fate, LeadChange, Refusal, ShardId, Terms};
+use lanternpost_store::{AccountChange, DeviceSet, Moment, Query, Quota, Reply, SavedEntry};
+use lanternpost_wire::{LogHash, NodeId, Signal, spread};
 use minicbor::{Decode, Encode};
 
 use crate::{backup::BackupMessage, summary::Update};
@@ -51,9 +51,9 @@ pub(crate) enum PeerMessage {
         /// How far the shard had jumped in the history that `since` is from.
         #[n(3)]
         index_jump: u64,
-        /// The last entry that the sender's summary covers.
-        #[cbor(n(4), with = "cbor::option")]
-        heard: Option<Commit>,
+        /// The log's running hash at `since`.
+        #[n(5)]
+        hash: Option<LogHash>,
     },
     #[n(4)]
     Unfollow {
@@ -113,6 +113,61 @@ pub(crate) enum PeerMessage {
     /// These nodes have been removed, although the sender's map may lack that.
     #[n(151)]
     Removed(#[n(0)] Vec<NodeId>),
+    /// Presence for whole shards of accounts. It also asks for the two messages below.
+    #[n(170)]
+    Homes(#[n(0)] HomeShards),
+    #[n(171)]
+    Progress(#[n(0)] Progress),
+    /// As [`Self::Terms`], but it says only how they differ from the last on this link.
+    #[n(172)]
+    TermsChanged {
+        #[n(0)]
+        read_index_batch: u64,
+        #[n(1)]
+        haste: Haste,
+        #[n(2)]
+        changes: Vec<LeadChange>,
+    },
+}
+
+/// The accounts whose home a node is.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct HomeShards {
+    /// It rises with each change.
+    #[n(0)]
+    pub version: u64,
+    /// For each shard, how soon the node needs its accounts' entries, if it does.
+    #[n(1)]
+    pub hastes: Vec<Option<Haste>>,
+}
+
+impl HomeShards {
+    pub fn haste(&self, prefix: [u8; 8]) -> Option<Haste> {
+        *self.hastes.get(usize::from(spread(&prefix, self.hastes.len() as u16)))?
+    }
+}
+
+/// How far a source's feeds to one follower have come.
+#[derive(Debug, Encode, Decode)]
+pub(crate) struct Progress {
+    /// The version of the follower's [`HomeShards`] by which they go on.
+    #[n(0)]
+    pub homes: u64,
+    #[n(1)]
+    pub shards: Vec<ShardProgress>,
+}
+
+/// Nothing else up to this moment concerns the follower, whose cursor is of the same history.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct ShardProgress {
+    #[n(0)]
+    pub shard: ShardId,
+    #[n(1)]
+    pub id: FollowId,
+    #[n(2)]
+    pub at: Moment,
+    #[n(3)]
+    pub ends_period: bool,
 }
 
 /// What travels between two nodes by way of a third.
@@ -182,7 +237,9 @@ pub(crate) enum Haste {
 impl PeerMessage {
     pub fn haste(&self) -> Haste {
         match self {
-            Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
+            Self::AskTerms { haste, .. }
+            | Self::Terms { haste, .. }
+            | Self::TermsChanged { haste, .. } => *haste,
             Self::Ask { work, .. } => work.haste(),
             Self::Signal(_, haste) => *haste,
             Self::Wakeup(crate::wakeup::WakeupMessage::Watch(..)) => Haste::Urgent,
@@ -193,6 +250,8 @@ impl PeerMessage {
             | Self::Backup(_)
             | Self::Wakeup(_)
             | Self::Receipt(..)
+            | Self::Progress(_)
+            | Self::Feed { news: News::Change { is_lazy: true, .. }, .. }
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
             _ => Haste::Urgent,
         }
@@ -208,8 +267,13 @@ pub(crate) enum News {
         index: u64,
         #[n(1)]
         delivery: Delivery,
+        /// The log's running hash there.
+        #[n(2)]
+        hash: Option<LogHash>,
+        #[cbor(skip)]
+        is_lazy: bool,
     },
-    /// Nothing else up to this index concerns the follower.
+    /// Nothing else up to this index concerns the follower. Only until version 6.
     #[n(1)]
     Progress(#[n(0)] u64),
     /// The feed starts after `index`, which is not where it was asked to.
@@ -219,10 +283,13 @@ pub(crate) enum News {
         index: u64,
         #[n(1)]
         index_jump: u64,
+        #[n(2)]
+        hash: Option<LogHash>,
     },
     /// The sender has no replica to feed from.
     #[n(3)]
     Ended,
+    /// Only until version 6.
     #[n(4)]
     Summary(#[n(0)] Update),
 }

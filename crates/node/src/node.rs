@@ -602,8 +602,8 @@ impl Node {
         {
             self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Avoid(nodes)));
         }
-        while let Some((waiters, leaders)) = self
-            .relay(|it, cluster, links| it.read_index_batches.next_ended(now_ms, cluster, links))
+        while let Some((waiters, leaders)) =
+            self.relay(|it, cluster, links| it.next_ended(now_ms, cluster, links))
         {
             for waiter in waiters {
                 match waiter {
@@ -678,9 +678,10 @@ impl Node {
             PeerMessage::Presence { prefix, online } => {
                 self.shards.presence.set(from, prefix, online)
             }
-            PeerMessage::Follow { shard, id, since, index_jump, heard } => {
-                let since = since.map(|index| (index_jump, index));
-                self.shards(|it, cx| it.follow(cx, (from, id), shard, since, heard));
+            PeerMessage::Homes(homes) => self.shards.set_homes(from, homes),
+            PeerMessage::Follow { shard, id, since, index_jump, hash } => {
+                let since = since.map(|index| shard::Since { index, index_jump, hash });
+                self.shards(|it, cx| it.follow(cx, (from, id), shard, since));
             }
             PeerMessage::Unfollow { shard } => self.shards.unfollow(from, shard),
             PeerMessage::AskTerms { read_index_batch, haste } => {
@@ -694,12 +695,18 @@ impl Node {
             PeerMessage::Terms { read_index_batch, terms, .. } => {
                 self.relay.read_index_batches.hear_answer(from, read_index_batch, terms)
             }
+            PeerMessage::TermsChanged { read_index_batch, changes, .. } => {
+                self.relay.read_index_batches.hear_changes(from, read_index_batch, changes)
+            }
+            PeerMessage::Progress(progress) => self.relay.hear_progress(from, progress),
             PeerMessage::Feed { shard, id, news } => {
-                match self.relay.follower().hear(from, shard, id, news) {
+                match self.relay.hear_news(from, (shard, id), news) {
                     Heard::Delivery(index, it) => {
                         self.cores.deliver(&self.post, (shard, index), it)
                     }
-                    Heard::Gap => self.cores.tell_all(|it, cx| it.handle(cx, gateway::Event::Gap)),
+                    Heard::Gap => {
+                        self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Gap(shard)))
+                    }
                     Heard::Nothing => {}
                 }
             }
@@ -777,6 +784,7 @@ impl Node {
                 self.shards(|it, cx| it.leader_changed(cx, shard, leader));
             }
             Event::Peer { node, liveness } => {
+                self.relay(Relay::review_homes);
                 self.relay.fitness.is_due = true;
                 let lane = self.lane();
                 self.cores.tell_all(move |it, cx| {

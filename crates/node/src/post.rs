@@ -138,10 +138,8 @@ impl Post {
         lanes.for_each(|(_, desk)| lock(&desk.mail).push(mail()));
     }
 
-    /// The core that has all of an account's connections to this node, and so its limits.
     pub fn core_of(&self, account: &AccountId) -> usize {
-        let [.., a, b] = account.0;
-        usize::from(u16::from_le_bytes([a, b])) % self.cores.len()
+        crate::gateway::core_of(account, self.cores.len())
     }
 
     pub fn progress(&self) -> impl Iterator<Item = Progress> {

@@ -89,7 +89,7 @@ pub use lane::{LANES_VERSION, Lane};
 pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
-pub use rafts::{Confirmed, Terms};
+pub use rafts::{Confirmed, LeadChange, Terms};
 pub use speed::{Cause, Slow};
 pub use status::{ReadCounts, Role, ShardStatus, Status};
 pub use stored::Position;

@@ -13,6 +13,7 @@ mod devices;
 mod drag;
 mod files;
 mod fronts;
+mod inboxes;
 mod lanes;
 mod ledger;
 mod meter;
@@ -99,7 +100,7 @@ impl Default for Setup {
             lanes: std::env::var("SIM_LANES").map_or(1, |it| it.parse().expect("it is a number")),
             threads: false,
             // Stories are short, and should see many periods.
-            limits: lanternpost_node::Limits { summary_period_ms: 100, ..Default::default() },
+            limits: lanternpost_node::Limits { period_ms: 100, ..Default::default() },
             store: Default::default(),
             miss_rate: 0.0,
             invitations: false,
@@ -162,6 +163,7 @@ pub struct World {
     digest: DefaultHasher,
     nodes: BTreeMap<NodeId, nodes::Slot>,
     meter: meter::Meter,
+    inbox_answers_compared: u64,
     peers: peers::Peers,
     push: push::PushService,
     devices: devices::Devices,
@@ -208,6 +210,7 @@ impl World {
             digest: DefaultHasher::new(),
             nodes: BTreeMap::new(),
             meter: meter::Meter::default(),
+            inbox_answers_compared: 0,
             peers: peers::Peers::default(),
             push: push::PushService::default(),
             devices: devices::Devices::default(),

@@ -199,8 +199,12 @@ fn nothing_is_missed_or_reordered_through_rollbacks_and_copies_of_homes() {
 
 #[test]
 fn a_returning_device_misses_nothing_whatever_fails_meanwhile() {
-    let reached =
-        ["a fault struck during a return", "a shard was passed over", "an answer was not whole"];
+    let reached = [
+        "a fault struck during a return",
+        "a shard was passed over",
+        "an inbox's answer was compared with a shard's",
+        "an answer was not whole",
+    ];
     all_pass(Mode::Returns, 50, &reached);
 }
 
@@ -233,8 +237,8 @@ fn a_standby_that_outlasts_its_removal_is_noticed() {
 }
 
 #[test]
-fn a_gap_in_a_summary_is_noticed() {
-    is_noticed(Rule::D11, Mode::Returns, &["D11", "D8", "P4"]);
+fn a_gap_in_an_inbox_is_noticed() {
+    is_noticed(Rule::D11, Mode::Returns, &["panic: assertion `left == right` failed: D11"]);
 }
 
 #[test]

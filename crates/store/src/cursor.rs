@@ -1,7 +1,7 @@
 //! How far a device has come in one shard.
 
 use lanternpost_cbor as cbor;
-use lanternpost_wire::{ChatId, LogHash};
+use lanternpost_wire::{ChatId, Head, LogHash, Position};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -51,13 +51,13 @@ pub struct Commit {
 }
 
 impl ShardCursor {
-    /// Whether any conversation has been listed.
-    pub fn has_listed(&self) -> bool {
-        self.listed.is_some()
+    /// One that has listed all up to `head`, whose entry is at the shard's `index`.
+    pub fn at(&Head { chat, seq, hash, .. }: &Head, index: u64) -> Self {
+        Self { listed: Some(Listed { chat, seq, commit: Commit { index, hash } }), scanned: None }
     }
 
-    /// Whether it rests on nothing later than `commit`, so that it stands if that does.
-    pub fn is_within(&self, commit: Commit) -> bool {
-        self.listed.is_none_or(|listed| listed.commit.index <= commit.index)
+    /// The last head that was listed, if any was.
+    pub fn listed(&self) -> Option<(Position, Commit)> {
+        self.listed.map(|Listed { chat, seq, commit }| (Position { chat, seq }, commit))
     }
 }

@@ -347,6 +347,8 @@ pub struct Applied {
     pub change: Option<Change>,
     /// For the gateways whose replies are [held](Work::Held).
     pub written: Option<Written>,
+    /// The [running hash](crate::hash_command) with it, by which a gateway knows the shard's history.
+    pub hash: LogHash,
 }
 
 /// Something that devices are told unasked.
@@ -363,7 +365,7 @@ pub enum Change {
     },
     /// An account's facts or proposals changed.
     Account(AccountChange),
-    /// A further shard may now hold conversations of the account, or a muted one needs a look.
+    /// A further shard may now hold conversations of the account, or one has been muted or needs a look.
     Registered(AccountId),
     /// An operator has changed what the account may do.
     Restricted(AccountId, Box<Quota>),

@@ -165,7 +165,7 @@ impl Machine for Shard {
             self.keep(kv);
         }
         let (work, change) = result.unwrap_or_else(|denial| (Work::Ready(Err(denial)), None));
-        Applied { work, change, written }
+        Applied { work, change, written, hash: self.log_hash }
     }
 
     fn keep(&mut self, kv: &mut Kv) {
@@ -317,11 +317,6 @@ impl Shard {
     /// The last entry of any conversation, which names this replica's history. The default is none.
     pub fn last_entry(&self) -> Commit {
         self.chats.last_entry()
-    }
-
-    /// Whether an entry is known to be in this replica's history. Only the latest are.
-    pub fn has_entry(&self, commit: Commit) -> bool {
-        self.chats.has_entry(commit)
     }
 
     /// What other shards have not acknowledged: up to `limit` standings for each.

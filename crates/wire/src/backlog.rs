@@ -25,6 +25,13 @@ impl EncodedBacklog {
         Self { count: entries.len() as u64, bytes: bytes.into() }
     }
 
+    /// The same, of entries that are encoded already.
+    pub fn of_encoded<'a>(entries: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut bytes = Vec::with_capacity(entries.clone().map(<[u8]>::len).sum());
+        let count = entries.map(|entry| bytes.extend_from_slice(entry)).count();
+        Self { count: count as u64, bytes: bytes.into() }
+    }
+
     /// What it adds to a frame.
     pub fn size(&self) -> usize {
         self.bytes.len()

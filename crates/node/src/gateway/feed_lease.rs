@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lanternpost_replica::ShardId;
 use lanternpost_wire::PUSH_LEASE_MS;
 
-use super::{Leaders, follow::Follower};
+use super::Leaders;
 
 /// A lease outlasts a renewal that waits in vain for a node that has just died.
 const RENEW_EVERY_MS: u64 = 300;
@@ -60,10 +60,9 @@ impl Renewal {
         is_due
     }
 
-    /// A leader's summary follows its changes on their link, so a current one shows that all have come.
-    pub fn end(&mut self, began: Began, leaders: &Leaders, follower: &Follower) -> FeedLeases {
+    pub fn end(&mut self, began: Began, leaders: &Leaders) -> FeedLeases {
         let renewed = (0..leaders.shards()).map(|shard| {
-            let is_fed = leaders.at(shard).and_then(|it| follower.summary(shard, it)).is_some();
+            let is_fed = leaders.fed(shard).is_some();
             if is_fed { Some(began) } else { *self.leases.0.get(usize::from(shard))? }
         });
         self.leases = FeedLeases(renewed.collect());

@@ -5,12 +5,13 @@
 //! of reach, no such question is answered, and another replica serves: it may still hear the leader.
 
 use lanternpost_replica::{Confirmed, Lane, Liveness, ShardId};
-use lanternpost_wire::{NodeId, SomeShards};
+use lanternpost_wire::{LogHash, NodeId, SomeShards};
 
 use crate::{
-    gateway::summary::Summary,
+    gateway::{periods::Periods, presence::HomeSince},
     links::Links,
-    message::{Delivery, FollowId, News, PeerMessage},
+    message::{Delivery, FollowId, News, PeerMessage, Progress, ShardProgress},
+    summary::Update,
     view::ClusterView,
 };
 
@@ -28,7 +29,10 @@ struct Following {
     cursor: Option<u64>,
     /// How far the shard had jumped by then.
     index_jump: u64,
-    summary: Summary,
+    /// The log's running hash then, unless a source of version 5 has moved it.
+    hash: Option<LogHash>,
+    joined: Option<Joined>,
+    periods: Periods,
     /// Sweeps since the source was chosen, or last brought something new.
     quiet_sweeps: u32,
     /// Sweeps since the source was last the leader, or any source brought something new.
@@ -37,7 +41,23 @@ struct Following {
     passed_over: Option<NodeId>,
 }
 
+/// How the present source has shown that it goes on from the cursor.
+#[derive(Clone, Copy, Debug)]
+enum Joined {
+    /// Its answers to the ReadIndex batches after this one leave behind all that it has to feed.
+    After(u64),
+    /// It moves the cursor on ahead of each answer, as sources do until version 6.
+    Summarising,
+}
+
 impl Following {
+    fn advance(&mut self, index: u64, hash: Option<LogHash>) {
+        if Some(index) > self.cursor {
+            (self.cursor, self.hash, self.silent_sweeps) = (Some(index), hash, 0);
+            (self.passed_over, self.quiet_sweeps) = (None, 0);
+        }
+    }
+
     /// A replica to go on from. This node's own is of no use, since it hears no leader either.
     fn stand_in(&self, shard: ShardId, cluster: ClusterView, links: &Links) -> Option<NodeId> {
         let replicas = self.cursor.and(cluster.hosts_of(shard))?;
@@ -53,8 +73,8 @@ impl Following {
 #[derive(Debug)]
 pub(crate) struct Follower {
     shards: Vec<Following>,
-    /// For all shards together.
-    summary_bytes: usize,
+    /// For the periods of all shards together.
+    period_bytes: usize,
 }
 
 /// What news means for this node's devices.
@@ -67,15 +87,29 @@ pub(crate) enum Heard {
 }
 
 impl Follower {
-    pub fn new(summary_bytes: usize) -> Self {
-        Self { shards: Vec::new(), summary_bytes }
+    pub fn new(period_bytes: usize) -> Self {
+        Self { shards: Vec::new(), period_bytes }
     }
 
-    /// The shard's summary, if it comes from the leader that a ReadIndex batch has confirmed, and is no older.
-    pub fn summary(&self, shard: ShardId, confirmed: Confirmed) -> Option<&Summary> {
-        let Following { source, summary, .. } = self.shards.get(usize::from(shard))?;
-        let is_current = summary.index() >= Some(confirmed.index);
-        (*source == Some(confirmed.leader) && is_current).then_some(summary)
+    /// Whether all is passed on that the ReadIndex batch with this `number` has confirmed. If so, in which
+    /// [stretch](Periods::stretch).
+    pub fn is_fed(&self, shard: ShardId, confirmed: Confirmed, number: u64) -> Option<u64> {
+        let it = self.shards.get(usize::from(shard))?;
+        let is_fed = it.cursor >= Some(confirmed.index)
+            || matches!(it.joined, Some(Joined::After(last)) if last < number);
+        let is_joined = it.source == Some(confirmed.leader) && it.joined.is_some();
+        (is_joined && is_fed).then(|| it.periods.stretch())
+    }
+
+    pub fn periods(&self, shard: ShardId) -> Option<&Periods> {
+        self.shards.get(usize::from(shard)).map(|it| &it.periods)
+    }
+
+    pub fn set_homes(&mut self, lane: &Lane, since: &HomeSince) {
+        self.shards.resize_with(since.len().max(self.shards.len()), Following::default);
+        for (_, following) in self.of_lane(lane) {
+            following.periods.home_since = since.clone();
+        }
     }
 
     /// Whether the cluster has been through a `trust-disk`.
@@ -129,11 +163,9 @@ impl Follower {
         }
         (following.passed_over, following.quiet_sweeps) = (None, 0);
         following.id = following.id.wrapping_add(1);
-        let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
-        links.send(
-            best,
-            PeerMessage::Follow { shard, id, since, index_jump: following.index_jump, heard },
-        );
+        following.joined = None;
+        let &mut Following { id, cursor: since, index_jump, hash, .. } = following;
+        links.send(best, PeerMessage::Follow { shard, id, since, index_jump, hash });
     }
 
     fn of_lane(&mut self, lane: &Lane) -> impl Iterator<Item = (ShardId, &mut Following)> {
@@ -146,34 +178,57 @@ impl Follower {
         }
     }
 
-    pub fn hear(&mut self, from: NodeId, shard: ShardId, id: FollowId, news: News) -> Heard {
-        let summary_bytes = self.summary_bytes / self.shards.len().max(1);
-        let following = self.shards.get_mut(usize::from(shard));
-        let Some(following) = following.filter(|f| f.source == Some(from) && f.id == id) else {
-            return Heard::Nothing;
-        };
-        let (index, heard) = match news {
-            News::Change { index, .. } if Some(index) <= following.cursor => return Heard::Nothing,
-            News::Change { index, delivery } => (index, Heard::Delivery(index, delivery)),
-            News::Progress(index) => (index, Heard::Nothing),
+    fn fed_by(&mut self, from: NodeId, shard: ShardId, id: FollowId) -> Option<&mut Following> {
+        self.shards.get_mut(usize::from(shard)).filter(|it| it.source == Some(from) && it.id == id)
+    }
+
+    /// `lap` is the node's present [one](super::Common::lap).
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        (shard, id): (ShardId, FollowId),
+        news: News,
+        lap: u64,
+    ) -> Heard {
+        let Some(following) = self.fed_by(from, shard, id) else { return Heard::Nothing };
+        match news {
+            News::Change { index, .. } if Some(index) <= following.cursor => {}
+            News::Change { index, delivery, hash, .. } => {
+                following.advance(index, hash);
+                following.periods.note_delivery(lap);
+                return Heard::Delivery(index, delivery);
+            }
             // The shard may have lost the end of its log, so the cursor can go back.
-            News::Gap { index, index_jump } => {
+            News::Gap { index, index_jump, hash } => {
                 (following.cursor, following.index_jump) = (None, index_jump);
-                (index, Heard::Gap)
+                following.advance(index, hash);
+                following.periods.note_gap();
+                return Heard::Gap;
             }
-            News::Summary(update) => {
-                following.summary.update(update, summary_bytes);
-                return Heard::Nothing;
+            News::Ended => following.passed_over = following.source.take(),
+            News::Progress(index) => following.advance(index, None),
+            News::Summary(Update::Touched { index, .. }) => {
+                following.advance(index, None);
+                following.joined.get_or_insert(Joined::Summarising);
             }
-            News::Ended => {
-                following.passed_over = following.source.take();
-                return Heard::Nothing;
-            }
-        };
-        if Some(index) > following.cursor {
-            (following.cursor, following.silent_sweeps) = (Some(index), 0);
-            (following.passed_over, following.quiet_sweeps) = (None, 0);
+            News::Summary(Update::Restart(_)) => {}
         }
-        heard
+        Heard::Nothing
+    }
+
+    /// `last_batch` is the number of the latest ReadIndex batch that has begun.
+    pub fn hear_progress(&mut self, from: NodeId, progress: Progress, last_batch: u64) {
+        let most_bytes = self.period_bytes / self.shards.len().max(1);
+        for ShardProgress { shard, id, at, ends_period } in progress.shards {
+            let Some(following) = self.fed_by(from, shard, id) else { continue };
+            if !matches!(following.joined, Some(Joined::After(_))) {
+                following.joined = Some(Joined::After(last_batch));
+            }
+            following.advance(at.commands, Some(at.hash));
+            if ends_period && following.cursor == Some(at.commands) {
+                following.hash = Some(at.hash);
+                following.periods.end(at, progress.homes, most_bytes);
+            }
+        }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! It checks calls (`gate`), keeps sessions (`sessions`), takes each call from admission to its answer
 //! (`calls`), turns it into work for shards (`plan`), decides when that may start (`admission`), takes
-//! it to their leaders (`router`), and follows their changes (`follow`) to push them (`delivery`). It
+//! it to their leaders (`router`), and follows their changes (`follow`) to push them (`delivery`) and to keep
+//! them for devices that are away (`inbox`). It
 //! reaches shards only by messages, even those of its own node. Each core has one, and `relay` has what
 //! they do together.
 //!
@@ -17,16 +18,18 @@ mod feed_lease;
 mod fitness;
 mod follow;
 mod gate;
+mod inbox;
 mod notices;
 mod operate;
+mod periods;
 mod plan;
+mod presence;
 mod rate;
 mod read_index_batches;
 mod receipt;
 mod relay;
 mod router;
 mod sessions;
-mod summary;
 mod wakeups;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -54,6 +57,7 @@ use self::{
     calls::{AfterReadIndexBatch, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans, Waiter},
     delivery::Pushes,
     feed_lease::FeedLeases,
+    inbox::Inbox,
     notices::Notices,
     read_index_batches::Waiters,
     router::Router,
@@ -95,6 +99,12 @@ impl Context<'_> {
     }
 }
 
+/// Which of so many `cores` has all of an account's connections to a node, and so its limits and its inbox.
+pub(crate) fn core_of(account: &AccountId, cores: usize) -> usize {
+    let [.., a, b] = account.0;
+    usize::from(u16::from_le_bytes([a, b])) % cores
+}
+
 /// What a lane tells a gateway, besides changes and answers.
 pub(crate) enum Event {
     /// With the lane that has lost it.
@@ -105,8 +115,8 @@ pub(crate) enum Event {
     MapChanged,
     /// Every device is to sign in again, to hear of the new era.
     EraBegan,
-    /// Some shard's changes may have been missed.
-    Gap,
+    /// This shard's changes may have been missed.
+    Gap(ShardId),
     /// The nodes that devices should avoid.
     Avoid(BTreeSet<NodeId>),
     Leases(FeedLeases),
@@ -129,6 +139,7 @@ pub(crate) struct Gateway {
     pub read_index_batches: Waiters<AfterReadIndexBatch>,
     pub plans: Plans,
     pub meter: Meter,
+    pub inbox: Inbox,
     costly: CostlyCalls,
     spacing: Spacing,
     catch_up: CatchUp,
@@ -136,12 +147,17 @@ pub(crate) struct Gateway {
     pushes: Pushes,
     notices: Notices,
     watchers: Watchers,
+    /// Its core's number, and how many there are.
+    place: (usize, usize),
 }
 
 impl Gateway {
     /// `place` is its core's number, and how many there are.
     pub fn new(config: &Config, place: (usize, usize), cluster: ClusterView) -> Self {
+        let inbox_bytes = config.limits.inbox_bytes;
         Self {
+            inbox: Inbox::new((inbox_bytes - inbox_bytes / relay::PERIODS_SHARE) / place.1),
+            place,
             sessions: Sessions::default(),
             router: Router::new(config.limits.open_calls, place),
             read_index_batches: Waiters::new(),
@@ -193,8 +209,9 @@ impl Gateway {
                 self.pushes.takeovers.forget();
                 self.close(cx, self.sessions.matching(|it| it.user.is_some()), None)
             }
-            Event::Gap => {
+            Event::Gap(shard) => {
                 self.pushes.takeovers.forget();
+                self.inbox.note_gap(shard);
                 self.sessions.hear_gap()
             }
             Event::Avoid(nodes) => {
@@ -226,9 +243,11 @@ impl Gateway {
 
     /// Acts on the change at this index of a shard.
     pub fn deliver(&mut self, cx: &mut Context, at: (ShardId, u64), change: &Delivery) {
-        let Self { sessions, router, .. } = self;
+        let Self { sessions, router, inbox, place: (core, cores), .. } = self;
         match change {
             Delivery::Entry { saved, readers, answered } => {
+                let own = readers.iter().filter(|it| core_of(it, *cores) == *core);
+                inbox.add_entry((at, cx.common.lap()), saved, own);
                 sessions.lose_track();
                 self.pushes.push_entry(cx, sessions, router, at, (saved, readers), *answered)
             }
@@ -242,6 +261,7 @@ impl Gateway {
                 self.meter.learn_quota(cx, sessions, account, **quota)
             }
             Delivery::Registered(account) => {
+                inbox.add_doubt((at, cx.common.lap()), account);
                 delivery::heed_registration(cx, sessions, router, account)
             }
         }

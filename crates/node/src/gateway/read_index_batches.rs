@@ -6,12 +6,13 @@
 //! Then a returning device costs no packets of its own between nodes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Deref;
 use std::sync::Arc;
 
-use lanternpost_replica::{Confirmed, Liveness, ShardId, Terms};
+use lanternpost_replica::{Confirmed, LeadChange, Liveness, ShardId, Terms};
 use lanternpost_wire::NodeId;
 
-use crate::gateway::rate::Bucket;
+use crate::gateway::{follow::Follower, rate::Bucket};
 use crate::links::Links;
 use crate::message::{Haste, PeerMessage};
 use crate::view::ClusterView;
@@ -28,19 +29,32 @@ const PATIENCE_MS: u64 = 400;
 /// What a ReadIndex batch has found. A shard that is missing needs a barrier of its own.
 #[derive(Clone)]
 pub(crate) struct Leaders {
-    by_shard: Arc<[Option<Confirmed>]>,
+    by_shard: Arc<[Option<Found>]>,
     pub(super) haste: Haste,
 }
 
+/// With what [`Follower::is_fed`] has said of it.
+type Found = (Confirmed, Option<u64>);
+
 impl Leaders {
-    pub fn at(&self, shard: ShardId) -> Option<Confirmed> {
+    fn found(&self, shard: ShardId) -> Option<Found> {
         *self.by_shard.get(usize::from(shard))?
+    }
+
+    pub fn at(&self, shard: ShardId) -> Option<Confirmed> {
+        self.found(shard).map(|it| it.0)
+    }
+
+    /// If the cores have been handed all up to the shard's confirmed index: that, and the feed's stretch.
+    pub fn fed(&self, shard: ShardId) -> Option<(u64, u64)> {
+        let (confirmed, stretch) = self.found(shard)?;
+        Some((confirmed.index, stretch?))
     }
 
     /// Adds what another lane has found.
     pub fn join(self, other: Self) -> Self {
         let shards = 0..self.shards().max(other.shards());
-        let by_shard = shards.map(|shard| self.at(shard).or(other.at(shard))).collect();
+        let by_shard = shards.map(|shard| self.found(shard).or(other.found(shard))).collect();
         Self { by_shard, haste: self.haste.min(other.haste) }
     }
 
@@ -157,16 +171,28 @@ impl<W> ReadIndexBatches<W> {
         self.answers.insert(from, (read_index_batch, terms));
     }
 
+    pub fn hear_changes(&mut self, from: NodeId, read_index_batch: u64, changes: Vec<LeadChange>) {
+        if let Some((number, terms)) = self.answers.get_mut(&from) {
+            *number = read_index_batch;
+            terms.change(changes);
+        }
+    }
+
+    pub fn last_number(&self) -> u64 {
+        self.last_number
+    }
+
     pub fn link_down(&mut self, peer: NodeId) {
         self.answers.remove(&peer);
     }
 
     /// The oldest ReadIndex batch, if it has ended.
-    pub fn next_ended(
+    pub fn next_ended<F: Deref<Target = Follower>>(
         &mut self,
         now_ms: u64,
         cluster: ClusterView,
         links: &Links,
+        follower: impl FnOnce() -> F,
     ) -> Option<(Vec<W>, Leaders)> {
         let ReadIndexBatch { number, began_ms, haste, .. } = *self.open.front()?;
         let is_awaited = |node: NodeId| {
@@ -182,8 +208,10 @@ impl<W> ReadIndexBatches<W> {
             self.answers.iter().filter(|(_, (read_index_batch, _))| *read_index_batch >= number);
         let leaders = Terms::confirm(&fresh.map(|(node, (_, terms))| (*node, terms)).collect());
         let shards = cluster.map().map_or(1, |map| map.placement.len() as ShardId);
+        let follower = follower();
         let own = |shard| leaders.get(&shard).copied().filter(|_| cluster.lane().has(shard));
-        let by_shard = (0..shards).map(own).collect();
+        let found = |shard| own(shard).map(|it| (it, follower.is_fed(shard, it, number)));
+        let by_shard = (0..shards).map(found).collect();
         Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste }))
     }
 }

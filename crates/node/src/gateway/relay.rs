@@ -1,11 +1,11 @@
 //! What a lane does once for the gateways of all cores: presence, following, ReadIndex batches, and judging
 //! which nodes devices should avoid. So peers see one gateway, however many cores there are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use lanternpost_replica::Lane;
+use lanternpost_replica::{Lane, ShardId};
 use lanternpost_wire::NodeId;
 
 use super::{
@@ -13,10 +13,19 @@ use super::{
     allowance::Allowances,
     feed_lease::{Began, FeedLeases, Renewal},
     fitness::Fitness,
-    follow::Follower,
+    follow::{Follower, Heard},
+    presence::Announcer,
     read_index_batches::ReadIndexBatches,
 };
-use crate::{Limits, links::Links, message::PeerMessage, view::ClusterView};
+use crate::{
+    Limits,
+    links::Links,
+    message::{FollowId, News, Progress},
+    view::ClusterView,
+};
+
+/// The ends of periods take one part in so many of the inboxes' memory.
+pub(super) const PERIODS_SHARE: usize = 4;
 
 /// What the gateways of one node share.
 pub(crate) struct Common {
@@ -26,12 +35,19 @@ pub(crate) struct Common {
     allowances: Mutex<Allowances>,
     /// Until when some gateway wants leases on the shards' feeds.
     pub(super) leases_wanted_ms: AtomicU64,
+    laps: AtomicU64,
 }
 
 impl Common {
     pub fn new(limits: Limits) -> Self {
-        let follower = Follower::new(limits.summary_bytes).into();
-        Self { follower, allowances: Mutex::default(), leases_wanted_ms: 0.into() }
+        let follower = Follower::new(limits.inbox_bytes / PERIODS_SHARE).into();
+        Self { follower, allowances: Mutex::default(), leases_wanted_ms: 0.into(), laps: 1.into() }
+    }
+
+    /// A count that rises with each sweep, from 1. A core that is handed a change finds it no lower than it
+    /// was when that was heard, which no two threads' clocks would promise.
+    pub(super) fn lap(&self) -> u64 {
+        self.laps.load(Relaxed)
     }
 
     pub(super) fn follower(&self) -> RwLockReadGuard<'_, Follower> {
@@ -54,8 +70,7 @@ pub(crate) struct Relay {
     pub read_index_batches: ReadIndexBatches<BatchWaiter>,
     pub renewal: Renewal,
     pub fitness: Fitness,
-    /// How many accounts with each prefix have an active session.
-    present: BTreeMap<[u8; 8], u32>,
+    presence: Announcer,
 }
 
 impl Relay {
@@ -65,7 +80,7 @@ impl Relay {
             read_index_batches: ReadIndexBatches::new(limits.round_questions_per_s),
             renewal: Renewal::default(),
             fitness: Fitness::default(),
-            present: BTreeMap::new(),
+            presence: Announcer::default(),
         }
     }
 
@@ -75,21 +90,36 @@ impl Relay {
 
     /// An account has gained its first active session here, or lost its last.
     pub fn announce(&mut self, prefix: [u8; 8], online: bool, links: &mut Links) {
-        let count = self.present.entry(prefix).or_default();
-        *count = if online { *count + 1 } else { *count - 1 };
-        if *count == u32::from(online) {
-            links.broadcast(PeerMessage::Presence { prefix, online });
-        }
-        if *count == 0 {
-            self.present.remove(&prefix);
+        self.presence.announce(prefix, online, links);
+    }
+
+    /// Tells the shards if this node has become a home, or is one no longer.
+    pub fn review_homes(&mut self, cluster: ClusterView, links: &mut Links) {
+        if let Some(since) = self.presence.review(cluster, links) {
+            self.follower().set_homes(cluster.lane(), &since);
         }
     }
 
-    /// Tells the peer everyone who is here, before anything is followed there.
+    pub fn hear_news(&mut self, from: NodeId, feed: (ShardId, FollowId), news: News) -> Heard {
+        self.follower().hear(from, feed, news, self.common.lap())
+    }
+
+    pub fn hear_progress(&mut self, from: NodeId, progress: Progress) {
+        self.follower().hear_progress(from, progress, self.read_index_batches.last_number());
+    }
+
+    /// The oldest ReadIndex batch, if it has ended.
+    pub fn next_ended(
+        &mut self,
+        now_ms: u64,
+        cluster: ClusterView,
+        links: &Links,
+    ) -> Option<(Vec<BatchWaiter>, Leaders)> {
+        self.read_index_batches.next_ended(now_ms, cluster, links, || self.common.follower())
+    }
+
     pub fn link_up(&mut self, peer: NodeId, cluster: ClusterView, links: &mut Links) {
-        for &prefix in self.present.keys() {
-            links.send(peer, PeerMessage::Presence { prefix, online: true });
-        }
+        self.presence.link_up(peer, links);
         self.follower().align_all(cluster, links);
     }
 
@@ -100,6 +130,8 @@ impl Relay {
 
     pub fn sweep(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) {
         self.common.allowances().sweep(now_ms);
+        self.common.laps.fetch_add(1, Relaxed);
+        self.review_homes(cluster, links);
         self.follower().sweep(cluster, links);
         self.fitness.is_due = true;
     }
@@ -112,7 +144,7 @@ impl Relay {
     }
 
     pub fn leases_after(&mut self, began: Began, leaders: &Leaders) -> FeedLeases {
-        self.renewal.end(began, leaders, &self.common.follower())
+        self.renewal.end(began, leaders)
     }
 
     /// The nodes to avoid, if those are due to be reviewed and this node can tell.

@@ -1,37 +1,53 @@
-//! Sends each change once to every node where someone who may read it is online.
+//! Sends each change once to every node that is a home of one of its readers, or that one of them visits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use lanternpost_identity::AccountId;
+use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{AccountChange, Change, Commit, SavedEntry, Shard};
-use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
+use lanternpost_store::{AccountChange, Change, Moment, SavedEntry};
+use lanternpost_wire::{Audience, Body, LogHash, NodeId};
 
-use super::periods::{Periods, Told};
-use super::presence::Online;
-use super::presence::Presence;
+use super::Context;
+use super::presence::{Online, Presence, Readers};
 use crate::{
-    Host,
+    Limits,
     links::Links,
-    message::{Delivery, FollowId, News, PeerMessage},
+    message::{Delivery, FollowId, Haste, HomeShards, News, PeerMessage, Progress, ShardProgress},
+    summary::Update,
 };
 
 /// How long a change is kept for followers that come from another source.
 /// It is stretched by the host's patience, since busy nodes fail over later and can least afford a gap.
-const RING_MS: u64 = 3_000;
+const RING_MS: u64 = 3_500;
+/// Followers' cursors are moved on about this often, and more often if changes are not kept for long.
+const PROGRESS_MS: u64 = 500;
+
+/// How far a follower has come.
+#[derive(Clone, Copy)]
+pub(crate) struct Since {
+    pub index: u64,
+    /// How far the shard had jumped by then.
+    pub index_jump: u64,
+    /// The log's running hash then. A node of 0.5.0 knows none.
+    pub hash: Option<LogHash>,
+}
 
 #[derive(Debug)]
 struct Subscriber {
     id: FollowId,
-    told_index: u64,
-    summary: Told,
+    /// `None` until it is told that its cursor is of this history.
+    told_index: Option<u64>,
+    /// Its cursor, while this replica has yet to come that far.
+    ahead: Option<Moment>,
+    /// Where its summary last began, if it has no homes.
+    summary: Option<Moment>,
 }
 
 #[derive(Debug)]
 struct Kept {
-    index: u64,
+    at: Moment,
     at_ms: u64,
     change: Change,
 }
@@ -43,8 +59,9 @@ struct ShardFeed {
     ring: VecDeque<Kept>,
     floor: u64,
     /// The last command seen. The host may have applied more, whose events are still to come.
-    index: u64,
-    periods: Periods,
+    at: Moment,
+    /// The index and the time at which the last period ended. `None` if a follower needs an end now.
+    period: Option<(u64, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +71,7 @@ pub(super) struct Feed {
     /// How far each local replica was last seen to have jumped.
     index_jumps: BTreeMap<ShardId, u64>,
     ring_bytes: usize,
+    progressed_ms: u64,
 }
 
 impl Feed {
@@ -67,6 +85,12 @@ impl Feed {
         }
     }
 
+    /// The node can answer for new accounts from the next end of a period on.
+    pub fn set_homes(&mut self, node: NodeId, homes: HomeShards) {
+        self.presence.set_homes(node, homes);
+        self.shards.values_mut().for_each(|feed| feed.period = None);
+    }
+
     fn index_jump(&self, shard: ShardId) -> u64 {
         self.index_jumps.get(&shard).copied().unwrap_or(0)
     }
@@ -78,49 +102,50 @@ impl Feed {
         }
     }
 
-    /// Whether a cursor may be from this replica's history. Only one that follows can be behind it.
-    pub fn knows(
-        &self,
-        shard: ShardId,
-        (index_jump, index): (u64, u64),
-        host: &Host,
-        me: NodeId,
-    ) -> bool {
-        index_jump == self.index_jump(shard)
-            && (host.leader(shard) != Some(me) || Some(index) <= host.applied(shard))
+    /// Whether the followers have been sent all up to the index `applied`.
+    pub fn has_passed_on(&self, shard: ShardId, applied: u64) -> bool {
+        self.shards.get(&shard).is_none_or(|feed| feed.at.commands >= applied)
     }
 
     pub fn follow(
         &mut self,
+        cx: &mut Context,
         (node, id): (NodeId, FollowId),
         shard: ShardId,
-        (since, heard): (Option<u64>, Option<Commit>),
-        host: &Host,
-        links: &mut Links,
+        since: Option<Since>,
     ) {
-        let index_jump = self.index_jump(shard);
-        let mut say = |news| links.send(node, PeerMessage::Feed { shard, id, news });
-        let Some(applied) = host.applied(shard) else { return say(News::Ended) };
-        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(applied));
-        match since.filter(|&since| since >= feed.floor) {
+        let (index_jump, leads) = (self.index_jump(shard), cx.leads(shard));
+        let cursor = since.and_then(|it| Some(Moment { commands: it.index, hash: it.hash? }));
+        let state = cx.host.read(shard, |machine, kv| {
+            let (now, is_past) = (machine.moment(), |it: &Moment| machine.has_passed(*it, kv));
+            (now, cursor.filter(|it| !is_past(it)))
+        });
+        let mut say = |news| cx.links.send(node, PeerMessage::Feed { shard, id, news });
+        let Some((now, ahead)) = state else { return say(News::Ended) };
+        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(now));
+        // Only a replica that follows can be behind a cursor of its own history.
+        let is_known = |it: &Since| match it.index > now.commands {
+            _ if it.index_jump != index_jump => false,
+            true => !leads,
+            false => ahead.is_none() && (it.index >= feed.floor || broken(Rule::D11)),
+        };
+        let (since, online) = (since.filter(is_known), self.presence.read());
+        match since {
             Some(since) => {
-                let missed =
-                    feed.ring.range(feed.ring.partition_point(|kept| kept.index <= since)..);
-                for Kept { index, change, .. } in missed {
-                    let readers = readers_at(&self.presence.read(), node, change);
-                    if let Some(readers) = readers {
-                        say(News::Change {
-                            index: *index,
-                            delivery: deliver(change, readers, false),
-                        });
-                    }
-                }
-                say(News::Progress(feed.index));
+                let first = feed.ring.partition_point(|kept| kept.at.commands <= since.index);
+                let missed = feed.ring.range(first..).filter(|_| !broken(Rule::D11));
+                missed
+                    .filter_map(|it| news(online.get(&node), it.at, &it.change, false))
+                    .for_each(say);
             }
-            None => say(News::Gap { index: feed.index, index_jump }),
+            None => say(gap(feed.at, index_jump)),
         }
-        let summary = Told::Elsewhere(heard);
-        feed.subscribers.insert(node, Subscriber { id, told_index: feed.index, summary });
+        let ahead = since.and(ahead);
+        feed.subscribers.insert(node, Subscriber { id, told_index: None, ahead, summary: None });
+        feed.period = None;
+        let mut report = Report::new(&online);
+        feed.report_to(node, shard, &mut report, cx.links);
+        report.send(cx.links);
     }
 
     pub fn unfollow(&mut self, node: NodeId, shard: ShardId) {
@@ -132,27 +157,39 @@ impl Feed {
     /// Takes each command that a local replica applies. `gateway` is the node that brought it.
     pub fn applied(
         &mut self,
-        (shard, index): (ShardId, u64),
+        (shard, at): (ShardId, Moment),
         change: Option<Change>,
         gateway: Option<NodeId>,
         now_ms: u64,
         links: &mut Links,
     ) {
-        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(index - 1));
-        feed.index = index;
-        let Some(change) = change else { return };
-        feed.periods.note(&change);
+        let before = Moment { commands: at.commands - 1, ..Moment::default() };
+        let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(before));
+        if at.commands <= feed.at.commands {
+            return;
+        }
+        feed.at = at;
         for (&node, subscriber) in &mut feed.subscribers {
-            let readers = readers_at(&self.presence.read(), node, &change);
-            if let Some(readers) = readers {
-                subscriber.told_index = index;
-                let delivery = deliver(&change, readers, gateway == Some(node));
-                let news = News::Change { index, delivery };
+            let news = match subscriber.ahead {
+                Some(cursor) if cursor.commands > at.commands => None,
+                Some(cursor) => {
+                    (subscriber.ahead, feed.period) = (None, None);
+                    (cursor != at)
+                        .then(|| gap(at, self.index_jumps.get(&shard).copied().unwrap_or(0)))
+                }
+                None => change.as_ref().and_then(|change| {
+                    news(self.presence.read().get(&node), at, change, gateway == Some(node))
+                }),
+            };
+            if let Some(news) = news {
+                subscriber.told_index = subscriber.told_index.and(Some(at.commands));
                 links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
             }
         }
-        self.ring_bytes += weight(&change);
-        feed.ring.push_back(Kept { index, at_ms: now_ms, change });
+        if let Some(change) = change {
+            self.ring_bytes += weight(&change);
+            feed.ring.push_back(Kept { at, at_ms: now_ms, change });
+        }
     }
 
     /// The local replica jumped or went, so its followers must ask again.
@@ -164,84 +201,126 @@ impl Feed {
         }
     }
 
-    /// Brings `node`'s summaries up to date, ahead of the answer to its ReadIndex batch.
-    pub fn summarise_for(&mut self, node: NodeId, host: &mut Host, links: &mut Links) {
-        for (&shard, feed) in &mut self.shards {
-            feed.summarise(shard, node..=node, false, host, links);
+    /// If `node` has no homes, this says so, and brings its summaries up to date.
+    pub fn summarise_for(&mut self, node: NodeId, links: &mut Links) -> bool {
+        let online = self.presence.read();
+        let has_summaries = online.get(&node).is_none_or(|it| it.homes.is_none());
+        for (&shard, feed) in self.shards.iter_mut().take_while(|_| has_summaries) {
+            feed.report_to(node, shard, &mut Report::new(&online), links);
         }
+        has_summaries
     }
 
-    /// Brings every node's summaries up to date, and ends the periods that have lasted `period_ms`.
-    pub fn summarise(&mut self, now_ms: u64, period_ms: u64, host: &mut Host, links: &mut Links) {
-        for (&shard, feed) in &mut self.shards {
-            let ends_period = feed.periods.is_due(now_ms, period_ms);
-            if feed.summarise(shard, .., ends_period, host, links) && ends_period {
-                feed.periods.turn(feed.index, now_ms);
-            }
-        }
-    }
-
-    /// Moves followers' cursors on, and forgets the oldest changes.
-    pub fn sweep(&mut self, now_ms: u64, patience: u64, most_bytes: usize, links: &mut Links) {
+    /// Moves followers' cursors on, ends the periods that are due, and forgets the oldest changes.
+    pub fn sweep(&mut self, cx: &mut Context, limits: &Limits) {
+        let (now_ms, most_bytes) = (cx.now_ms, limits.ring_bytes);
         let keep_ms = if self.ring_bytes <= most_bytes {
-            RING_MS * patience
+            RING_MS * cx.host.patience()
         } else {
             let fronts = self.shards.values().filter_map(|feed| feed.ring.front());
             let span_ms = fronts.map(|kept| now_ms - kept.at_ms).max().unwrap_or(0);
             span_ms * most_bytes as u64 / self.ring_bytes as u64
         };
+        let gap_ms = PROGRESS_MS.min(keep_ms * PROGRESS_MS / RING_MS).min(limits.period_ms);
+        let is_due = now_ms >= self.progressed_ms + gap_ms;
+        if is_due {
+            self.progressed_ms = now_ms;
+        }
+        let online = self.presence.read();
+        let mut report = Report::new(&online);
         for (&shard, feed) in &mut self.shards {
-            for (&node, subscriber) in &mut feed.subscribers {
-                if std::mem::replace(&mut subscriber.told_index, feed.index) < feed.index {
-                    let news = News::Progress(feed.index);
-                    links.send(node, PeerMessage::Feed { shard, id: subscriber.id, news });
-                }
+            let ends_period = feed.period.is_none_or(|(index, ended_ms)| {
+                is_due && index < feed.at.commands && now_ms >= ended_ms + limits.period_ms
+            });
+            if ends_period {
+                feed.period = Some((feed.at.commands, now_ms));
+            }
+            for (&node, subscriber) in feed.subscribers.iter_mut().filter(|_| is_due || ends_period)
+            {
+                report.add((node, subscriber), (shard, feed.at), ends_period, cx.links);
             }
             while let Some(old) = feed.ring.pop_front_if(|kept| kept.at_ms + keep_ms < now_ms) {
-                feed.floor = old.index;
+                feed.floor = old.at.commands;
                 self.ring_bytes -= weight(&old.change);
             }
         }
+        report.send(cx.links);
     }
 }
 
 impl ShardFeed {
-    fn after(index: u64) -> Self {
-        Self { floor: index, index, periods: Periods::after(index), ..Self::default() }
+    fn after(at: Moment) -> Self {
+        Self { floor: at.commands, at, ..Self::default() }
     }
 
-    /// False if the replica can't be read just now, or is ahead of its events.
-    fn summarise(
-        &mut self,
-        shard: ShardId,
-        nodes: impl RangeBounds<NodeId>,
-        ends_period: bool,
-        host: &mut Host,
-        links: &mut Links,
-    ) -> bool {
-        let Self { subscribers, periods, index, .. } = self;
-        let is_behind = |(_, it): &(_, &mut Subscriber)| ends_period || !it.summary.is_at(*index);
-        let mut subscribers = subscribers.range_mut(nodes).filter(is_behind).peekable();
-        if subscribers.peek().is_none() {
-            return true;
+    fn report_to(&mut self, node: NodeId, shard: ShardId, report: &mut Report, links: &mut Links) {
+        if let Some(subscriber) = self.subscribers.get_mut(&node) {
+            report.add((node, subscriber), (shard, self.at), false, links);
         }
-        let is_in_step = host.applied(shard) == Some(*index);
-        let tell = |machine: &mut Shard, _: &_| {
-            for (&node, Subscriber { id, summary, .. }) in subscribers {
-                let say = |update| {
-                    let news = News::Summary(update);
-                    links.send(node, PeerMessage::Feed { shard, id: *id, news });
-                };
-                let (at, has) = ((*index, machine.last_entry()), |entry| machine.has_entry(entry));
-                periods.tell(summary, at, ends_period, has, say);
-            }
-        };
-        is_in_step && host.read(shard, tell).is_some()
     }
 }
 
-/// Who of its audience is online at `node`, if anyone.
-fn readers_at(presence: &Online, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
+/// Gathers the progress of many shards in one message for each node.
+struct Report<'a> {
+    online: &'a Online,
+    progress: BTreeMap<NodeId, Progress>,
+}
+
+impl<'a> Report<'a> {
+    fn new(online: &'a Online) -> Self {
+        Self { online, progress: BTreeMap::new() }
+    }
+
+    fn add(
+        &mut self,
+        (node, subscriber): (NodeId, &mut Subscriber),
+        (shard, at): (ShardId, Moment),
+        ends_period: bool,
+        links: &mut Links,
+    ) {
+        let &mut Subscriber { id, ahead: None, .. } = subscriber else { return };
+        let is_behind = subscriber.told_index.replace(at.commands) != Some(at.commands);
+        match self.online.get(&node).and_then(|it| it.homes.as_ref()) {
+            Some(homes) if is_behind || ends_period => {
+                let new = || Progress { homes: homes.version, shards: Vec::new() };
+                let progress = self.progress.entry(node).or_insert_with(new);
+                progress.shards.push(ShardProgress { shard, id, at, ends_period });
+            }
+            None if subscriber.summary.replace(at) != Some(at) => {
+                let summary = Update::restart_at(at).map(News::Summary);
+                let all = [News::Progress(at.commands)].into_iter().chain(summary);
+                all.for_each(|news| links.send(node, PeerMessage::Feed { shard, id, news }));
+            }
+            _ => {}
+        }
+    }
+
+    fn send(self, links: &mut Links) {
+        self.progress
+            .into_iter()
+            .for_each(|(node, it)| links.send(node, PeerMessage::Progress(it)));
+    }
+}
+
+fn gap(at: Moment, index_jump: u64) -> News {
+    News::Gap { index: at.commands, index_jump, hash: Some(at.hash) }
+}
+
+/// What a node with these `readers` is to hear of a change, if anything.
+fn news(readers: Option<&Readers>, at: Moment, change: &Change, answered: bool) -> Option<News> {
+    let mut haste = Haste::Lazy;
+    let readers = audience_among(readers, change, &mut haste)?;
+    let is_lazy = haste == Haste::Lazy && matches!(change, Change::Entry { .. });
+    let delivery = deliver(change, readers, answered);
+    Some(News::Change { index: at.commands, delivery, hash: Some(at.hash), is_lazy })
+}
+
+/// Who of its audience is among `readers`, if anyone. `haste` is raised to theirs.
+fn audience_among(
+    readers: Option<&Readers>,
+    change: &Change,
+    haste: &mut Haste,
+) -> Option<Vec<AccountId>> {
     let audience = match change {
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. })
@@ -252,13 +331,16 @@ fn readers_at(presence: &Online, node: NodeId, change: &Change) -> Option<Vec<Ac
         // Every node is told, since word of a sign-in there may still be on its way.
         Change::DeviceSets(_) => return Some(Vec::new()),
         Change::Several(all) => {
-            let readers = all.iter().filter_map(|it| readers_at(presence, node, it)).flatten();
-            return Some(Vec::from_iter(BTreeSet::from_iter(readers))).filter(|it| !it.is_empty());
+            let parts =
+                Vec::from_iter(all.iter().filter_map(|it| audience_among(readers, it, haste)));
+            let is_told = !parts.is_empty();
+            return is_told.then(|| BTreeSet::from_iter(parts.concat()).into_iter().collect());
         }
     };
-    let online = presence.get(&node)?;
-    let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
-    Some(readers.copied().collect::<Vec<_>>()).filter(|readers| !readers.is_empty())
+    let readers = readers?;
+    let is_there =
+        |account: &&AccountId| readers.haste(account).map(|it| *haste = it.max(*haste)).is_some();
+    Some(Vec::from_iter(audience.iter().filter(is_there).copied())).filter(|it| !it.is_empty())
 }
 
 /// `readers` are in rising order.

@@ -1,6 +1,6 @@
 //! A node as the holder of shards' replicas.
 //!
-//! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `periods`), sees
+//! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `rounds`), sees
 //! that accounts' device sets reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
 
@@ -11,21 +11,22 @@ mod held;
 mod ledger;
 mod lulls;
 mod outbox;
-mod periods;
 mod presence;
 mod reconcile;
+mod rounds;
 mod serve;
 mod signals;
 mod wakeups;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, atomic::AtomicBool};
 
 use lanternpost_replica::{Event, Refusal, ShardId, Token};
-use lanternpost_store::{Applied, Change, Command, Commit, Times};
+use lanternpost_store::{Applied, Change, Command, Moment, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
+pub(crate) use self::feed::Since;
 pub(crate) use self::ledger::Naming;
 pub use self::reconcile::Briefing;
 pub(crate) use self::wakeups::SavedMessage;
@@ -35,7 +36,7 @@ use crate::{
     errand::{Errand, ErrandId},
     ledger::{LedgerResult, ShardLedger},
     links::Links,
-    message::{Ended, FollowId, Haste, KeptReceipt, PeerMessage, Work},
+    message::{Ended, FollowId, Haste, HomeShards, KeptReceipt, Work},
     time::RunningTime,
 };
 
@@ -79,8 +80,7 @@ pub(crate) struct Shards {
     reconciling: Reconciling,
     keepers: ledger::Keepers,
     pub presence: Arc<Presence>,
-    /// Each gateway's latest open ReadIndex batch. Answering it answers all earlier ones.
-    read_index_batches: BTreeMap<NodeId, (u64, Haste)>,
+    rounds: rounds::Rounds,
     files: files::FileNews,
     errands: Vec<Errand>,
 }
@@ -97,7 +97,7 @@ impl Shards {
             outbox: Outbox::default(),
             wakeups: wakeups::Wakeups::new(common.has_subscribers.clone()),
             reconciling: Reconciling::default(),
-            read_index_batches: BTreeMap::new(),
+            rounds: Default::default(),
             files: Default::default(),
             errands: Vec::new(),
         }
@@ -125,17 +125,18 @@ impl Shards {
         self.server.ask(asker, shard, work, cx);
     }
 
-    /// `since` is the follower's cursor, with how far the shard had jumped by then.
     pub fn follow(
         &mut self,
         cx: &mut Context,
         follower: (NodeId, FollowId),
         shard: ShardId,
-        since: Option<(u64, u64)>,
-        heard: Option<Commit>,
+        since: Option<Since>,
     ) {
-        let since = since.filter(|it| self.feed.knows(shard, *it, cx.host, cx.links.me));
-        self.feed.follow(follower, shard, (since.map(|it| it.1), heard), cx.host, cx.links);
+        self.feed.follow(cx, follower, shard, since);
+    }
+
+    pub fn set_homes(&mut self, node: NodeId, homes: HomeShards) {
+        self.feed.set_homes(node, homes);
     }
 
     pub fn leave_lulls(&mut self, cx: &Context, accounts: &[lanternpost_identity::AccountId]) {
@@ -160,24 +161,18 @@ impl Shards {
     }
 
     pub fn hear_read_index_batch(&mut self, from: NodeId, number: u64, haste: Haste) {
-        let open = self.read_index_batches.entry(from).or_insert((number, haste));
-        *open = (number, haste.max(open.1));
+        self.rounds.hear(from, number, haste);
     }
 
     /// To be called once the host's events have been taken, so that it has applied what it can. Each
     /// answer leaves behind all that the feeds have to say.
     pub fn answer_read_index_batches(&mut self, cx: &mut Context) {
-        for (node, (read_index_batch, haste)) in std::mem::take(&mut self.read_index_batches) {
-            self.feed.summarise_for(node, cx.host, cx.links);
-            let terms = cx.host.terms();
-            cx.links.send(node, PeerMessage::Terms { read_index_batch, haste, terms });
-        }
+        self.rounds.answer(cx, &mut self.feed);
     }
 
-    /// A question on a link that has gone may be from a process that has gone too.
     pub fn link_down(&mut self, peer: NodeId) {
         self.presence.forget(peer);
-        self.read_index_batches.remove(&peer);
+        self.rounds.link_down(peer);
         self.feed.link_down(peer);
         self.wakeups.link_down(peer);
         self.server.signals.link_down(peer);
@@ -206,7 +201,7 @@ impl Shards {
         &mut self,
         cx: &mut Context,
         at: (ShardId, u64),
-        Applied { work, change, written }: Applied,
+        Applied { work, change, written, hash }: Applied,
         token: Option<Token>,
     ) {
         let is_of_account = change.as_ref().is_some_and(Change::is_of_account);
@@ -217,7 +212,13 @@ impl Shards {
             self.outbox.may_owe(at.0);
         }
         change.iter().for_each(|change| self.wakeups.applied(cx, at.0, change));
-        self.feed.applied(at, change, gateway, cx.now_ms, cx.links);
+        self.feed.applied(
+            (at.0, Moment { commands: at.1, hash }),
+            change,
+            gateway,
+            cx.now_ms,
+            cx.links,
+        );
     }
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
@@ -312,8 +313,7 @@ impl Shards {
     pub fn sweep(&mut self, cx: &mut Context) {
         self.server.lulls.sweep(cx.now_ms);
         self.server.held.sweep(cx.now_ms, cx.links);
-        self.feed.sweep(cx.now_ms, cx.host.patience(), self.limits.ring_bytes, cx.links);
-        self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
+        self.feed.sweep(cx, &self.limits);
         self.outbox.retry_failed();
         self.wakeups.sweep(cx);
         self.server.signals.sweep(cx, self.limits.receipt_bytes);

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use lanternpost_identity::{AccountId, MAX_MEMBERS};
 use lanternpost_replica::ShardId;
 use lanternpost_store::Listeners;
-use lanternpost_wire::{ChatId, MAX_SIGNAL_BYTES, NodeId, Signal, account_prefix};
+use lanternpost_wire::{ChatId, MAX_SIGNAL_BYTES, NodeId, Signal};
 
 use super::Context;
 use super::presence::Online;
@@ -85,7 +85,7 @@ pub(super) struct Signals {
 }
 
 impl Signals {
-    /// Sends a signal to the nodes where its listeners are online, and a receipt to every replica too.
+    /// Sends a signal to the nodes where its listeners may be online, and a receipt to every replica too.
     pub fn pass_on(
         &mut self,
         cx: &mut Context,
@@ -98,7 +98,7 @@ impl Signals {
         let is_busy = self.counts.iter().any(|count| *count > URGENT_PER_SWEEP);
         let haste = if is_busy { Haste::Lazy } else { Haste::Urgent };
         for (&node, there) in online {
-            let readers = accounts.iter().filter(|it| there.contains(&account_prefix(it)));
+            let readers = accounts.iter().filter(|it| there.haste(it) == Some(Haste::Urgent));
             let readers = Vec::from_iter(readers.copied());
             if !readers.is_empty() {
                 let relayed = Relayed { signal: signal.clone(), readers, bars: bars.clone() };

@@ -16,7 +16,7 @@ use bytes::Bytes;
 
 use self::copies::Copies;
 use self::storage::{Retired, Storage};
-pub use self::terms::{Confirmed, Terms};
+pub use self::terms::{Confirmed, LeadChange, Terms};
 use crate::context::Context;
 use crate::control::{MapGroup, NodeControl, Order, Replicas};
 use crate::frame::Item;

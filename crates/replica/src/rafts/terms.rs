@@ -25,6 +25,7 @@ pub struct Terms {
     /// Each replica that has forgotten no vote, with its term, in order.
     #[n(2)]
     replicas: Vec<(ShardId, ReplicaId, u64)>,
+    /// In order.
     #[n(3)]
     leads: Vec<Lead>,
 }
@@ -40,6 +41,19 @@ struct Lead {
     voters: Vec<ReplicaId>,
     #[n(3)]
     applied: u64,
+}
+
+/// How one shard's leader differs from what a node last said.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LeadChange {
+    #[n(0)]
+    shard: ShardId,
+    /// How many more commands it has applied, if nothing else has changed.
+    #[n(1)]
+    growth: u64,
+    /// With no growth, what it is now.
+    #[n(2)]
+    lead: Option<Lead>,
 }
 
 /// A shard's leader, and an index that covers all that was saved before the question.
@@ -80,6 +94,46 @@ impl<M: Machine> RaftHost<M> {
 }
 
 impl Terms {
+    /// Leaves out the leaders that `keep` does not want, given their shards and indexes.
+    pub fn retain_leads(&mut self, mut keep: impl FnMut(ShardId, u64) -> bool) {
+        self.leads.retain(|it| keep(it.shard, it.applied));
+    }
+
+    /// What makes `old` into these, if only leaders differ.
+    pub fn changes_from(&self, old: &Self) -> Option<Vec<LeadChange>> {
+        let rest = |it: &'_ Self| (it.incarnation, it.incarnation_table == old.incarnation_table);
+        if rest(self) != rest(old) || self.replicas != old.replicas {
+            return None;
+        }
+        let (mut changes, mut before) = (Vec::new(), old.leads.iter().peekable());
+        let gone = |it: &Lead| LeadChange { shard: it.shard, growth: 0, lead: None };
+        for lead in &self.leads {
+            changes.extend(
+                std::iter::from_fn(|| before.next_if(|it| it.shard < lead.shard)).map(gone),
+            );
+            let was = before.next_if(|it| it.shard == lead.shard);
+            let was = was.filter(|it| (it.term, &it.voters) == (lead.term, &lead.voters));
+            match was.and_then(|it| lead.applied.checked_sub(it.applied)) {
+                Some(0) => {}
+                Some(growth) => changes.push(LeadChange { growth, ..gone(lead) }),
+                None => changes.push(LeadChange { lead: Some(lead.clone()), ..gone(lead) }),
+            }
+        }
+        changes.extend(before.map(gone));
+        Some(changes)
+    }
+
+    /// Takes what [`Self::changes_from`] has made of these.
+    pub fn change(&mut self, changes: Vec<LeadChange>) {
+        for LeadChange { shard, growth, lead } in changes {
+            match self.leads.binary_search_by_key(&shard, |it| it.shard) {
+                Ok(at) if growth > 0 => self.leads[at].applied += growth,
+                Ok(at) => drop(self.leads.splice(at..=at, lead)),
+                Err(at) => drop(self.leads.splice(at..at, lead)),
+            }
+        }
+    }
+
     /// The shards whose leaders `answers` confirm. Each must have been given after the question.
     pub fn confirm(answers: &BTreeMap<NodeId, &Self>) -> BTreeMap<ShardId, Confirmed> {
         let mut confirmed = BTreeMap::new();
@@ -147,6 +201,27 @@ mod tests {
         assert_eq!(with_second(|it| it.replicas[0].1 = replica_id(2, 9)), None);
         let [_, second, third] = agreed();
         assert!(Terms::confirm(&[(2, &second), (3, &third)].into()).is_empty());
+    }
+
+    #[test]
+    fn changes_make_any_leaders_into_any_others_and_name_only_those_that_differ() {
+        let terms = |code: u64| {
+            let lead = |shard: ShardId| {
+                let (term, applied) =
+                    [(5, 40), (5, 43), (6, 40)].get((code >> (2 * shard)) as usize % 4).copied()?;
+                Some(Lead { shard, term, voters: Vec::new(), applied })
+            };
+            Terms { leads: (0..3).filter_map(lead).collect(), ..Terms::default() }
+        };
+        for (from, to) in (0..64).flat_map(|from| (0..64).map(move |to| (from, to))) {
+            let (mut old, new) = (terms(from), terms(to));
+            let changes = new.changes_from(&old).unwrap();
+            assert_eq!(changes.len(), (0..3).filter(|at| (from ^ to) >> (2 * at) & 3 != 0).count());
+            old.change(changes);
+            assert_eq!(old, new);
+        }
+        let [first, second, _] = agreed();
+        assert_eq!(first.changes_from(&second), None);
     }
 
     #[test]

@@ -87,7 +87,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("signals_shed_total", "Receipts and words of typing that were shed.", stats.signals_shed),
         ("resyncs_total", "Times that a device was told it may have missed pushes.", stats.resyncs),
         ("shards_asked_total", "Shards asked what had moved for a returning device.", stats.shards_asked),
-        ("shards_passed_over_total", "Shards not asked, since their summaries showed nothing.", stats.shards_passed_over),
+        ("shards_passed_over_total", "Shards not asked, since the inbox had all their news.", stats.shards_passed_over),
         ("failed_handshakes_total", "Handshakes that failed or timed out.", counters.failed_handshakes.load(Relaxed)),
         ("turned_away_total", "Devices refused for want of room.", counters.turned_away.load(Relaxed)),
         ("malformed_total", "Connections closed for a bad frame.", counters.malformed.load(Relaxed)),

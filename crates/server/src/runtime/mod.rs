@@ -30,6 +30,7 @@ mod gathering;
 mod headroom;
 mod health;
 mod http;
+mod inbox_files;
 mod input;
 mod ledger;
 mod line;

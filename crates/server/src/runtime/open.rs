@@ -88,11 +88,11 @@ pub(super) fn node(
     limits.open_pieces = limits.open_pieces.min(share(16) >> 20);
     limits.account_file_bytes = settings.files.account_bytes;
     limits.ring_bytes = limits.ring_bytes.min(share(32));
-    limits.summary_bytes = limits.summary_bytes.min(share(32));
+    limits.inbox_bytes = limits.inbox_bytes.min(share(16));
     limits.receipt_bytes = limits.receipt_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
-    let (mut lanes, cores) = Node::with_lanes(
+    let (mut lanes, mut cores) = Node::with_lanes(
         lanternpost_node::Config {
             holds_resignations: true,
             me: settings.node.id,
@@ -110,6 +110,12 @@ pub(super) fn node(
         cores,
     );
     lanes[0].set_account_limits(settings.accounts);
+    match super::inbox_files::open(&settings.data, share(1) as u64, cores.len()) {
+        Ok(files) => cores.iter_mut().zip(files).for_each(|(core, file)| core.set_inbox_file(file)),
+        Err(error) => {
+            tracing::warn!(%error, "the inboxes have no files, so more returns will ask the shards")
+        }
+    }
     Ok((lanes, cores))
 }
 

@@ -67,6 +67,9 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
             return Err(format!("P4: d{} never showed {text}", who.0));
         }
     }
+    if story.world.inbox_answers_compared() > 0 {
+        story.mark("an inbox's answer was compared with a shard's");
+    }
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }
 
@@ -75,9 +78,9 @@ impl Story {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let (nodes, shards) = (rng.random_range(3..=6), rng.random_range(2..=8));
         let mut setup = Setup { nodes, shards, ..Setup::default() };
-        setup.limits.summary_period_ms = [0, 100, 1_000][rng.random_range(0..3)];
+        setup.limits.period_ms = [0, 100, 1_000][rng.random_range(0..3)];
         if rng.random_bool(0.2) {
-            setup.limits.summary_bytes = 0;
+            setup.limits.inbox_bytes = [0, 16 << 10][(seed / 2 % 2) as usize];
         }
         if seed.is_multiple_of(2) {
             setup.limits.round_questions_per_s = 0;

@@ -102,7 +102,8 @@ fn kind(channel: Channel, mut from: Decoder) -> Result<String, Error> {
         },
         (Channel::Replica, 30) => "Raft's commit notices",
         (Channel::Gateway, 0 | 1) => "questions and answers",
-        (Channel::Gateway, 2) => "presence",
+        (Channel::Gateway, 171) => "progress",
+        (Channel::Gateway, 2 | 170) => "presence",
         (Channel::Gateway, 5) => match tag_after(2, &mut from)? {
             0 => "changes",
             1 => "progress",
@@ -110,7 +111,7 @@ fn kind(channel: Channel, mut from: Decoder) -> Result<String, Error> {
             _ => "feeds' ends",
         },
         (Channel::Gateway, 6 | 11) => "clocks",
-        (Channel::Gateway, 9 | 10) => "ReadIndex batches",
+        (Channel::Gateway, 9 | 10 | 172) => "ReadIndex batches",
         _ => return Ok(format!("{channel:?} {tag}")),
     };
     Ok(name.into())

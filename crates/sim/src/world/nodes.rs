@@ -484,6 +484,7 @@ impl World {
         process.unpaid = outputs;
         let took_ms = slot.cpu.end_turn(steady_ms);
         self.meter.end(began);
+        self.compare_inbox_answers(id);
         moves.into_iter().for_each(|(conn, core)| self.note_move(conn, core));
         match took_ms {
             0 => {

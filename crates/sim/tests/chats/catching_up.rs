@@ -44,6 +44,10 @@ fn a_sleeper_sends_before_it_has_read_its_backlog() {
         {
             Verdict::Hold
         }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
+            moved.backlog.clear();
+            Verdict::Pass
+        }
         _ => Verdict::Pass,
     });
     world.set_online(tablet, true);

@@ -46,8 +46,8 @@ fn apart_at(version: Version, replicas: u8) -> Apart {
 }
 
 /// What ada is shown, if bo writes as soon as her return has told her that nothing has moved.
-fn shown_after_a_return(straggler: Option<Straggler>) -> Vec<String> {
-    let Apart { mut world, ada, bo, name, .. } = apart(3);
+fn shown_after_a_return(version: Version, straggler: Option<Straggler>) -> Vec<String> {
+    let Apart { mut world, ada, bo, name, .. } = apart_at(version, 3);
     world.say(ada, &name, "hello");
     world.say(bo, "@ada", "before");
     world.run_for(1_000);
@@ -65,8 +65,14 @@ fn shown_after_a_return(straggler: Option<Straggler>) -> Vec<String> {
 
 #[test]
 fn presence_precedes_rounds_so_a_device_that_has_just_returned_misses_no_push() {
-    assert_eq!(shown_after_a_return(None), ["after"]);
-    assert_eq!(shown_after_a_return(Some(Straggler::Presence)), [""; 0]);
+    // Until version 6 there are no homes, so every device is a visitor.
+    assert_eq!(shown_after_a_return(5, None), ["after"]);
+    assert_eq!(shown_after_a_return(5, Some(Straggler::Presence)), [""; 0]);
+}
+
+#[test]
+fn a_device_that_returns_to_its_home_needs_no_presence() {
+    assert_eq!(shown_after_a_return(VERSION, Some(Straggler::Presence)), ["after"]);
 }
 
 /// How many of her own three messages ada is pushed. Either way, each is held once.

@@ -39,10 +39,9 @@ fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
 }
 
 #[test]
-fn a_return_asks_only_the_shards_that_have_news() {
+fn a_return_to_its_home_asks_no_shard() {
     let mut world = World::with(1, Setup { nodes: 6, shards: 32, ..Setup::default() });
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    // So many that each shard has an entry after the last registration, which only an entry can date.
     for n in 0..400 {
         world.create_group(ada, &format!("club {n}"), &[]);
     }
@@ -61,7 +60,7 @@ fn a_return_asks_only_the_shards_that_have_news() {
         asked(&world) - before
     };
     let asked = [&[][..], &[], &["one", "two"], &[]].map(&mut questions_after);
-    assert!(asked[0] > 10 && asked[1..] == [0, 1, 0], "{asked:?}");
+    assert!(asked[1..] == [0, 0, 0], "{asked:?}");
     assert_eq!(world.shown(ada), ["hello", "one", "two"]);
 }
 
@@ -134,7 +133,7 @@ fn packets_for_a_return(round_questions_per_s: u32) -> u64 {
 #[test]
 fn a_return_to_a_busy_gateway_costs_no_packets_between_nodes() {
     let [quiet, busy] = [500, 0].map(packets_for_a_return);
-    assert!(quiet >= 14 && busy == 0, "{quiet}, {busy}");
+    assert!(quiet >= 10 && busy == 0, "{quiet}, {busy}");
 }
 
 /// A barrier's frames take the place of heartbeats, so only frequent sign-ins show them.

@@ -58,6 +58,7 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
 fn one_node() -> World {
     let mut setup = lanternpost_sim::Setup { nodes: 1, ..Default::default() };
     (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (500, 0);
+    setup.limits.inbox_bytes = 0;
     World::with(1, setup)
 }
 

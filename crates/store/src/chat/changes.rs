@@ -74,10 +74,6 @@ impl Chats {
         self.growth.0.back().map(|(commit, _)| *commit).unwrap_or_default()
     }
 
-    pub(crate) fn has_entry(&self, commit: Commit) -> bool {
-        commit == Commit::default() || self.growth.since(commit).is_some()
-    }
-
     /// Looks at the account's conversations or at those that grew, whichever is the shorter list.
     pub(crate) fn moved(
         &self,

@@ -233,6 +233,8 @@ impl Chats {
             // Only the acceptance had answered it, so it is a request again.
             circle.edit().screen.unanswered.get_or_insert((other, Debt::default()));
         }
-        is_unmuted.then_some(Change::Registered(*account))
+        // An inbox may hold entries that are no longer to be listed.
+        let is_muted = before.muted_at.is_none() && access.later.wishes.muted_at.is_some();
+        (is_unmuted || is_muted && log_index > 0).then_some(Change::Registered(*account))
     }
 }

@@ -112,7 +112,19 @@ impl Gateway {
         // A plan that only reads stops once its device has gone.
         let is_abandoned = matches!(owner, Owner::Call(Caller { conn, turn: Some(_), .. })
             if self.sessions.get(conn).is_none());
-        let planned = if is_abandoned { Ok(Plan::Answer(Answer::Done)) } else { planned };
+        let planned = match planned {
+            _ if is_abandoned => Ok(Plan::Answer(Answer::Done)),
+            Ok(Plan::Consult(then)) => {
+                let is_pushed = matches!(owner, Owner::Call(Caller { conn, .. }) if self.sessions.would_be_pushed(conn));
+                let inbox = is_pushed.then_some(&mut self.inbox);
+                then(crate::gateway::plan::Records {
+                    follower: &cx.common.follower(),
+                    inbox,
+                    stats: cx.stats,
+                })
+            }
+            planned => planned,
+        };
         match self.plans.run(cx, &mut self.router, &mut self.read_index_batches, owner, planned) {
             Some((caller, Reply::Result(result))) => self.answer(cx, caller, result),
             Some((caller, Reply::Frame(frame))) => self.answer_with_frame(cx, caller, frame),

@@ -137,10 +137,7 @@ impl Plans {
                 batches.join(waiter);
                 return None;
             }
-            (Ok(Plan::Consult(then)), _) => {
-                let planned = then(&cx.common.follower(), cx.stats);
-                return self.run(cx, router, batches, owner, planned);
-            }
+            (Ok(Plan::Consult(_)), _) => unreachable!("the gateway has taken it further"),
             (Ok(Plan::Charge(payer, change, then)), _) => {
                 let per_s = cx.config.limits.account_signatures_per_s;
                 if cx.common.allowances().charge(payer, change, cx.now_ms, per_s) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Bar, DeviceSet, Placed, SavedEntry};
-use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, cbor, encode};
+use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, encode};
 
 pub(crate) use self::signals::{take_signals, watch_signals};
 use self::{leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told};
@@ -17,6 +17,7 @@ use crate::{
     ConnId,
     gateway::{
         Context,
+        inbox::own_fields,
         rate::Bucket,
         router::Router,
         sessions::{Check, Sessions, SignInStage, Trust, User},
@@ -39,11 +40,7 @@ struct Framer {
 
 impl Framer {
     fn frame(&mut self, stored: Stored) -> Bytes {
-        let last_fields = match stored.uptime {
-            Some(uptime) => cbor::to_vec(&(&stored.seal, &stored.hints, uptime)),
-            None => cbor::to_vec(&(&stored.seal, &stored.hints)),
-        };
-        let own = &last_fields[1..];
+        let own = &own_fields(&stored)[..];
         let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
         let frame = match self.last.take() {
             Some(last) if last[self.shared_bytes..] == *own => last,

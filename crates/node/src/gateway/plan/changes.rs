@@ -1,21 +1,24 @@
 //! Answers a returning device: which of its account's conversations have grown?
 //!
-//! A ReadIndex batch makes this gateway's summaries current. Only the shards that they can't rule out are asked.
+//! A ReadIndex batch makes this gateway's inbox current. Only the shards that it can't answer for are asked.
 
 use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Asker, Commit, Outcome, Placed, Query, ShardCursor};
+use lanternpost_store::{Asker, Moment, Outcome, Placed, Query, ShardCursor};
 use lanternpost_wire::{
     Answer, ChangesSince, EncodedBacklog, WantedBacklog, limits::PAGE_BYTES, to_bytes,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Plan, Planned, StepResult, each, unexpected};
-use crate::{
-    gateway::{follow::Follower, read_index_batches::Leaders, router::Freshness},
-    summary::Tag,
+use crate::gateway::{
+    follow::Follower,
+    inbox::{Covered, Inbox},
+    read_index_batches::Leaders,
+    router::Freshness,
 };
+use crate::{InboxAnswer, Stats};
 
 /// The most heads in one answer, with the muted ones, give or take one shard's.
 const MOST_HEADS: usize = 16_384;
@@ -30,18 +33,32 @@ const CURSOR_VERSION: u8 = 3;
 struct Place {
     shard: ShardId,
     cursor: ShardCursor,
-    /// The end of a period of the shard's summary. All news up to there has been listed.
-    period: Option<Commit>,
+    /// The end of one of the shard's [periods](crate::gateway::periods). All news up to there has been listed.
+    period: Option<Moment>,
 }
 
-/// A shard that is being asked.
-struct Question {
-    /// Its place in the cursor.
-    at: usize,
+/// What a gateway has been fed.
+pub(crate) struct Records<'a> {
+    pub follower: &'a Follower,
+    /// Only for a session that may have what is in there.
+    pub inbox: Option<&'a mut Inbox>,
+    pub stats: &'a mut Stats,
+}
+
+/// One shard's part in the answer.
+struct Part {
+    place: Place,
     /// The period that a whole answer covers.
-    period: Option<Commit>,
-    /// How far the shard had come, by its summary.
-    index: Option<u64>,
+    period: Option<Moment>,
+    /// The inbox's answer. Without one, the shard is asked.
+    outcome: Option<Outcome>,
+}
+
+struct Question {
+    account: AccountId,
+    asker: Asker,
+    backlog: Option<WantedBacklog>,
+    leaders: Leaders,
 }
 
 /// Lists what has grown since `cursor`, at each shard that holds a conversation of the account.
@@ -58,30 +75,73 @@ pub(crate) fn moved(
     Ok(Plan::AwaitReadIndexBatch(Box::new(move |leaders| {
         leaders.ask(Query::Shards { account }, Freshness::Current).then(move |outcome| {
             let Outcome::Shards(shards) = outcome else { return unexpected() };
-            let Some(mut places) = places(&shards, known) else { return Ok(forked()) };
-            Ok(Plan::Consult(Box::new(move |follower, stats| {
-                let questions = questions(&account, &mut places, &leaders, follower);
-                stats.shards_asked += questions.len() as u64;
-                stats.shards_passed_over += (places.len() - questions.len()) as u64;
-                let room_bytes = backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize));
-                let share_bytes = (SHARES * room_bytes / questions.len().max(1))
-                    .clamp(SHARD_BYTES.0, SHARD_BYTES.1)
-                    .min(room_bytes);
-                let step = |question: &Question| {
-                    let Place { shard, cursor, .. } = places[question.at];
-                    let backlog =
-                        backlog.as_ref().map(|all| part(all, shard, &leaders, share_bytes));
-                    let query = Query::ChangesSince { shard, account, asker, cursor, backlog };
-                    match question.index {
-                        Some(index) => leaders.ask_from(index, query),
-                        None => leaders.ask(query, Freshness::Current),
-                    }
-                };
-                let steps = questions.iter().map(step).collect();
-                each(steps, move |results| Ok(gather(places, questions, results, room_bytes)))
-            })))
+            let Some(places) = places(&shards, known) else { return Ok(forked()) };
+            let question = Question { account, asker, backlog, leaders };
+            Ok(Plan::Consult(Box::new(move |records| question.answer(places, records))))
         })
     })))
+}
+
+impl Question {
+    fn answer(self, places: Vec<Place>, records: Records) -> Planned {
+        let (mut parts, covered) = self.parts(places, records.follower);
+        let room_bytes = self.backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize));
+        if let Some((inbox, wanted)) = records.inbox.zip(self.backlog.as_ref()) {
+            let outcomes = inbox.list(&self.account, &covered, (wanted, room_bytes));
+            for (Covered { shard, .. }, outcome) in covered.into_iter().zip(outcomes) {
+                let at = parts.partition_point(|it| it.place.shard < shard);
+                if let Some((answers, outcome)) = inbox.answers.as_mut().zip(outcome.as_ref()) {
+                    let (query, outcome) =
+                        (self.query(&parts[at].place, room_bytes), outcome.clone());
+                    let index = self.leaders.at(shard).map_or(0, |it| it.index);
+                    answers.push(InboxAnswer { query, outcome, index });
+                }
+                parts[at].outcome = outcome;
+            }
+        }
+        let asked = Vec::from_iter(parts.iter().filter(|it| it.outcome.is_none()));
+        records.stats.shards_asked += asked.len() as u64;
+        records.stats.shards_passed_over += (parts.len() - asked.len()) as u64;
+        let share_bytes = (SHARES * room_bytes / asked.len().max(1))
+            .clamp(SHARD_BYTES.0, SHARD_BYTES.1)
+            .min(room_bytes);
+        let step =
+            |it: &&Part| self.leaders.ask(self.query(&it.place, share_bytes), Freshness::Current);
+        let steps = asked.iter().map(step).collect();
+        each(steps, move |results| Ok(gather(parts, results, room_bytes)))
+    }
+
+    /// With the shards that this gateway has been fed by, from the cursor up to the ReadIndex batch.
+    fn parts(&self, places: Vec<Place>, follower: &Follower) -> (Vec<Part>, Vec<Covered>) {
+        let (home, mut covered) = (self.account.shard(self.leaders.shards()), Vec::new());
+        let part = |place @ Place { shard, cursor, period }| {
+            let fed = self.leaders.fed(shard).zip(follower.periods(shard));
+            let fed = fed.filter(|((_, stretch), periods)| periods.stretch() == *stretch);
+            let Some(((index, _), periods)) = fed else {
+                return Part { place, period: None, outcome: None };
+            };
+            covered.extend(period.filter(|it| it.commands <= index).and_then(|period| {
+                let lap = periods.first_lap_after(period, home)?;
+                Some(Covered { shard, cursor, after: period.commands, lap })
+            }));
+            Part { place, period: periods.latest(index), outcome: None }
+        };
+        (places.into_iter().map(part).collect(), covered)
+    }
+
+    /// What a shard is asked, which is to bring `bytes` of the backlog.
+    fn query(&self, &Place { shard, cursor, .. }: &Place, bytes: usize) -> Query {
+        let backlog = self.backlog.as_ref().map(|all| {
+            let places =
+                all.places.iter().filter(|it| it.chat.shard(self.leaders.shards()) == shard);
+            WantedBacklog {
+                after_ms: all.after_ms,
+                places: places.copied().collect(),
+                bytes: bytes as u32,
+            }
+        });
+        Query::ChangesSince { shard, account: self.account, asker: self.asker, cursor, backlog }
+    }
 }
 
 /// A place for each of `shards`. `None` if the cursor has one that the account has since lost.
@@ -94,50 +154,15 @@ fn places(shards: &[ShardId], known: Vec<Place>) -> Option<Vec<Place>> {
     known.next().is_none().then_some(places)
 }
 
-/// What `shard` is to bring of the backlog.
-fn part(all: &WantedBacklog, shard: ShardId, leaders: &Leaders, bytes: usize) -> WantedBacklog {
-    let places = all.places.iter().filter(|place| place.chat.shard(leaders.shards()) == shard);
-    WantedBacklog { after_ms: all.after_ms, places: places.copied().collect(), bytes: bytes as u32 }
-}
-
-/// The shards that may have news. The places of the rest move on to their latest periods.
-fn questions(
-    account: &AccountId,
-    places: &mut [Place],
-    leaders: &Leaders,
-    follower: &Follower,
-) -> Vec<Question> {
-    let mut questions = Vec::new();
-    for (at, place) in places.iter_mut().enumerate() {
-        let Place { shard, cursor, period } = *place;
-        let Some(summary) = leaders.at(shard).and_then(|it| follower.summary(shard, it)) else {
-            questions.push(Question { at, period: None, index: None });
-            continue;
-        };
-        // A period that is in the shard's history vouches for the cursor, as the shard itself would.
-        let is_quiet = |end| cursor.is_within(end) && summary.is_quiet_since(Tag::of(account), end);
-        if period.is_some_and(is_quiet) {
-            place.period = summary.latest();
-        } else {
-            let index = Some(summary.index().unwrap_or(u64::MAX));
-            questions.push(Question { at, period: summary.latest(), index });
-        }
-    }
-    questions
-}
-
-fn gather(
-    mut places: Vec<Place>,
-    questions: Vec<Question>,
-    results: Vec<StepResult>,
-    mut room_bytes: usize,
-) -> Plan {
+/// `results` are those of the parts that have no outcome.
+fn gather(parts: Vec<Part>, results: Vec<StepResult>, mut room_bytes: usize) -> Plan {
     let (mut all_heads, mut backlogs, mut complete) = (Vec::new(), Vec::new(), true);
-    let mut all_muted = Vec::new();
-    for (Question { at, period, .. }, result) in questions.into_iter().zip(results) {
-        match result {
-            Ok(Outcome::Forked) => return forked(),
-            Ok(Outcome::ChangesSince { heads, cursor, more, backlog, muted })
+    let (mut all_muted, mut results) = (Vec::new(), results.into_iter());
+    let mut places = Vec::with_capacity(parts.len());
+    for Part { mut place, period, outcome } in parts {
+        match outcome.or_else(|| results.next()?.ok()) {
+            Some(Outcome::Forked) => return forked(),
+            Some(Outcome::ChangesSince { heads, cursor, more, backlog, muted })
                 if all_heads.len() + all_muted.len() < MOST_HEADS =>
             {
                 all_muted.extend(muted);
@@ -146,14 +171,15 @@ fn gather(
                     room_bytes = left_bytes;
                     backlogs.push(backlog);
                 }
-                places[at] = Place { cursor, period: period.filter(|_| !more), ..places[at] };
+                (place.cursor, place.period) = (cursor, period.filter(|_| !more).or(place.period));
                 complete &= !more;
             }
             _ => complete = false,
         }
+        places.push(place);
     }
     all_heads.sort_by_key(|head| std::cmp::Reverse(head.at_ms));
-    places.retain(|place| place.cursor.has_listed() || place.period.is_some());
+    places.retain(|place| place.cursor.listed().is_some() || place.period.is_some());
     let cursor = to_bytes(&(CURSOR_VERSION, places)).into();
     let moved =
         ChangesSince { heads: all_heads, cursor, complete, backlog: Vec::new(), muted: all_muted };

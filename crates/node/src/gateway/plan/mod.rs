@@ -21,16 +21,14 @@ pub(crate) use chat::{
 };
 pub(crate) use errands::errand;
 
-pub(crate) use changes::moved;
+pub(crate) use changes::{Records, moved};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};
 pub(crate) use requests::{Adder, set_stance};
 
 use super::gate::Change;
-use crate::Stats;
 use crate::gateway::allowance::Payer;
-use crate::gateway::follow::Follower;
 use crate::gateway::read_index_batches::Leaders;
 use crate::gateway::router::{Freshness, Task};
 use crate::message::{Barrier, Work};
@@ -45,7 +43,7 @@ pub(crate) type StepResult = Result<Outcome, Failure>;
 pub(crate) type Then = Box<dyn FnOnce(Vec<StepResult>) -> Planned + Send>;
 pub(crate) type ThenBackedUp = Box<dyn FnOnce(BackedUp) -> Planned + Send>;
 pub(crate) type ThenConfirmed = Box<dyn FnOnce(Leaders) -> Planned + Send>;
-pub(crate) type WithSummaries = Box<dyn FnOnce(&Follower, &mut Stats) -> Planned + Send>;
+pub(crate) type WithRecords = Box<dyn FnOnce(Records) -> Planned + Send>;
 pub(crate) type Planned = Result<Plan, Failure>;
 
 pub(crate) enum Plan {
@@ -67,8 +65,8 @@ pub(crate) enum Plan {
     Followers(Box<dyn FnOnce(Vec<u64>, u64) -> Planned + Send>),
     /// Waits for a ReadIndex batch, which finds how far each shard had come by now.
     AwaitReadIndexBatch(ThenConfirmed),
-    /// Looks at the summaries that this gateway follows, and counts what they save.
-    Consult(WithSummaries),
+    /// Looks at what this gateway has been fed.
+    Consult(WithRecords),
     /// Goes on if the payer's rate allows the change.
     Charge(Payer, Change, Box<dyn FnOnce() -> Planned + Send>),
 }

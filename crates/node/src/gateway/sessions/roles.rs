@@ -46,6 +46,15 @@ impl Sessions {
         self.lost_track = true;
     }
 
+    /// Whether any entry for its account could be pushed to the connection now, with no question to anyone.
+    pub fn would_be_pushed(&mut self, conn: ConnId) -> bool {
+        self.lose_track();
+        self.get(conn).and_then(|it| it.user.as_ref()).is_some_and(|user| {
+            let is_trusted = user.trust == Trust::Watched && user.quarantine.is_none();
+            user.takes_pushes() && is_trusted && !self.is_suspended(&user.account)
+        })
+    }
+
     /// Has the connection's device told to sync, on one of the next sweeps.
     pub fn resync(&mut self, conn: ConnId) {
         self.resyncs.insert(conn);
