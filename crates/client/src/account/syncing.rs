@@ -134,7 +134,9 @@ fn finish_changes(env: &mut Env<'_>) -> Flow {
     finishing::finish_all(env, move |env| match env.own.removals != Removals::Confirmed {
         true => submit::confirm_removals(move |env, _| {
             if was_current {
-                return done(verdict(env, true)?);
+                // The rotation that ends a removal may be confirmed before its secrets have come.
+                let has_keys = |env: &Env<'_>| env.own.has_all_secrets(env.cx);
+                return when_if_soon(has_keys, |env| done(verdict(env, true)?));
             }
             // What is held may have waited for just that removal.
             refresh_chats(env);

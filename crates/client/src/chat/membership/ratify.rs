@@ -121,6 +121,17 @@ impl MemberState {
         Some(Doubt { accounts: Some(doubtful.iter().map(|(it, _)| *it).collect()), entry })
     }
 
+    /// The facts that an entry of `author` has brought may have come before those of its account.
+    pub(super) fn witness_last_facts(&mut self, cx: &mut Ctx, author: Author) {
+        let Some((held, _)) = self.held(&cx.db) else { return };
+        let is_new =
+            |it: &&Fact| it.signer() == Some(author.signer()) && !held.is_witnessed(&it.id());
+        for fact in Vec::from_iter(held.group.facts().rev().take_while(is_new).map(Fact::id)) {
+            let is_witnessed = is_in(cx, author.signer());
+            held.set_witnessed(&mut cx.db, &fact, is_witnessed);
+        }
+    }
+
     /// Keeps what cuts have shown of out devices' facts, before the chain ends are forgotten.
     pub(super) fn keep_verdicts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
         let chat = self.chat;

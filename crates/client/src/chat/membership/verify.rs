@@ -127,6 +127,7 @@ impl MemberState {
                     || joins && evidence.log.has_control(row.seq - 1);
                 self.check_by_facts(cx, evidence, candidate, is_next)?;
                 self.view_mut().witness(cx, row.author, &record.heads);
+                self.witness_last_facts(cx, row.author);
             }
         }
         let is_sound = row.author.status(cx) == AuthorStatus::Member;
