@@ -171,8 +171,10 @@ impl Routes {
     }
 
     /// Each lane passes this on ahead of any later question.
-    pub fn announce(&mut self, prefix: [u8; 8], online: bool) {
-        self.0.iter_mut().for_each(|it| it.send(it.me, PeerMessage::Presence { prefix, online }));
+    pub fn announce(&mut self, prefix: [u8; 8], online: bool, is_standby: bool) {
+        self.0
+            .iter_mut()
+            .for_each(|it| it.send(it.me, PeerMessage::Presence { prefix, online, is_standby }));
     }
 }
 

@@ -38,6 +38,9 @@ pub(crate) enum PeerMessage {
         prefix: [u8; 8],
         #[n(1)]
         online: bool,
+        /// Whether a core speaks of its standbys, which it counts apart.
+        #[cbor(skip)]
+        is_standby: bool,
     },
     /// Asks for the shard's changes after `since`, or from now on.
     #[n(3)]

@@ -639,8 +639,8 @@ impl Node {
         }
         for item in mail.drain(..) {
             match item {
-                ToLane::Message(PeerMessage::Presence { prefix, online }) => {
-                    self.relay.announce(prefix, online, &mut self.links)
+                ToLane::Message(PeerMessage::Presence { prefix, online, is_standby }) => {
+                    self.relay.announce(prefix, online, is_standby, &mut self.links)
                 }
                 ToLane::Message(message) => self.links.send(self.links.me, message),
                 ToLane::Frames(frames) => self.links.absorb(frames),
@@ -675,7 +675,7 @@ impl Node {
             PeerMessage::Ask { ticket, shard, work } => {
                 self.shards(|it, cx| it.ask(cx, (from, ticket), shard, work))
             }
-            PeerMessage::Presence { prefix, online } => {
+            PeerMessage::Presence { prefix, online, .. } => {
                 self.shards.presence.set(from, prefix, online)
             }
             PeerMessage::Homes(homes) => self.shards.set_homes(from, homes),

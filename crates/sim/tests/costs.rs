@@ -29,11 +29,13 @@ const SHAPES: [(u16, u16); 6] = [(3, 12), (3, 96), (6, 12), (6, 96), (12, 12), (
 const LIMITS: &[(&str, &str, [f64; SHAPES.len()])] = &[
     ("a send", "messages", [11.0, 15.0, 15.0, 23.0, 27.0, 41.0]),
     ("a send", "messages: Raft's heartbeats", [0.1; 6]),
+    ("a send", "messages: progress", [0.1, 0.1, 0.2, 0.2, 0.5, 0.7]),
     ("a send", "urgent frames", [7.2, 7.2, 11.0, 11.0, 18.0, 19.0]),
     ("a send", "syncs", [3.2, 3.1, 3.5, 3.5, 3.6, 3.7]),
     ("a send", "allocations", [310.0, 340.0, 310.0, 320.0, 400.0, 420.0]),
     ("a send", "kB allocated", [93.0, 94.0, 110.0, 110.0, 140.0, 150.0]),
     ("a return", "messages", [20.0, 23.0, 42.0, 47.0, 110.0, 120.0]),
+    ("a return", "bytes between nodes", [550.0, 620.0, 1400.0, 1900.0, 4900.0, 6300.0]),
     ("a return", "urgent frames", [12.0, 12.0, 30.0, 31.0, 81.0, 83.0]),
     ("a return", "allocations", [290.0, 500.0, 470.0, 740.0, 1100.0, 1400.0]),
     ("a return", "kB allocated", [110.0, 150.0, 200.0, 250.0, 480.0, 530.0]),
@@ -136,6 +138,10 @@ fn sends_returns_and_idle_nodes_keep_to_their_budgets() {
     );
     for key in BTreeSet::from_iter(all.iter().flat_map(Costs::keys)) {
         println!("{:15}{:36}{}", key.0, key.1, row(key).map(|it| format!("{it:11.2}")).concat());
+    }
+    for what in ["messages: presence", "messages: summaries", "messages: questions and answers"] {
+        let found = row(&("a return", what.into()));
+        assert!(found.iter().all(|it| *it < 0.1), "a return: the {what} are {found:?}");
     }
     for &(of, what, limits) in LIMITS {
         let found = row(&(of, what.into()));

@@ -89,8 +89,8 @@ impl Relay {
     }
 
     /// An account has gained its first active session here, or lost its last.
-    pub fn announce(&mut self, prefix: [u8; 8], online: bool, links: &mut Links) {
-        self.presence.announce(prefix, online, links);
+    pub fn announce(&mut self, prefix: [u8; 8], online: bool, is_standby: bool, links: &mut Links) {
+        self.presence.announce(prefix, online, is_standby, links);
     }
 
     /// Tells the shards if this node has become a home, or is one no longer.

@@ -14,6 +14,7 @@ use crate::{
         Checked, Context, Gateway,
         notices::Addresses,
         plan::{Step, StepResult, unexpected},
+        presence,
         router::Freshness,
         sessions::{SignInStage, Trust, User, Whose},
     },
@@ -180,7 +181,7 @@ impl Gateway {
             role,
             current,
             node: cx.config.me,
-            home: cx.cluster.leading_node(shard),
+            home: presence::first_choice(shard, cx.cluster),
             standby: standby
                 .filter(|_| is_among_few && cx.cluster.active_version() >= TAKEOVER_VERSION),
             era: cx.cluster.era(),

@@ -14,7 +14,7 @@ use crate::{
     gateway::{
         Context,
         router::Router,
-        sessions::{Check, Session, Sessions, Trust},
+        sessions::{Check, Session, Sessions, Trust, User},
     },
 };
 
@@ -124,6 +124,9 @@ impl Takeovers {
         conns.sort_by_key(|conn| !news.contains_key(conn));
         let is_crowd = conns.len() as u64 > FEW;
         for conn in conns {
+            if let Some(&mut User { account, .. }) = sessions.user(conn) {
+                sessions.announce(&account, cx.links);
+            }
             self.last_turn_ms =
                 (self.last_turn_ms + GAP_MS).clamp(cx.now_ms, cx.now_ms + LONGEST_WAIT_MS);
             let ahead_ms = self.last_turn_ms - cx.now_ms;

@@ -208,7 +208,8 @@ pub(crate) struct Local {
     pub signals: Bucket,
     /// Known once a sign-in has been answered.
     pub quota: Option<Known>,
-    present: bool,
+    /// Whether it has been announced for sessions that are not standing by, and for those that are.
+    present: [bool; 2],
     /// Whether it is present by more than standbys.
     is_served: bool,
 }
@@ -335,7 +336,8 @@ impl Sessions {
     /// Has the hub tell every node if the account has gained its first active session here, or lost its last.
     pub fn announce(&mut self, account: &AccountId, links: &mut Routes) {
         let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
-        let online = self.of(account).any(active);
+        let online = [false, true]
+            .map(|kind| self.of(account).any(|it| active(it) && it.1.is_standing_by == kind));
         let is_standby = |conn| self.get(conn).is_some_and(|it| it.watches.is_some());
         let is_served = self.of(account).any(|it| active(it) && !is_standby(it.0));
         let Some(local) = self.by_account.get_mut(account) else { return };
@@ -345,8 +347,11 @@ impl Sessions {
         if local.conns.is_empty() {
             self.by_account.remove(account);
         }
-        if online != was_online {
-            links.announce(account_prefix(account), online);
+        // Arrivals first, so that a standby which takes over is never gone.
+        for (is_online, kind) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+            if online[kind] == is_online && was_online[kind] != is_online {
+                links.announce(account_prefix(account), is_online, kind == 1);
+            }
         }
     }
 }
