@@ -239,7 +239,7 @@ impl Election {
             .homes(replica.shard())
             .iter()
             .find(|node| [cx.control.me(), rival].contains(node));
-        let lately = |stood_ms| cx.now_ms < stood_ms + cx.control.config.tuning.silence_ms;
+        let lately = |stood_ms| cx.now_ms < stood_ms + cx.control.silence_ms();
         replica.raft.raft.state == StateRole::PreCandidate
             && first == Some(&cx.control.me())
             && !cx.control.should_not_lead()
