@@ -1,6 +1,6 @@
 //! What a device is told by its driver, and asks of it.
 
-use lanternpost_wire::{Binding, Call, FromNode, FrontNotice, NodeAddress};
+use lanternpost_wire::{Binding, Busy, Call, FromNode, FrontNotice, NodeAddress};
 
 use crate::{CommandId, Error, Event, Reply};
 
@@ -22,6 +22,8 @@ pub enum Input {
     Progress(LinkId),
     /// The front that the connection passes through has said this. A driver need not report it.
     Front(LinkId, FrontNotice),
+    /// What answered a dial asks the device to wait.
+    Busy(LinkId, Busy),
 }
 
 /// What a device asks of its surroundings.
@@ -58,6 +60,7 @@ impl Input {
         | Self::Frame(link, _)
         | Self::Front(link, _)
         | Self::Closed(link)
+        | Self::Busy(link, _)
         | Self::Progress(link)) = self;
         *link
     }

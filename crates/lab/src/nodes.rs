@@ -132,7 +132,7 @@ impl Servers for Local {
                     cluster.stop(node)?;
                     cluster.restart(node)?;
                     cluster.wait_ready(RESTART_PATIENCE)?;
-                    cluster.wait_settled(RESTART_PATIENCE)?;
+                    cluster.wait_at_rest(RESTART_PATIENCE)?;
                 }
                 _ => {}
             }

@@ -59,6 +59,8 @@ pub struct Limits {
     pub open_reads: usize,
     /// Pieces of files that a node puts and gets at once.
     pub open_pieces: usize,
+    /// Devices a second that a stopping node sends elsewhere, and that each core of a returning node takes back.
+    pub moves_per_s: u32,
     /// What the files of an account may take, unless it has a limit of its own.
     #[serde(skip)]
     pub account_file_bytes: u64,
@@ -102,6 +104,7 @@ impl Default for Limits {
             open_bytes: 128 << 20,
             open_reads: 4096,
             open_pieces: 64,
+            moves_per_s: 500,
             account_file_bytes: 20 << 30,
             ring_bytes: 32 << 20,
             inbox_bytes: 256 << 20,
@@ -206,6 +209,9 @@ pub struct Stats {
     pub open_calls: u64,
     /// Returning devices that wait for their turn to catch up.
     pub in_line: u64,
+    /// Devices that are soon to move to a node that has returned.
+    #[serde(default)]
+    pub away_from_home: u64,
     /// Calls taken.
     pub calls: u64,
     /// Appends answered as saved.

@@ -133,6 +133,11 @@ impl Core {
         self.gateway(|it, cx| it.disconnected(cx, conn));
     }
 
+    /// Asks devices to leave these connections for others, evenly over the next `span_ms`.
+    pub fn send_away(&mut self, conns: Vec<ConnId>, span_ms: u64) {
+        self.gateway(|it, cx| it.handle(cx, Event::SendAway(conns, span_ms)));
+    }
+
     /// Takes the result of an [`Output::File`].
     pub fn file_done(&mut self, ticket: u64, result: Result<Answer, Failure>) {
         self.has_input = true;
@@ -165,7 +170,12 @@ impl Core {
     /// When a turn is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> Option<u64> {
         let held_ms = self.holds_calls().then_some(self.now_ms + DOUBT_POLL_MS);
-        let dues_ms = [self.has_input.then_some(0), held_ms, self.gateway.router.wake_at_ms()];
+        let dues_ms = [
+            self.has_input.then_some(0),
+            held_ms,
+            self.gateway.router.wake_at_ms(),
+            self.gateway.moves_at_ms(),
+        ];
         dues_ms.into_iter().flatten().min()
     }
 

@@ -10,6 +10,8 @@
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `removals` | The removed nodes, whatever the map says |
+//! | `handshakes` | Whether a device waits for its handshake, or comes back later |
+//! | `influx` | Whether a crowd is moving to the node |
 //! | `read` | Reads that run on other threads |
 //! | `api` | Settings and outputs |
 //! | `links`, `detour` | One ordered link to each node, through a third if need be |
@@ -28,6 +30,8 @@ mod errand;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gateway;
+mod handshakes;
+mod influx;
 mod invitation;
 mod ledger;
 mod links;
@@ -47,6 +51,7 @@ mod wakeup;
 pub use api::{Channel, Config, ConnId, Host, InboxAnswer, InboxFile, Limits, Output, Stats, Time};
 pub use cores::{Core, Departure};
 pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
+pub use handshakes::HandshakeQueue;
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;

@@ -17,6 +17,7 @@ use crate::{
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
     detour::{Arrival, Detours},
     gateway::{self, Heard, Relay},
+    influx::Influx,
     links::{self, Links},
     message::{DetourPacket, PeerMessage},
     post::{self, LaneBulletin, Outgoing, Post, ToCore, ToLane, lock},
@@ -59,6 +60,7 @@ pub struct Node {
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
     sweep_at_ms: u64,
+    influx: Influx,
 }
 
 enum Input {
@@ -107,6 +109,7 @@ impl Node {
                 inputs: VecDeque::new(),
                 outputs: VecDeque::new(),
                 sweep_at_ms: 0,
+                influx: Influx::default(),
             });
         }
         let core = |index| Core::new(index, config.clone(), post.clone(), common.clone());
@@ -289,9 +292,9 @@ impl Node {
         self.relay.read_index_batches.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
     }
 
-    /// Hands over leadership and sends devices elsewhere, before a stop.
-    pub fn step_aside(&mut self) {
-        self.tell_cores_once(|| gateway::Event::Stopping);
+    /// Hands over leadership and sends devices elsewhere within `span_ms`, before a stop.
+    pub fn step_aside(&mut self, span_ms: u64) {
+        self.tell_cores_once(move || gateway::Event::Stopping(span_ms));
         self.host.step_aside();
     }
 
@@ -473,7 +476,7 @@ impl Node {
     }
 
     /// For what concerns the whole node, which every lane finds out for itself.
-    fn tell_cores_once(&mut self, event: fn() -> gateway::Event) {
+    fn tell_cores_once(&mut self, event: impl Fn() -> gateway::Event + Copy + Send + 'static) {
         if self.is_first() {
             self.cores.tell_all(move |it, cx| it.handle(cx, event()));
         }
@@ -815,6 +818,8 @@ impl Node {
             self.mark_removals();
         }
         let now_ms = self.now_ms();
+        let is_filling = self.influx.is_on(now_ms, self.stats().connections);
+        self.host.set_filling(is_filling);
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         let unix_ms = self.time.unix_ms();
         if self.routes() {

@@ -110,6 +110,9 @@ pub struct Report {
     pub acting_on_trust: bool,
     /// Connected devices.
     pub connections: u64,
+    /// How many devices are soon to move from it to a node that has returned.
+    #[serde(default)]
+    pub away_from_home: u64,
     /// Resident memory, where the system tells.
     pub memory_bytes: u64,
     /// The most resident memory so far.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_server::control::Report;
-use lanternpost_server::runtime::against_stopping;
+use lanternpost_server::runtime::{FEW_AWAY, against_stopping};
 
 use super::{ClusterStatus, NodeStatus, Operator};
 
@@ -30,8 +30,8 @@ impl Operator {
         poll(timeout, || Ok(self.found_and_look()?.unsettled(&[])))
     }
 
-    /// As [`Operator::wait_settled`], and until every node knows it and no further move is due.
-    /// Returns the last status.
+    /// As [`Operator::wait_settled`], and until every node knows it, no further move is due, and
+    /// devices are back on the nodes that have returned. Returns the last status.
     pub fn wait_at_rest(
         &self,
         timeout: Duration,
@@ -68,8 +68,10 @@ fn wait_at_rest(
         let is_fresh = |change: &&'static str| {
             due_since.entry(*change).or_insert_with(Instant::now).elapsed() < GRACE
         };
-        Ok(obstacle
-            .or_else(|| settled.insert(status).due_changes().find(is_fresh).map(String::from)))
+        Ok(obstacle.or_else(|| {
+            let status = settled.insert(status);
+            status.due_changes().find(is_fresh).map(String::from).or_else(|| status.crowd_away())
+        }))
     });
     settled.ok_or_else(|| waited.expect_err("only a settled cluster ends the wait"))
 }
@@ -111,6 +113,15 @@ impl ClusterStatus {
         })
     }
 
+    /// A node that would pass other nodes' devices on if it were stopped next.
+    fn crowd_away(&self) -> Option<String> {
+        let (node, report) = self.members_reports().find(|(_, it)| it.away_from_home > FEW_AWAY)?;
+        Some(format!(
+            "{} devices have yet to go back from {}",
+            report.away_from_home, node.info.name
+        ))
+    }
+
     /// What is likely to stir a settled cluster at any moment.
     fn due_changes(&self) -> impl Iterator<Item = &'static str> {
         let is_led_elsewhere = |(_, report): (_, &Report)| {
@@ -146,30 +157,36 @@ mod tests {
         assert_eq!(waited.is_ok(), looks == 1, "the last look decides");
     }
 
+    /// Three nodes with a whole shard, which the one that is `late` has yet to hear.
+    fn status(late: u16) -> ClusterStatus {
+        let node = |id| {
+            let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
+            let role = if id == 1 { Role::Leader } else { Role::Follower };
+            let (shard, term, applied, healthy_voters, in_place) = (0, 1, 0, 3, true);
+            let (mut report, voters) = (Report::default(), vec![1, 2, 3]);
+            report.status.shards =
+                vec![ShardStatus { shard, role, term, applied, voters, healthy_voters, in_place }];
+            (report.status.node, report.status.leaders) = (id, vec![Some(1)]);
+            (report.status.map_is_whole, report.status.any_degraded) = (true, id == late);
+            let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
+            (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
+        };
+        ClusterStatus::of(1, None, [1, 2, 3].map(node).into())
+    }
+
+    #[test]
+    fn a_wait_lasts_until_devices_have_gone_back_to_their_nodes() {
+        let mut status = status(0);
+        let mut obstacle = |away| {
+            status.nodes[1].report.as_mut().unwrap().away_from_home = away;
+            status.crowd_away()
+        };
+        assert_eq!(obstacle(FEW_AWAY), None);
+        assert_eq!(obstacle(5_000).unwrap(), "5000 devices have yet to go back from n2");
+    }
+
     #[test]
     fn a_wait_lasts_until_each_node_has_heard_that_the_shards_are_whole() {
-        let status = |late| {
-            let node = |id| {
-                let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
-                let role = if id == 1 { Role::Leader } else { Role::Follower };
-                let (shard, term, applied, healthy_voters, in_place) = (0, 1, 0, 3, true);
-                let (mut report, voters) = (Report::default(), vec![1, 2, 3]);
-                report.status.shards = vec![ShardStatus {
-                    shard,
-                    role,
-                    term,
-                    applied,
-                    voters,
-                    healthy_voters,
-                    in_place,
-                }];
-                (report.status.node, report.status.leaders) = (id, vec![Some(1)]);
-                (report.status.map_is_whole, report.status.any_degraded) = (true, id == late);
-                let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
-                (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
-            };
-            ClusterStatus::of(1, None, [1, 2, 3].map(node).into())
-        };
         assert_eq!(status(0).dissent(), None);
         assert_eq!(status(3).unsettled(&[]), None);
         assert_eq!(status(3).dissent().unwrap(), "n3 says that some shards are short of a replica");

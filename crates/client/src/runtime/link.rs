@@ -12,8 +12,8 @@ use lanternpost_pin::refuse_retired;
 use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault, Retired, STANDBY_PROTOCOL,
-    TLS_SERVER_NAME,
+    BINDING_LABEL, BUSY_PROTOCOL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault, Retired,
+    STANDBY_PROTOCOL, TLS_SERVER_NAME,
 };
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
@@ -26,12 +26,13 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_util::io::InspectReader;
 
+use super::busy::HeedBusy;
 use super::transport::{ByteStream, Route};
 use crate::{ChatReply, Error, Input, LinkId, Reply, Sent};
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 type Socket = WebSocketStream<Tls>;
-type Tls = TlsStream<InspectReader<Box<dyn ByteStream>, OnRead>>;
+type Tls = TlsStream<InspectReader<HeedBusy<Box<dyn ByteStream>>, OnRead>>;
 type OnRead = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 /// Small, because a load generator holds tens of thousands of connections.
@@ -136,7 +137,7 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
         Error::invalid("the cluster file's certificate is unusable; get a fresh copy")
     })?;
     // With the second, a node of another version gets as far as showing that it is the cluster's.
-    Ok(Arc::new(lanternpost_pin::trust(key, &[DEVICE_PROTOCOL, b"http/1.1"])))
+    Ok(Arc::new(lanternpost_pin::trust(key, &[DEVICE_PROTOCOL, b"http/1.1", BUSY_PROTOCOL])))
 }
 
 /// The same settings, for a connection that says that it is only a standby.
@@ -166,6 +167,7 @@ pub(super) async fn run(
         let tls = tls.ok_or("no certificate to trust")?;
         let greet = |tcp| async {
             inbound.send(Box::new(Input::Progress(link))).await.map_err(io::Error::other)?;
+            let tcp = HeedBusy::new(tcp, link, inbound.clone());
             let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
             let name = ServerName::try_from(TLS_SERVER_NAME).map_err(io::Error::other)?;
             let stream = TlsConnector::from(tls.clone()).connect(name, tcp).await?;

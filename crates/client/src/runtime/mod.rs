@@ -2,6 +2,7 @@
 
 #[cfg(feature = "testing")]
 pub mod bare;
+mod busy;
 mod chats;
 mod driver;
 mod handle;

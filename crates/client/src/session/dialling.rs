@@ -4,9 +4,12 @@
 //! other quickly. A dial that has *reached* a server may be queueing there for its handshake, so
 //! few are open, far apart, and one that fails slowly makes the device pause.
 //!
-//! A crowded node hangs up on those whom it can't serve. Where several addresses stay silent
+//! A crowded node says how long to wait, or hangs up. Where several addresses stay silent
 //! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
+use lanternpost_wire::Busy;
+
+use super::crowding::SPREAD_MS;
 use super::line::Line;
 use super::nodes::Need;
 use super::standby::{Member, STANDBY_AFTER_MS, Watch};
@@ -36,12 +39,28 @@ const SKIM_ROUND_TRIPS: u64 = 3;
 /// Past this many failed standbys in a row, the wait for the next doubles, as many times again.
 const FREE_STANDBYS: u32 = 3;
 const NO_NODE_FIT_MS: u64 = 1_000;
+/// How often a link is pinged while it waits for a standby, and so is the device's only watch, and the
+/// same while nodes say that they are crowded.
+const UNGUARDED_PING_MS: (u64, u64) = (1_000, 4_000);
+
+impl Link {
+    /// Since when its handshake has been due. A node that says to wait can put that off, but not for ever.
+    pub(super) fn waiting_since_ms(&self) -> u64 {
+        let told_ms =
+            self.busy_until_ms.map_or(0, |until_ms| until_ms.saturating_sub(DEAD_MS - CROWDED_MS));
+        told_ms.clamp(self.dialled_ms, self.dialled_ms + DEAD_MS)
+    }
+}
 
 impl<T> Session<T> {
     pub(super) fn dial(&mut self, now_ms: u64) {
         let refused = self.spares.is_empty() && self.refusals.suggest_moving(now_ms);
         let urgent = self.active.is_none() || self.doubted(now_ms) || refused;
+        if self.active.is_none() || self.spares.iter().any(Link::is_sound_standby) {
+            self.crowding.forget(false);
+        }
         if !urgent {
+            self.crowding.forget(true);
             self.nodes.drop_sweep();
             // Sweeps that failed while the link was in doubt must not delay its standby.
             if self.member.is_some() {
@@ -51,6 +70,8 @@ impl<T> Session<T> {
         loop {
             let from_ms = if urgent { self.sweep_due_ms() } else { self.standby_due_ms() };
             let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
+            let paced_ms =
+                paced_ms.max(self.crowding.next_dial_ms(&self.nodes.list, urgent, self.hurried));
             if !from_ms.is_some_and(|from_ms| self.due(now_ms, from_ms.max(paced_ms))) {
                 return;
             }
@@ -121,7 +142,9 @@ impl<T> Session<T> {
             Some(_) if !urgent && self.is_homeward() => Need::Home,
             Some(_) => Need::Second,
         };
-        let Some(node) = self.nodes.pick(now_ms, &taken, need) else {
+        let Some(node) =
+            self.nodes.pick(now_ms, &taken, &self.crowding.closed(now_ms, urgent), need)
+        else {
             if self.nodes.swept() > 0 {
                 return self.nodes.end_sweep(now_ms);
             }
@@ -147,6 +170,8 @@ impl<T> Session<T> {
             node,
             binding: None,
             dialled_ms: now_ms,
+            is_urgent: urgent,
+            busy_until_ms: None,
             handshake_ms: 0,
             is_signing_in: false,
             progress_ms: None,
@@ -178,6 +203,35 @@ impl<T> Session<T> {
                 None => self.nodes.set_swept(link.node.id, false),
             }
         }
+    }
+
+    pub(super) fn unguarded_ping_ms(&self, now_ms: u64) -> u64 {
+        if self.crowding.is_recent(now_ms) { UNGUARDED_PING_MS.1 } else { UNGUARDED_PING_MS.0 }
+    }
+
+    /// What is at a spare's address has asked the device to wait.
+    pub(super) fn hear_busy(&mut self, now_ms: u64, at: usize, busy: Busy) {
+        let link = &mut self.spares[at];
+        link.busy_until_ms = Some(self.crowding.hear(now_ms, link.node.id, link.is_urgent, busy));
+    }
+
+    /// An open link has been closed from the other end.
+    pub(super) fn note_loss(&mut self, now_ms: u64) {
+        let spread_ms = self.nodes.jitter(2 * SPREAD_MS) - SPREAD_MS;
+        self.crowding.note_loss(now_ms, spread_ms);
+    }
+
+    /// A spare has been closed from the other end. One that was told when to come back has not failed.
+    pub(super) fn lose_spare(&mut self, now_ms: u64, at: usize) {
+        let Link { binding, busy_until_ms, .. } = self.spares[at];
+        if binding.is_some() {
+            self.note_loss(now_ms);
+        } else if busy_until_ms.is_some() {
+            let link = self.spares.remove(at);
+            self.outputs.push_back(Output::Close(link.id));
+            return self.nodes.set_swept(link.node.id, false);
+        }
+        self.fail_spare(now_ms, at);
     }
 
     pub(super) fn fail_spare(&mut self, now_ms: u64, at: usize) {

@@ -6,6 +6,7 @@
 
 mod beside;
 mod calls;
+mod crowding;
 mod dialling;
 mod fronts;
 mod line;
@@ -28,6 +29,7 @@ use lanternpost_wire::{
 
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
+use self::crowding::Crowding;
 use self::fronts::Passage;
 use self::line::Line;
 use self::nodes::Nodes;
@@ -54,8 +56,6 @@ const LONGEST_LAG_MS: u64 = 2_000;
 const IDLE_PING_MS: u64 = 15_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
 const STANDBY_PING_MS: u64 = 60_000;
-/// How often a link is pinged while it waits for a standby, and so is the device's only watch.
-const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
 const STEADY_MS: u64 = 10_000;
 /// By this long after a link has opened, the calls that its predecessor lost have been made again.
@@ -81,6 +81,10 @@ struct Link {
     /// Set once the link is open.
     binding: Option<Binding>,
     dialled_ms: u64,
+    /// Whether the device had no working link when it dialled this one.
+    is_urgent: bool,
+    /// Until when its node has asked the device to wait for the handshake.
+    busy_until_ms: Option<u64>,
     handshake_ms: u64,
     /// A sign-in has been made on it, and no answer of any kind has come since.
     is_signing_in: bool,
@@ -127,6 +131,7 @@ pub(crate) struct Session<T> {
     nodes: Nodes,
     calls: Calls<(T, Option<Lane>)>,
     refusals: Refusals,
+    crowding: Crowding,
     /// By lane.
     overloads: [Overload; 2],
     last_link: u64,
@@ -179,6 +184,7 @@ impl<T> Session<T> {
             nodes,
             calls: Calls::new(),
             refusals: Refusals::default(),
+            crowding: Crowding::default(),
             overloads: Default::default(),
             last_link: 0,
             active: None,
@@ -314,9 +320,12 @@ impl<T> Session<T> {
             self.outputs.push_back(Output::Send { link: id, frame: self.calls.untracked(request) });
         }
         match input {
-            Input::Connected(..) | Input::Front(..) => {}
+            Input::Connected(..) | Input::Busy(..) | Input::Front(..) => {}
             Input::Progress(_) => link.progress_ms = Some(now_ms),
-            Input::Closed(_) => self.reject_node(now_ms),
+            Input::Closed(_) => {
+                self.note_loss(now_ms);
+                self.reject_node(now_ms)
+            }
             Input::Frame(_, FromNode::Answer { id, mut result }) => {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
@@ -391,8 +400,9 @@ impl<T> Session<T> {
             Input::Frame(_, FromNode::Answer { id, result }) if link.is_answered_by(id) => {
                 link.on_standby_sign_in(result)
             }
-            Input::Closed(_)
-            | Input::Frame(
+            Input::Busy(_, busy) => self.hear_busy(now_ms, at, busy),
+            Input::Closed(_) => self.lose_spare(now_ms, at),
+            Input::Frame(
                 _,
                 FromNode::Notice(Notice::GoAway) | FromNode::Answer { result: Err(_), .. },
             ) => {
@@ -483,7 +493,7 @@ impl<T> Session<T> {
                 let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
                 heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
             }
-            None if self.is_unguarded() => heard_ms + UNGUARDED_PING_MS,
+            None if self.is_unguarded() => heard_ms + self.unguarded_ping_ms(now_ms),
             None => heard_ms + self.idle_ping_ms,
         };
         let pinged_ms =
@@ -506,8 +516,10 @@ impl<T> Session<T> {
 
     fn watch_spares(&mut self, now_ms: u64) {
         for at in (0..self.spares.len()).rev() {
-            let Link { id, binding, dialled_ms, heard_ms, pinged_ms, .. } = self.spares[at];
-            let mut asked_ms = if binding.is_some() { pinged_ms } else { Some(dialled_ms) };
+            let link @ Link { id, binding, heard_ms, pinged_ms, .. } = &self.spares[at];
+            let (id, heard_ms) = (*id, *heard_ms);
+            let mut asked_ms =
+                if binding.is_some() { *pinged_ms } else { Some(link.waiting_since_ms()) };
             // Whatever silenced the active link may have silenced this one too.
             let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
             let unproven = unproven && self.unanswered(now_ms) && !self.is_leaving();

@@ -71,12 +71,13 @@ impl Nodes {
         }
     }
 
-    /// A fit node: by preference one that no node has reported, then one in a zone where none is
-    /// `taken`, then the home node, and then the second.
+    /// A fit node that is not `closed`: by preference one that no node has reported, then one in a zone
+    /// where none is `taken`, then the home node, and then the second.
     pub(super) fn pick(
         &mut self,
         now_ms: u64,
         taken: &[NodeId],
+        closed: &[NodeId],
         need: Need,
     ) -> Option<NodeAddress> {
         let desperate = need == Need::Any;
@@ -84,7 +85,8 @@ impl Nodes {
         self.avoided_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
         let until_ms =
             |node: &NodeAddress| self.avoided_until_ms.get(&node.id).copied().unwrap_or(0);
-        let is_free = |id: &NodeId| !taken.contains(id) && !self.swept.contains(id);
+        let is_free =
+            |id: &NodeId| !taken.contains(id) && !closed.contains(id) && !self.swept.contains(id);
         let free = self.list.iter().filter(|node| is_free(&node.id));
         let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
         // Pauses outlast a shunning, so a device that keeps failing takes the nodes in turn.
@@ -205,7 +207,7 @@ mod tests {
         nodes.home = Some(3);
         let dial = |attempt: u64| {
             let now_ms = attempt * MAX_BACKOFF_MS;
-            let node = nodes.pick(now_ms, &[], Need::Any).unwrap().id;
+            let node = nodes.pick(now_ms, &[], &[], Need::Any).unwrap().id;
             nodes.failed(now_ms, node);
             node
         };

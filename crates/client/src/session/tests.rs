@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
+    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -29,6 +29,10 @@ enum Behind {
     Mute,
     /// Something that takes a connection and then says nothing at all.
     Tarpit,
+    /// Something that says to come back in so many milliseconds, and hangs up.
+    Refusing(u64),
+    /// Something that keeps saying to wait, and opens the connection after so many milliseconds.
+    Line(u64),
 }
 
 struct Bench {
@@ -65,6 +69,16 @@ impl Bench {
             Behind::ClosedPort => return self.after(ROUND_TRIP_MS, Input::Closed(link)),
             Behind::Tarpit => return self.after(ROUND_TRIP_MS, Input::Progress(link)),
             Behind::Node | Behind::Mute => (3 * ROUND_TRIP_MS, Input::Connected(link, [0; 32])),
+            Behind::Refusing(wait_ms) => {
+                self.after(2 * ROUND_TRIP_MS, Input::Busy(link, Busy { wait_ms }));
+                (2 * ROUND_TRIP_MS, Input::Closed(link))
+            }
+            Behind::Line(wait_ms) => {
+                for at_ms in (4 * ROUND_TRIP_MS..wait_ms).step_by(2_000) {
+                    self.after(at_ms, Input::Busy(link, Busy { wait_ms: 3_000 }));
+                }
+                (wait_ms, Input::Connected(link, [0; 32]))
+            }
             Behind::Stranger => (2 * ROUND_TRIP_MS, Input::Closed(link)),
             Behind::Crowd => (ROUND_TRIP_MS + 2_000, Input::Closed(link)),
         };
@@ -380,4 +394,60 @@ fn a_call_that_finds_its_link_signed_out_may_be_made_again() {
         session.happenings.pop_front(),
         Some(Happening::Answer((), Err(super::Lost::Failed(Failure::Unavailable { .. }))))
     ));
+}
+
+#[test]
+fn a_device_that_is_told_to_wait_dials_no_other_node_and_comes_back_on_time() {
+    let mut held = Bench::new(1, vec![Behind::Line(4_500); 6]);
+    assert_eq!((held.run_until_up(60_000), held.dials), (4_500, 1));
+
+    let mut refused = Bench::new(1, vec![Behind::Refusing(4_000); 6]);
+    refused.run_until_up(1_000);
+    refused.behind.fill(Behind::Node);
+    assert_eq!((refused.run_until_up(60_000), refused.dials), (3_000 + 5 * ROUND_TRIP_MS, 2));
+    assert_eq!(Vec::from_iter(refused.links.into_values()), [0]);
+}
+
+#[test]
+fn a_long_crowding_costs_a_dial_in_10_s_at_most() {
+    let mut bench = Bench::new(1, vec![Behind::Refusing(25_000); 24]);
+    bench.run_until_up(120_000);
+    assert!(bench.dials <= 12, "{} dials", bench.dials);
+}
+
+#[test]
+fn a_stranger_that_says_to_wait_delays_a_device_once_and_briefly() {
+    let words = [0, 1_000, 4_900, u64::from(u16::MAX)].map(Behind::Refusing);
+    for stranger in words.into_iter().chain([Behind::Line(600_000)]) {
+        for (hurried, most_ms) in [(false, 5_500), (true, 1_500)] {
+            let mut bench = Bench::new(1, vec![stranger, Behind::Node, Behind::Node]);
+            bench.session.hurried = hurried;
+            let took_ms = bench.run_until_up(600_000);
+            assert!(took_ms <= most_ms && bench.dials <= 12, "{stranger:?}: {took_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn word_that_a_standby_must_wait_holds_up_no_failover() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    bench.behind[1..].fill(Behind::Refusing(30_000));
+    bench.run_until_up(20_000);
+    bench.behind.fill(Behind::Node);
+    bench.after(0, Input::Closed(LinkId(1)));
+    assert_eq!(bench.run_until_up(60_000), 3 * ROUND_TRIP_MS);
+}
+
+#[test]
+fn devices_that_lose_both_links_together_do_not_dial_together() {
+    let device = |seed| {
+        let mut bench = Bench::in_zones(seed, vec![Behind::Node; 6]);
+        bench.run_until_up(20_000);
+        std::mem::take(&mut bench.links)
+            .into_keys()
+            .for_each(|it| bench.after(0, Input::Closed(it)));
+        bench.run_until_up(60_000) - 3 * ROUND_TRIP_MS
+    };
+    let fifths = std::collections::BTreeSet::from_iter((0..100).map(|seed| device(seed) / 51));
+    assert_eq!(Vec::from_iter(fifths), [0, 1, 2, 3, 4]);
 }

@@ -404,6 +404,11 @@ impl LocalCluster {
         self.operator.wait_settled(timeout)
     }
 
+    /// Waits as `cluster wait` does, which is also for devices to go back to a node that has returned.
+    pub fn wait_at_rest(&self, timeout: Duration) -> Result<()> {
+        self.operator.wait_at_rest(timeout, &mut |_| ()).map(drop)
+    }
+
     /// The last lines that a node logged.
     pub fn log_tail(&self, index: usize) -> String {
         let log = fs::read_to_string(&self.nodes[index].log).unwrap_or_default();

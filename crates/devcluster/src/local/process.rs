@@ -13,7 +13,7 @@ use lanternpost_server::runtime::STOP_WITH_STDIN;
 use lanternpost_server::{Usage, measure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A child process that can be signalled, metered and started again. Dropping it kills it.
 #[derive(Default)]

@@ -129,8 +129,10 @@ pub(crate) enum Event {
     Errand(Errand),
     /// The reply is dropped uncalled if the node knows no cluster.
     Inquiry(Inquiry, operate::Reply),
-    /// The node is about to stop, so devices are to go elsewhere.
-    Stopping,
+    /// The node is about to stop, so devices are to go elsewhere within so many milliseconds.
+    Stopping(u64),
+    /// The same, for some connections.
+    SendAway(Vec<ConnId>, u64),
 }
 
 pub(crate) struct Gateway {
@@ -168,7 +170,7 @@ impl Gateway {
             catch_up: CatchUp::new(place.1),
             journals: Journals::default(),
             pushes: Pushes::default(),
-            notices: Notices::new(place, cluster),
+            notices: Notices::new(cluster),
             watchers: Watchers::default(),
         }
     }
@@ -200,9 +202,9 @@ impl Gateway {
             Event::LeaderChanged(shard, leader) => {
                 self.router.leader_changed(shard, leader, cx.now_ms);
                 self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
-                self.notices.leader_changed(cx.now_ms);
+                self.notices.cluster_changed(cx.now_ms);
             }
-            Event::LivenessChanged(.., Liveness::Up) => {}
+            Event::LivenessChanged(.., Liveness::Up) => self.notices.cluster_changed(cx.now_ms),
             Event::LivenessChanged(lane, host, _) => self.router.lost(lane, host, cx),
             Event::MapChanged => self.notices.map_changed(cx, &self.sessions),
             Event::EraBegan => {
@@ -234,9 +236,10 @@ impl Gateway {
                     self.run_plan(cx, Owner::Nobody, planned);
                 }
             }
-            Event::Stopping => {
+            Event::SendAway(conns, span_ms) => self.notices.send_away(cx.now_ms, conns, span_ms),
+            Event::Stopping(span_ms) => {
                 self.meter.report_usage(cx, &mut self.router);
-                self.notices.send_all_away(cx, &self.sessions);
+                self.notices.send_all_away(cx, &self.sessions, span_ms);
             }
         }
     }
@@ -269,6 +272,7 @@ impl Gateway {
 
     /// Goes on with all that waited for a leader, a backup or an answer.
     pub fn advance(&mut self, cx: &mut Context) {
+        self.notices.advance(cx, &mut self.sessions);
         self.router.advance(cx.now_ms, cx.cluster, cx.links);
         for (owner, planned) in self.plans.take_backed_up(cx) {
             self.run_plan(cx, owner, planned);
@@ -278,6 +282,11 @@ impl Gateway {
         while self.router.begin_due(cx.now_ms, cx.cluster, cx.links) {
             self.finish_done(cx);
         }
+    }
+
+    /// When further devices are to be asked to move.
+    pub fn moves_at_ms(&self) -> Option<u64> {
+        self.notices.moves_at_ms
     }
 
     pub fn set_others_load(&mut self, load: Load) {
@@ -304,6 +313,7 @@ impl Gateway {
                 as u64,
             accounts_online: self.sessions.accounts_served(),
             in_line: self.catch_up.waiting() as u64,
+            away_from_home: self.notices.away_from_home() as u64,
             ..counts
         }
     }

@@ -17,6 +17,10 @@ impl NodeControl {
         self.speeds.set_busy(is_busy);
     }
 
+    pub fn set_filling(&mut self, is_filling: bool) {
+        self.speeds.set_filling(is_filling);
+    }
+
     /// Begins a round that is `late_ms` late.
     pub(super) fn time_round(&mut self, cx: &mut Context<impl Machine>, late_ms: u64) {
         let is_over = self.speeds.advance(self.clock_ms, late_ms);

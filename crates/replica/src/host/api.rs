@@ -331,6 +331,11 @@ impl<M: Machine> Host<M> {
         self.control.set_busy(is_busy)
     }
 
+    /// Says whether this node is taking on a crowd of clients, which would slow any other as much.
+    pub fn set_filling(&mut self, is_filling: bool) {
+        self.control.set_filling(is_filling)
+    }
+
     /// Keeps writes to the log this far apart while they hold only entries, so that more share a sync.
     pub fn set_append_gap(&mut self, gap_ms: u64) {
         self.shared.log.append_gap_ms = gap_ms;

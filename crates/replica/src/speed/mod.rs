@@ -183,6 +183,10 @@ impl Speeds {
         self.own.is_busy = is_busy;
     }
 
+    pub(crate) fn set_filling(&mut self, is_filling: bool) {
+        self.own.is_filling = is_filling;
+    }
+
     pub(crate) fn is_busy(&self) -> bool {
         self.own.is_busy
     }
@@ -288,7 +292,7 @@ impl Speeds {
             // A peer that said nothing is silent, which is for failover to deal with.
             peer.busy_windows = peer.busy_windows << 1 | u8::from(vitals.is_busy);
             let own = own.filter(|_| is_calm && peer.busy_windows == 0);
-            let trip_ms = own.and_then(|own| {
+            let trip_ms = own.filter(|_| vitals.is_filling != Some(true)).and_then(|own| {
                 let beside = others.clone().filter(|it| it.zone.eq_ignore_ascii_case(own.zone));
                 // One that is alone in its zone may simply be further away than the rest.
                 let as_far = |other: &Heard| {

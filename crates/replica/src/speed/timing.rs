@@ -32,6 +32,9 @@ pub(super) struct Vitals {
     /// It has more work than it can do. That work would slow any other node as well.
     #[n(3)]
     pub is_busy: bool,
+    /// It is taking on a crowd, which would stall any other node as often. Earlier versions pass this over.
+    #[n(4)]
+    pub is_filling: Option<bool>,
 }
 
 /// The shortest and the longest round trip of a window.
@@ -85,6 +88,7 @@ pub(super) struct OwnTiming {
     writes_ms: u64,
     pub paused_ms: u64,
     pub is_busy: bool,
+    pub is_filling: bool,
 }
 
 impl OwnTiming {
@@ -101,7 +105,13 @@ impl OwnTiming {
         let mean_ms = self.writes_ms.checked_div(self.writes);
         let write_ms = mean_ms.or(self.writing.map(|(_, began_ms)| now_ms - began_ms));
         let trip_ms = trip_ms.max(2 * self.paused_ms);
-        let vitals = Vitals { write_ms, paused_ms: self.paused_ms, trip_ms, is_busy: self.is_busy };
+        let vitals = Vitals {
+            write_ms,
+            paused_ms: self.paused_ms,
+            trip_ms,
+            is_busy: self.is_busy,
+            is_filling: self.is_filling.then_some(true),
+        };
         (self.writes, self.writes_ms, self.paused_ms) = (0, 0, 0);
         vitals
     }

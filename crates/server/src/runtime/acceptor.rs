@@ -3,24 +3,33 @@
 //! Served all at once, thousands of handshakes each get a little CPU, and all time out after their
 //! work is spent. So devices take turns at the costly step. One whose turn is late, or who has gone,
 //! costs nothing. Peers and operators have a line of their own, since anyone can claim to be one.
+//!
+//! A device that reads [`Busy`] is told that it waits, or when to come back, and so dials no other node
+//! meanwhile. Its line is long, so those that read none have another, and the two take turns.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
 use lanternpost_edge::tls::Tracked;
-use lanternpost_wire::{Binding, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL};
+use lanternpost_node::HandshakeQueue;
+use lanternpost_wire::{
+    BUSY_PROTOCOL, Binding, Busy, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL,
+};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
 use super::socket::{Accepted, Socket};
+use super::sources::Share;
 use crate::pki::{CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, PEER_PROTOCOL};
 
-/// Well within the time that a device gives a node.
+/// Well within the time that a device gives a node that says nothing.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Acceptor {
@@ -29,17 +38,96 @@ pub(super) struct Acceptor {
     turns: Semaphore,
     /// The one turn of those who say that they are peers or operators.
     peer_turn: Semaphore,
+    /// The front of the line for those who read no word of waiting, and of that for those who do.
+    lines: [Semaphore; 2],
+    queue: Mutex<HandshakeQueue>,
+    started: Instant,
+}
+
+/// A device has been told when to come back.
+#[derive(Debug)]
+pub(super) struct PutOff;
+
+impl std::fmt::Display for PutOff {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it was told to come back later")
+    }
+}
+
+/// A device's place in the queue.
+struct Place<'a> {
+    acceptor: &'a Acceptor,
+    from: IpAddr,
+    is_standby: bool,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.acceptor.queue().leave(self.from);
+    }
+}
+
+impl Place<'_> {
+    /// Awaits `turn`, and tells the device meanwhile that it keeps its place.
+    async fn hold<T>(
+        self,
+        socket: &mut (impl AsyncWrite + Unpin),
+        turn: impl Future<Output = T>,
+    ) -> Result<T> {
+        let Self { acceptor, is_standby, .. } = self;
+        let (mut turn, mut pause_ms) = (std::pin::pin!(turn), HandshakeQueue::FIRST_WORD_MS);
+        for words in 0..=HandshakeQueue::MOST_WORDS {
+            if let Ok(turn) = timeout(Duration::from_millis(pause_ms), &mut turn).await {
+                drop(self);
+                acceptor.queue().note_turn(acceptor.now_ms());
+                return Ok(turn);
+            }
+            if words < HandshakeQueue::MOST_WORDS {
+                say_busy(socket, HandshakeQueue::WORD_MS).await?;
+            }
+            pause_ms = HandshakeQueue::WORD_GAP_MS;
+        }
+        let wait_ms = acceptor.queue().put_off(acceptor.now_ms(), is_standby);
+        put_off(socket, wait_ms).await
+    }
+}
+
+async fn say_busy(socket: &mut (impl AsyncWrite + Unpin), wait_ms: u64) -> std::io::Result<()> {
+    socket.write_all(&Busy { wait_ms }.to_bytes()).await?;
+    socket.flush().await
+}
+
+async fn put_off<T>(socket: &mut (impl AsyncWrite + Unpin), wait_ms: u64) -> Result<T> {
+    say_busy(socket, wait_ms).await?;
+    Err(anyhow::Error::msg(PutOff))
 }
 
 impl Acceptor {
-    pub fn new(credentials: &Credentials, threads: usize) -> Result<Self> {
+    /// At most `places` devices wait for their turns.
+    pub fn new(credentials: &Credentials, threads: usize, places: usize) -> Result<Self> {
         let (config, certificate) = (credentials.server_config()?, credentials.certificate()?);
         Ok(Self {
             config,
             certificate,
             turns: Semaphore::new(threads),
             peer_turn: Semaphore::new(1),
+            lines: [threads; 2].map(Semaphore::new),
+            queue: HandshakeQueue::new(places).into(),
+            started: Instant::now(),
         })
+    }
+
+    fn queue(&self) -> MutexGuard<'_, HandshakeQueue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    fn enter(&self, from: IpAddr, is_standby: bool) -> Result<Place<'_>, u64> {
+        self.queue().enter(self.now_ms(), from, is_standby)?;
+        Ok(Place { acceptor: self, from, is_standby })
     }
 
     /// The binding for a device whose TLS library has no exporter. The challenge ties it to one
@@ -48,17 +136,18 @@ impl Acceptor {
         Hash::of("lanternpost 1 challenge binding", &[&self.certificate, challenge]).0
     }
 
-    /// A device first waits for one of its address's `own_turns`, so that addresses take turns too.
+    /// A device first waits for a turn of its address's `share`, so that addresses take turns too.
     /// Before that, one that will skip the upgrade by HTTP awaits `admit`, its last chance of a refusal.
     /// That is told whether the connection says that it is only a standby.
     pub async fn accept<T, F: Future<Output = Result<T>>>(
         &self,
         socket: Socket,
-        own_turns: &Semaphore,
+        share: &Share,
         admit: impl FnOnce(bool) -> F,
     ) -> Result<(Accepted, Option<T>)> {
         let socket = Tracked::new(socket);
-        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
+        let mut start =
+            LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
         let offers = |wanted| {
             start.client_hello().alpn().is_some_and(|mut offered| offered.any(|it| it == wanted))
         };
@@ -67,12 +156,21 @@ impl Acceptor {
             .any(offers);
         let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
         let is_standby = offers(STANDBY_PROTOCOL);
+        let reads_busy = skips_upgrade && offers(BUSY_PROTOCOL);
+        let place = match reads_busy.then(|| self.enter(share.address, is_standby)).transpose() {
+            Ok(place) => place,
+            Err(wait_ms) => return put_off(&mut start.io, wait_ms).await,
+        };
         let admitted = if skips_upgrade { Some(admit(is_standby).await?) } else { None };
-        let turn = if is_ours {
-            (None, self.peer_turn.acquire().await)
-        } else {
-            let both = async { (Some(own_turns.acquire().await), self.turns.acquire().await) };
-            timeout(LONGEST_WAIT, both).await.context("too many are connecting")?
+        let line = usize::from(reads_busy);
+        let in_line = async {
+            let front = (share.turns[line].acquire().await, self.lines[line].acquire().await);
+            (Some(front), self.turns.acquire().await)
+        };
+        let turn = match place {
+            _ if is_ours => (None, self.peer_turn.acquire().await),
+            Some(place) => place.hold(&mut start.io, in_line).await?,
+            None => timeout(LONGEST_WAIT, in_line).await.context("too many are connecting")?,
         };
         // Handshakes that are further on go first, and the socket's state is brought up to date.
         tokio::task::yield_now().await;
@@ -87,29 +185,43 @@ impl Acceptor {
 #[cfg(test)]
 mod tests {
     use lanternpost_wire::Certified;
+    use tokio::io::AsyncReadExt;
     use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::TlsConnector;
 
     use super::*;
     use crate::pki::{Authority, Holder};
+    use crate::runtime::sources::Sources;
 
-    #[tokio::test]
-    async fn those_who_claim_to_be_peers_or_operators_take_turns_apart_from_devices() {
+    fn acceptor(places: usize) -> (Acceptor, Credentials) {
         let dir = tempfile::tempdir().unwrap();
         let authority = Authority::create(dir.path()).unwrap();
         let credentials = authority.issue_node(Certified { id: 1, era: Some(0) }).unwrap();
-        let acceptor = Acceptor::new(&credentials, 1).unwrap();
-        let shake = async |protocol| {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
-            let (own_turns, accepted) = (Semaphore::new(1), listener.accept().await.unwrap().0);
-            let (served, _client) = tokio::join!(
-                acceptor.accept(accepted.into(), &own_turns, |_| async { Ok(()) }),
-                connector.connect(Holder::AnyNode.name(), socket)
-            );
-            served.unwrap();
+        (Acceptor::new(&credentials, 1, places).unwrap(), credentials)
+    }
+
+    /// A client's socket, and the serving of its other end.
+    async fn connect(acceptor: &Acceptor) -> (TcpStream, impl Future<Output = Result<()>>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted, from) = listener.accept().await.unwrap();
+        let serving = async move {
+            let source = Sources::new(1, 1).enter(from.ip());
+            acceptor.accept(accepted.into(), &source.share, |_| async { Ok(()) }).await.map(drop)
         };
+        (socket, serving)
+    }
+
+    async fn shake(acceptor: &Acceptor, credentials: &Credentials, protocol: &[u8]) {
+        let (socket, serving) = connect(acceptor).await;
+        let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
+        tokio::join!(serving, connector.connect(Holder::AnyNode.name(), socket)).0.unwrap();
+    }
+
+    #[tokio::test]
+    async fn those_who_claim_to_be_peers_or_operators_take_turns_apart_from_devices() {
+        let (acceptor, credentials) = acceptor(1);
+        let shake = |protocol| shake(&acceptor, &credentials, protocol);
         for protocol in [PEER_PROTOCOL, CONTROL_PROTOCOL] {
             let taken = acceptor.peer_turn.acquire().await;
             let mut waiting = std::pin::pin!(shake(protocol));
@@ -118,6 +230,46 @@ mod tests {
                 () = async { for _ in 0..5 { shake(DEVICE_PROTOCOL).await } } => drop(taken),
             }
             waiting.await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_device_keeps_its_place_the_next_is_put_off_and_one_of_an_earlier_release_gets_in() {
+        let (acceptor, credentials) = acceptor(1);
+        let mut config = credentials.client_config(DEVICE_PROTOCOL).unwrap();
+        Arc::make_mut(&mut config).alpn_protocols.push(BUSY_PROTOCOL.into());
+        let hello = async |socket: &mut TcpStream| {
+            let (name, mut bytes) = (Holder::AnyNode.name(), Vec::new());
+            rustls::ClientConnection::new(config.clone(), name)
+                .unwrap()
+                .write_tls(&mut bytes)
+                .unwrap();
+            socket.write_all(&bytes).await.unwrap();
+        };
+        let stalled = acceptor.lines[1].acquire().await;
+        let (mut first, serving) = connect(&acceptor).await;
+        let others = async {
+            let mut word = [0; 3];
+            hello(&mut first).await;
+            first.read_exact(&mut word).await.unwrap();
+            assert_eq!(word, Busy { wait_ms: HandshakeQueue::WORD_MS }.to_bytes());
+
+            let ((mut second, serving), mut said) = (connect(&acceptor).await, Vec::new());
+            hello(&mut second).await;
+            assert!(serving.await.unwrap_err().is::<PutOff>());
+            second.read_to_end(&mut said).await.unwrap();
+            assert!(Busy::from_bytes(said.try_into().unwrap()).wait_ms >= 1_000);
+
+            shake(&acceptor, &credentials, DEVICE_PROTOCOL).await;
+            drop(stalled);
+            while word[0] == Busy::MARK {
+                first.read_exact(&mut word).await.unwrap();
+            }
+            assert_eq!(word[0], u8::from(rustls::ContentType::Handshake));
+        };
+        tokio::select! {
+            ended = serving => panic!("it has lost its place: {ended:?}"),
+            () = others => {}
         }
     }
 }

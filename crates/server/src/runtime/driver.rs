@@ -22,8 +22,10 @@ use super::steward::Steward;
 use super::workers::Workers;
 
 const TEND_EVERY: Duration = Duration::from_millis(50);
-/// How long a stopping node waits for others to take over what it leads, and for devices to leave.
+/// How long a stopping node waits for others to take over what it leads, and for a few devices to leave.
 const HAND_OVER: Duration = Duration::from_secs(3);
+/// How long it waits for the last of many, once that has been asked to.
+const LAST_MOVE: Duration = Duration::from_secs(2);
 /// How long it then goes on forwarding, for peers that have yet to hear who took over.
 const LINGER: Duration = Duration::from_millis(100);
 /// How long it stands still to see who is at a broken link's address. That machine has just answered.
@@ -191,11 +193,14 @@ impl Driver {
             Input::Stop => {
                 if !self.shared.stopping.swap(true, Relaxed) {
                     tracing::info!("handing over, to stop");
-                    self.stop_at = Some(Instant::now() + HAND_OVER);
+                    let span_ms =
+                        self.shared.settings.load.leaving_ms(self.node.stats().connections);
+                    let longest = HAND_OVER.max(Duration::from_millis(span_ms) + LAST_MOVE);
+                    self.stop_at = Some(Instant::now() + longest);
                     for lane in &self.shared.lanes[1..] {
-                        lane.mailbox.send(Input::Visit(Box::new(Node::step_aside)));
+                        lane.mailbox.send(Input::Visit(Box::new(move |it| it.step_aside(span_ms))));
                     }
-                    self.node.step_aside();
+                    self.node.step_aside(span_ms);
                 } else {
                     self.stop_at = Some(Instant::now());
                 }

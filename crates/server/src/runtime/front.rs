@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use super::acceptor::Acceptor;
+use super::acceptor::{Acceptor, PutOff};
 use super::devices::{self, Device};
 use super::edges::{self, Arrivals};
 use super::gates::{Arrival, Gates, accept, accept_carried, first_byte};
@@ -118,7 +118,7 @@ pub(super) fn start(
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
-    let acceptor = Arc::new(Acceptor::new(credentials, threads)?);
+    let acceptor = Arc::new(Acceptor::new(credentials, threads, limits.handshakes.div_ceil(2))?);
     let for_tls = shared.clone();
     let sources = Sources::new(limits.handshakes_per_address, threads);
     let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
@@ -151,6 +151,9 @@ pub(super) fn start(
                 }
                 Ok(Greeted::Vouched(arrival, caller)) => return Some((arrival, caller)),
                 Ok(Greeted::Done) => {}
+                Err(error) if error.is::<PutOff>() => {
+                    _ = shared.counters.put_off.fetch_add(1, Relaxed)
+                }
                 Err(error) => {
                     shared.counters.failed_handshakes.fetch_add(1, Relaxed);
                     tracing::debug!("a handshake failed: {error:#}");
@@ -187,7 +190,7 @@ async fn greet(
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
         take_seat(shared, share, (is_standby, has_socket)).map_err(anyhow::Error::msg)
     };
-    let (mut tls, seat) = acceptor.accept(socket, &share.turns, admit).await?;
+    let (mut tls, seat) = acceptor.accept(socket, share, admit).await?;
     if let Some(seat) = seat {
         return adopt(shared, tls, Vec::new(), None, seat, file).map(|()| None);
     }

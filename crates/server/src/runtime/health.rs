@@ -16,6 +16,9 @@ use crate::control::Report;
 /// A core thread that takes longer than this to answer is stuck.
 const CORE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A node with no more of other nodes' devices than this passes no crowd on if it stops.
+pub const FEW_AWAY: u64 = 100;
+
 pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
     let check = path.strip_prefix("/health/").unwrap_or_default();
     let objections = async {
@@ -25,7 +28,12 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
             "safe-to-stop" => {
                 Some(Vec::from_iter(match against_stopping(&status(shared).await?) {
                     Some(reason) => Some(reason.into()),
-                    None => files_against_stopping(shared).await?,
+                    None => match visit(shared, |node| node.stats().away_from_home).await? {
+                        away if away > FEW_AWAY => Some(format!(
+                            "{away} of its devices have yet to go back to a node that has returned"
+                        )),
+                        _ => files_against_stopping(shared).await?,
+                    },
                 }))
             }
             _ => None,
@@ -180,6 +188,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         stopping: shared.stopping.load(Relaxed),
         acting_on_trust,
         connections: stats.connections,
+        away_from_home: stats.away_from_home,
         memory_bytes: usage.memory_bytes,
         peak_memory_bytes: usage.peak_memory_bytes,
         cpu_s: usage.cpu.as_secs_f64(),

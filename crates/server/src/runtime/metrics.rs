@@ -23,6 +23,7 @@ const BOUNDS_S: [f64; 10] = [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.01, 0.025
 #[derive(Default)]
 pub(super) struct Counters {
     pub failed_handshakes: AtomicU64,
+    pub put_off: AtomicU64,
     pub turned_away: AtomicU64,
     pub malformed: AtomicU64,
     pub dropped: AtomicU64,
@@ -73,6 +74,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("accounts_online", "Accounts with a session here.", stats.accounts_online),
         ("open_calls", "Calls being worked on.", stats.open_calls),
         ("devices_in_line", "Returning devices that wait for their turn to catch up.", stats.in_line),
+        ("devices_away_from_home", "Devices that are soon to move to a node that has returned.", stats.away_from_home),
         ("calls_total", "Calls taken from devices.", stats.calls),
         ("saved_total", "Entries answered as saved.", stats.saved),
         ("stale_total", "Entries sent back to be sealed again.", stats.stale),
@@ -89,6 +91,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("shards_asked_total", "Shards asked what had moved for a returning device.", stats.shards_asked),
         ("shards_passed_over_total", "Shards not asked, since the inbox had all their news.", stats.shards_passed_over),
         ("failed_handshakes_total", "Handshakes that failed or timed out.", counters.failed_handshakes.load(Relaxed)),
+        ("put_off_total", "Devices that were told, before their handshakes, when to come back.", counters.put_off.load(Relaxed)),
         ("turned_away_total", "Devices refused for want of room.", counters.turned_away.load(Relaxed)),
         ("malformed_total", "Connections closed for a bad frame.", counters.malformed.load(Relaxed)),
         ("slow_devices_total", "Connections dropped for holding memory.", counters.dropped.load(Relaxed)),

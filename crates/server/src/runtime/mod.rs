@@ -72,7 +72,7 @@ use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::Driver;
-pub use self::health::against_stopping;
+pub use self::health::{FEW_AWAY, against_stopping};
 use self::input::Input;
 pub use self::log::{LAST_WAIT, exit_soon};
 use self::metrics::Counters;

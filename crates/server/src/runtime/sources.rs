@@ -28,8 +28,8 @@ pub(super) struct Share {
     pub places: Semaphore,
     /// Those of them for which it does not compete with other addresses.
     pub reserved: Semaphore,
-    /// Places in the line for the costly step of a handshake.
-    pub turns: Semaphore,
+    /// Places in each line for the costly step of a handshake.
+    pub turns: [Semaphore; 2],
 }
 
 /// One connection's claim on its address's [`Share`], which is forgotten with the last of them.
@@ -54,8 +54,8 @@ impl Sources {
         let address = network(address);
         let mut all = self.all();
         let (count, share) = all.entry(address).or_insert_with(|| {
-            let [places, reserved, turns] =
-                [self.places_each, RESERVED, self.turns_each].map(Semaphore::new);
+            let [places, reserved] = [self.places_each, RESERVED].map(Semaphore::new);
+            let turns = [self.turns_each; 2].map(Semaphore::new);
             (0, Arc::new(Share { address, places, reserved, turns }))
         });
         *count += 1;

@@ -1,12 +1,13 @@
 //! The connections between devices and nodes. Every frame is really encoded, checked and decoded.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 
 use lanternpost_client::{Input, LinkId};
 use lanternpost_identity::{AccountId, HolderKeys};
-use lanternpost_node::{ConnId, Gate, Parsed};
+use lanternpost_node::{ConnId, Gate, HandshakeQueue, Parsed};
 use lanternpost_wire::{
-    Answer, Call, Failure, FromNode, NodeId, Notice, Request, SignIn, decode, encode,
+    Answer, Busy, Call, Failure, FromNode, NodeId, Notice, Request, SignIn, decode, encode,
 };
 use rand::RngExt;
 
@@ -64,6 +65,8 @@ struct Connection {
     last_ms: [u64; 2],
     /// Nothing more gets onto it, and neither end is told.
     dead: bool,
+    /// Whether it waits for its handshake, and is told so.
+    is_in_line: bool,
     lost_a_push: bool,
     requests: BTreeMap<u64, Request>,
     answers: Vec<Result<Answer, Failure>>,
@@ -214,7 +217,12 @@ impl World {
         std::mem::take(&mut self.connection(conn).answers)
     }
 
-    pub(super) fn dial(&mut self, who: Who, run: u64, link: LinkId, node: NodeId) {
+    pub(super) fn dial(
+        &mut self,
+        (who, run, link): (Who, u64, LinkId),
+        node: NodeId,
+        is_standby: bool,
+    ) {
         self.connections.dials += 1;
         if self.connections.unreachable.contains_key(&node) {
             return;
@@ -226,17 +234,57 @@ impl World {
         };
         self.note(format_args!("d{} dials node {node} on c{conn}", who.0));
         self.connections.by_link.insert((who, link), conn);
-        if self.slot(node).cpu.is_limited() {
-            self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Progress));
+        let connect = move |world: &mut World| {
+            world.slot(node).cpu.spend(Cost::Handshake);
+            world.in_order(conn, DOWN, move |world| {
+                world.reach_device(conn, |link| Input::Connected(link, binding))
+            });
+        };
+        if !self.slot(node).cpu.is_limited() {
+            return connect(self);
+        }
+        self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Progress));
+        self.slot(node).cpu.spend(Cost::Accept);
+        // Earlier releases read no word of waiting.
+        let from =
+            (self.config(who).version() >= 6).then(|| Ipv4Addr::from_bits(who.0 as u32).into());
+        let now_ms = self.now_ms;
+        if let Some(from) = from {
+            if let Err(wait_ms) = self.slot(node).cpu.queue.enter(now_ms, from, is_standby) {
+                self.tell_busy(conn, wait_ms);
+                return self.reset(conn);
+            }
+            self.connection(conn).is_in_line = true;
+            self.after(HandshakeQueue::FIRST_WORD_MS, move |world| world.keep_in_line(conn));
         }
         self.greet_in_turn(node, move |world| {
-            if world.connections.by_link.contains_key(&(who, link)) {
-                world.slot(node).cpu.spend(Cost::Handshake);
-                world.in_order(conn, DOWN, move |world| {
-                    world.reach_device(conn, |link| Input::Connected(link, binding))
-                });
+            let (now_ms, is_open) =
+                (world.now_ms, world.connections.by_link.contains_key(&(who, link)));
+            world.connection(conn).is_in_line = false;
+            if let Some(from) = from {
+                world.slot(node).cpu.queue.leave(from);
+                world.slot(node).cpu.queue.note_turn(now_ms);
+            }
+            if is_open {
+                connect(world);
             }
         });
+    }
+
+    fn tell_busy(&mut self, conn: ConnId, wait_ms: u64) {
+        let busy = move |link| Input::Busy(link, Busy { wait_ms });
+        self.in_order(conn, DOWN, move |world| world.reach_device(conn, busy));
+    }
+
+    /// Tells a device that it keeps its place, for as long as it does.
+    fn keep_in_line(&mut self, conn: ConnId) {
+        let Connection { is_in_line, node, far_end, .. } = *self.connection(conn);
+        if is_in_line && node.is_some() {
+            if self.process(far_end).is_some_and(|it| it.frozen.is_none()) {
+                self.tell_busy(conn, HandshakeQueue::WORD_MS);
+            }
+            self.after(HandshakeQueue::WORD_GAP_MS, move |world| world.keep_in_line(conn));
+        }
     }
 
     pub(super) fn send_up(&mut self, who: Who, link: LinkId, mut call: Call) {
@@ -368,6 +416,7 @@ impl World {
             gate: Gate::new(binding),
             last_ms: [0; 2],
             dead: false,
+            is_in_line: false,
             lost_a_push: false,
             requests: BTreeMap::new(),
             answers: Vec::new(),

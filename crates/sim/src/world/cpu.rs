@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use lanternpost_node::Output;
+use lanternpost_node::{HandshakeQueue, Output};
 use lanternpost_wire::NodeId;
 
 use super::{Step, World};
@@ -17,6 +17,8 @@ const LOAD_MEMORY_US: f64 = 250_000.0;
 /// Something that a node pays for. The prices are in the proportions of a profile of real nodes.
 #[derive(Clone, Copy)]
 pub(super) enum Cost {
+    /// Taking a connection and reading its first message, even if only to refuse it.
+    Accept,
     Handshake,
     /// Reading a call, even if only to refuse it.
     Call,
@@ -32,7 +34,8 @@ pub(super) enum Cost {
 impl Cost {
     fn us(self) -> f64 {
         match self {
-            Self::Handshake => 700.0,
+            Self::Accept => 100.0,
+            Self::Handshake => 600.0,
             Self::Call => 20.0,
             Self::Admission => 60.0,
             Self::PeerFrame(bytes) => 2.0 + bytes as f64 / 25.0,
@@ -64,6 +67,7 @@ pub(super) struct Cpu {
     /// Calls that are still in their sockets, each with when it came.
     unread: VecDeque<(u64, Step)>,
     handshakes: VecDeque<Step>,
+    pub queue: HandshakeQueue,
     /// The share of the last quarter of a second or so in which it worked.
     load: f64,
     /// How long the call that is being read has waited.

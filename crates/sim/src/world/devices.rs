@@ -258,7 +258,9 @@ impl World {
         for output in outputs {
             self.check_output(who, &output);
             match output {
-                Output::Dial { link, node, .. } => self.dial_by_any_way((who, run, link), &node),
+                Output::Dial { link, node, is_standby } => {
+                    self.dial_by_any_way((who, run, link), &node, is_standby)
+                }
                 Output::Send { link, frame } => self.send_up(who, link, frame),
                 Output::Close(link) => self.close_from_device(who, link),
                 Output::Reply(id, reply) => self.answer(who, Ticket(id.0), reply),

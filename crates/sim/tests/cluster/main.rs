@@ -22,6 +22,7 @@ mod ledger;
 mod lending;
 mod limits;
 mod link_order;
+mod moves;
 mod overload;
 mod peak;
 mod push_leases;

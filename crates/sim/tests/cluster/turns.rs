@@ -272,7 +272,9 @@ fn a_backlog_has_just_what_a_device_lacks_whatever_was_pushed_to_it() {
 
 #[test]
 fn devices_move_back_one_by_one_to_a_node_that_has_returned() {
-    let mut world = World::with(1, Setup { shards: 12, ..Setup::default() });
+    let mut setup = Setup { shards: 12, cores: 1, ..Setup::default() };
+    setup.limits.moves_per_s = 3;
+    let mut world = World::with(1, setup);
     world.run_for(20_000);
     (0..60).for_each(|at| _ = world.sign_up(&format!("user{at}")));
     world.run_for(10_000);
@@ -286,7 +288,7 @@ fn devices_move_back_one_by_one_to_a_node_that_has_returned() {
         online(&world)
     };
     let counts = Vec::from_iter((0..45).map(second));
-    assert!(before > 10 && counts[9] == 0 && counts[44] == before, "{before}, {counts:?}");
+    assert!(before > 10 && counts[14] == before && counts[44] == before, "{before}, {counts:?}");
     assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= 5), "{counts:?}");
 }
 

@@ -384,7 +384,7 @@ fn a_node_that_stops_once_it_holds_no_wakeups_loses_none() {
 /// Stops a node as SIGTERM does.
 fn stop(world: &mut World, node: NodeId) {
     let (tell, told) = std::sync::mpsc::channel();
-    world.operate(node, |node| node.step_aside());
+    world.operate(node, |node| node.step_aside(0));
     let has_let_go = (0..300).any(|_| {
         let tell = tell.clone();
         world.operate(node, move |node| _ = tell.send(node.holds_wakeups()));

@@ -1,8 +1,14 @@
-//! Invites devices back to a node that has returned, a few at a time.
+//! Invites devices back to a node that has returned, as fast as that node takes them.
 //!
 //! A device prefers the node that leads its account's shard, but hears which that is only as it signs
 //! in. So one that has left a failed node would stay away for as long as its connection lasted.
+//!
+//! A device hangs up here once its home has taken it. So few invitations are open at once, and a home
+//! that is slow slows them down without having to say so.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternpost_replica::Liveness;
 use lanternpost_store::Placed;
 use lanternpost_wire::{NodeId, Notice};
 
@@ -12,60 +18,138 @@ use crate::gateway::{
 };
 use crate::{ConnId, view::ClusterView};
 
-/// How long after a change of leader the first device is invited. A node's shards take 10 s to return.
-const SETTLE_MS: u64 = 15_000;
-/// The invitations are spread over this long, since each move costs a connect.
-const SPREAD_MS: u64 = 60_000;
-/// A few devices need not take that long.
-const LONGEST_GAP_MS: u64 = 500;
+/// For this long after a node or a leader has changed, it looks this often for devices that are away.
+const WATCH_MS: u64 = 30_000;
+const REVIEW_MS: u64 = 500;
+/// As many invitations may be open as are sent in this long, or else the least number.
+const WINDOW_MS: u64 = 300;
+const LEAST_WINDOW: u64 = 4;
+/// A device that is still here after this long is busy, or can't reach its home.
+const LAPSE_MS: u64 = 2_000;
+/// A node with few devices of its own can't tell its share, and takes no more than this.
+const MOST_SHARE: f64 = 0.5;
+/// Invitations that were not sent for longer than this are not made up for.
+const BURST_MS: u64 = 20;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Homes {
-    /// Cores take turns to invite.
-    core: u64,
-    cores: u64,
-    review_at_ms: Option<u64>,
-    /// Connections that may be away from home, each with when to look at it, the earliest last.
-    away: Vec<(u64, ConnId)>,
+    watch_until_ms: u64,
+    review_at_ms: u64,
+    ways: BTreeMap<NodeId, Way>,
+    /// How many devices have a home that is up, and has yet to lead their shard again.
+    early: usize,
+    /// How many are at home here.
+    residents: u64,
+}
+
+/// The devices that are to move to one node.
+#[derive(Debug, Default)]
+struct Way {
+    uninvited: VecDeque<ConnId>,
+    /// Each with when that lapses.
+    invited: Vec<(ConnId, u64)>,
+    next_us: u64,
+    /// How many have been invited in all.
+    sent: u64,
 }
 
 impl Homes {
-    pub fn new((core, cores): (usize, usize)) -> Self {
-        Self { core: core as u64, cores: cores as u64, review_at_ms: None, away: Vec::new() }
+    /// A node has come or gone, or a shard has another leader.
+    pub fn stir(&mut self, now_ms: u64) {
+        self.watch_until_ms = now_ms + WATCH_MS;
     }
 
-    pub fn leader_changed(&mut self, now_ms: u64) {
-        self.review_at_ms.get_or_insert(now_ms + SETTLE_MS);
+    /// How many devices are soon to move from here to their homes.
+    pub fn away(&self) -> usize {
+        let on_way = self.ways.values().map(|it| it.uninvited.len() + it.invited.len());
+        self.early + on_way.sum::<usize>()
     }
 
-    pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        while let Some((_, conn)) = self.away.pop_if(|(at_ms, _)| *at_ms <= cx.now_ms) {
-            if let Some(user) = sessions.user(conn)
-                && let Some(home) = new_home(user, cx.cluster)
-            {
-                user.home = Some(home);
-                cx.notify(conn, Notice::Home(home));
-            }
+    /// Looks for devices that are away, if that is due. Returns whether any are to be invited.
+    pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) -> bool {
+        if cx.now_ms >= self.watch_until_ms {
+            self.early = 0;
+        } else if cx.now_ms >= self.review_at_ms {
+            self.review_at_ms = cx.now_ms + REVIEW_MS;
+            self.review(cx, sessions);
         }
-        let is_due = |at_ms: &mut u64| *at_ms <= cx.now_ms && self.away.is_empty();
-        if self.review_at_ms.take_if(is_due).is_some() {
-            let away = sessions.matching(|session| {
-                session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
-            });
-            let (count, Homes { core, cores, .. }) = (away.len() as u64, &*self);
-            let spread_ms = SPREAD_MS.min(count * cores * LONGEST_GAP_MS);
-            let timed = |(nth, conn)| {
-                (cx.now_ms + spread_ms * (nth * cores + core) / (count * cores), conn)
-            };
-            self.away = (0..count).rev().zip(away).map(timed).collect();
+        !self.ways.is_empty()
+    }
+
+    /// Invites those whose turn has come, and returns whether any are still on their way.
+    pub fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions) -> bool {
+        self.ways.retain(|home, way| {
+            way.invite(cx, sessions, *home, self.residents);
+            !way.uninvited.is_empty() || !way.invited.is_empty()
+        });
+        !self.ways.is_empty()
+    }
+
+    fn review(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let (cluster, me) = (cx.cluster, cx.config.me);
+        self.ways.values_mut().for_each(|way| way.uninvited.clear());
+        self.early = 0;
+        let homes = sessions.all().filter_map(|it| home_of(it.user.as_ref()?, cluster));
+        self.residents = homes.filter(|(home, _)| *home == me).count() as u64;
+        let is_stirred = |user: &User| {
+            home_of(user, cluster).is_some_and(|(home, leads)| !leads || user.home != Some(home))
+        };
+        for conn in sessions.matching(|it| it.user.as_ref().is_some_and(is_stirred)) {
+            let Some(user) = sessions.user(conn) else { continue };
+            match home_of(user, cluster) {
+                Some((home, true)) if home == me => tell(cx, user, conn, home),
+                Some((home, true)) => self.ways.entry(home).or_default().uninvited.push_back(conn),
+                Some((home, false)) => {
+                    // It may have signed in here just before that node gave the shard up.
+                    user.home.take_if(|told| *told == home && home != me);
+                    self.early += usize::from(home != me && cluster.liveness(home) == Liveness::Up);
+                }
+                None => {}
+            }
         }
     }
 }
 
-/// The device's home, if that is not the one that it was told. A leader that only stands in is none.
-fn new_home(user: &User, cluster: ClusterView) -> Option<NodeId> {
+impl Way {
+    /// Other nodes invite too, so this one has only a share of the home's rate. That is its share of the
+    /// home's devices, of which each core has about as many as there are `residents` here.
+    fn gap_us(&self, cx: &Context, residents: u64) -> u64 {
+        let nodes = cx.cluster.map().into_iter().flat_map(|map| map.nodes.values());
+        let senders = nodes.filter(|it| it.state.is_in_cluster()).count().max(2) as f64 - 1.0;
+        let share = (self.sent + self.uninvited.len() as u64) as f64 / residents.max(1) as f64;
+        let per_s = f64::from(cx.config.limits.moves_per_s.max(1))
+            * share.min(MOST_SHARE).max(1.0 / senders);
+        (1e6 / per_s).max(1.0) as u64
+    }
+
+    fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions, home: NodeId, residents: u64) {
+        self.invited.retain(|(conn, at_ms)| cx.now_ms < *at_ms && sessions.get(*conn).is_some());
+        let gap_us = self.gap_us(cx, residents);
+        let window = (WINDOW_MS * 1_000 / gap_us).max(LEAST_WINDOW) as usize;
+        self.next_us = self.next_us.max(cx.now_ms.saturating_sub(BURST_MS) * 1_000);
+        while self.next_us < cx.now_ms * 1_000
+            && self.invited.len() < window
+            && let Some(conn) = self.uninvited.pop_front()
+        {
+            if let Some(user) = sessions.user(conn)
+                && home_of(user, cx.cluster) == Some((home, true))
+            {
+                tell(cx, user, conn, home);
+                self.invited.push((conn, cx.now_ms + LAPSE_MS));
+                (self.next_us, self.sent) = (self.next_us + gap_us, self.sent + 1);
+            }
+        }
+    }
+}
+
+fn tell(cx: &mut Context, user: &mut User, conn: ConnId, home: NodeId) {
+    user.home = Some(home);
+    cx.notify(conn, Notice::Home(home));
+}
+
+/// A member's home, and whether that leads its shard. A leader that only stands in is no home.
+fn home_of(user: &User, cluster: ClusterView) -> Option<(NodeId, bool)> {
     let shard = user.account.shard(cluster.shards().ok()?);
     let first = *cluster.map()?.placement.get(usize::from(shard))?.first()?;
-    let is_news = user.takes_pushes() && user.home != Some(first);
-    (is_news && cluster.leading_node(shard) == Some(first)).then_some(first)
+    user.takes_pushes().then(|| (first, cluster.leading_node(shard) == Some(first)))
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod avoid;
 mod homes;
+mod leaving;
 mod silence;
 
 use std::collections::BTreeSet;
@@ -10,33 +11,40 @@ use std::collections::BTreeSet;
 use lanternpost_wire::{NodeId, Notice, Version};
 
 pub(crate) use self::addresses::Addresses;
-use self::{avoid::Avoid, homes::Homes, silence::Silence};
+use self::{avoid::Avoid, homes::Homes, leaving::Leaving, silence::Silence};
 use crate::{
     ConnId,
     gateway::{Context, sessions::Sessions},
     view::ClusterView,
 };
 
+/// Devices are asked to move this often, so that they arrive in no bursts.
+const MOVE_GAP_MS: u64 = 10;
+
 pub(crate) struct Notices {
     addresses: Addresses,
     avoid: Avoid,
     homes: Homes,
+    leaving: Leaving,
     silence: Silence,
     /// The active version that signed-in devices have been told of.
     announced_version: Version,
     is_stopping: bool,
+    /// When further devices are to be asked to move.
+    pub moves_at_ms: Option<u64>,
 }
 
 impl Notices {
-    /// `place` is its core's number, and how many there are.
-    pub fn new(place: (usize, usize), cluster: ClusterView) -> Self {
+    pub fn new(cluster: ClusterView) -> Self {
         Self {
             addresses: Addresses::of(cluster.map(), cluster.retired()),
             avoid: Avoid::new(),
-            homes: Homes::new(place),
+            homes: Homes::default(),
+            leaving: Leaving::default(),
             silence: Silence::default(),
             announced_version: cluster.active_version(),
             is_stopping: false,
+            moves_at_ms: None,
         }
     }
 
@@ -78,15 +86,33 @@ impl Notices {
         self.addresses.update(cx, sessions);
     }
 
-    pub fn leader_changed(&mut self, now_ms: u64) {
-        self.homes.leader_changed(now_ms);
+    /// A node has come or gone, or a shard has another leader.
+    pub fn cluster_changed(&mut self, now_ms: u64) {
+        self.homes.stir(now_ms);
     }
 
-    /// Sends all devices elsewhere, and any that come later.
-    pub fn send_all_away(&mut self, cx: &mut Context, sessions: &Sessions) {
+    /// How many devices are soon to move from here to their homes.
+    pub fn away_from_home(&self) -> usize {
+        if self.is_stopping { 0 } else { self.homes.away() }
+    }
+
+    /// Sends all devices elsewhere over the next `span_ms`, and at once any that come later.
+    pub fn send_all_away(&mut self, cx: &Context, sessions: &Sessions, span_ms: u64) {
         self.is_stopping = true;
-        for conn in sessions.matching(|_| true) {
-            cx.notify(conn, Notice::GoAway);
+        self.send_away(cx.now_ms, sessions.matching(|_| true), span_ms);
+    }
+
+    pub fn send_away(&mut self, now_ms: u64, conns: Vec<ConnId>, span_ms: u64) {
+        self.leaving.add(now_ms, conns, span_ms);
+        self.moves_at_ms = Some(now_ms);
+    }
+
+    /// Asks those to move whose turn has come.
+    pub fn advance(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        if self.moves_at_ms.take_if(|at_ms| *at_ms <= cx.now_ms).is_some() {
+            let are_left = self.leaving.tell(cx, sessions)
+                | (!self.is_stopping && self.homes.invite(cx, sessions));
+            self.moves_at_ms = are_left.then_some(cx.now_ms + MOVE_GAP_MS);
         }
     }
 
@@ -105,6 +131,8 @@ impl Notices {
     pub fn sweep_failures(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         self.avoid.sweep(cx, sessions);
         self.silence.sweep(cx, sessions);
-        self.homes.sweep(cx, sessions);
+        if !self.is_stopping && self.homes.sweep(cx, sessions) {
+            self.moves_at_ms.get_or_insert(cx.now_ms);
+        }
     }
 }

@@ -1,0 +1,88 @@
+//! Keeps a device from adding to a crowd that is connecting.
+//!
+//! A crowded node says how long to wait, before it has shown who it is. So whoever has an old address
+//! of the cluster can say it too. Such a word keeps the device from that address, which costs nothing, but
+//! from the others only once and briefly. Each further address that agrees doubles that time.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::{Busy, NodeAddress, NodeId};
+
+/// How long the first node's word holds up dials to others, and the same while someone waits.
+const HEED_MS: u64 = 5_000;
+const HURRIED_HEED_MS: u64 = 1_000;
+/// A word asks for at least this, or one that asked for nothing would be dialled without a pause.
+const LEAST_MS: u64 = 500;
+/// Links that end within this long of each other have failed together, as many devices' may have.
+const TOGETHER_MS: u64 = 1_000;
+/// The next dial is then drawn from this long.
+pub(super) const SPREAD_MS: u64 = 250;
+/// How long after a word the cluster is taken to be crowded.
+const CROWDED_MS: u64 = 15_000;
+
+#[derive(Default)]
+pub(super) struct Crowding {
+    /// What was said to dials for a standby or for going home, and to urgent ones.
+    words: [BTreeMap<NodeId, Word>; 2],
+    heard_ms: Option<u64>,
+    lost_ms: Option<u64>,
+    spread_until_ms: u64,
+}
+
+struct Word {
+    first_ms: u64,
+    /// How many nodes had spoken before.
+    rank: u32,
+    until_ms: u64,
+}
+
+impl Crowding {
+    /// Takes the word of `node`, and returns until when that asks the device to wait.
+    pub(super) fn hear(&mut self, now_ms: u64, node: NodeId, is_urgent: bool, busy: Busy) -> u64 {
+        let words = &mut self.words[usize::from(is_urgent)];
+        let until_ms = now_ms + busy.wait_ms.clamp(LEAST_MS, Busy::LONGEST_MS);
+        let first = Word { first_ms: now_ms, rank: words.len().min(8) as u32, until_ms };
+        words.entry(node).or_insert(first).until_ms = until_ms;
+        self.heard_ms = Some(now_ms);
+        until_ms
+    }
+
+    /// The device has what such dials were for.
+    pub(super) fn forget(&mut self, is_urgent: bool) {
+        self.words[usize::from(is_urgent)].clear();
+    }
+
+    /// An open link has ended. `spread_ms` is drawn from [`SPREAD_MS`].
+    pub(super) fn note_loss(&mut self, now_ms: u64, spread_ms: u64) {
+        if self.lost_ms.replace(now_ms).is_some_and(|at_ms| now_ms < at_ms + TOGETHER_MS) {
+            self.spread_until_ms = now_ms + spread_ms;
+        }
+    }
+
+    /// The nodes that are not to be dialled now.
+    pub(super) fn closed(&self, now_ms: u64, is_urgent: bool) -> Vec<NodeId> {
+        let words = self.words[usize::from(is_urgent)].iter();
+        words.filter(|(_, it)| now_ms < it.until_ms).map(|(node, _)| *node).collect()
+    }
+
+    /// When one of `nodes` may next be dialled.
+    pub(super) fn next_dial_ms(
+        &self,
+        nodes: &[NodeAddress],
+        is_urgent: bool,
+        hurried: bool,
+    ) -> u64 {
+        let words = &self.words[usize::from(is_urgent)];
+        let heed_ms = if hurried && is_urgent { HURRIED_HEED_MS } else { HEED_MS };
+        let heeded =
+            |it: &Word| it.until_ms.min(it.first_ms + (heed_ms << it.rank).min(Busy::LONGEST_MS));
+        let open_ms =
+            nodes.iter().map(|node| words.get(&node.id).map_or(0, |it| it.until_ms)).min();
+        let spread_ms = if hurried { 0 } else { self.spread_until_ms };
+        words.values().map(heeded).chain(open_ms).fold(spread_ms, u64::max)
+    }
+
+    pub(super) fn is_recent(&self, now_ms: u64) -> bool {
+        self.heard_ms.is_some_and(|at_ms| now_ms < at_ms + CROWDED_MS)
+    }
+}
