@@ -50,4 +50,4 @@ The follower's folder keeps its own format. Its witness, its forks and its lists
 5. **A first copy that resumes** under the next leader. Its segments are named by their content, but only a finished base lists them.
 6. **Single backups by the nodes.** Today they pass through the operator's machine, since a cluster whose ledger is elsewhere has no order between its nodes.
 
-A hash chain is read one link at a time. That is up to 600 layers and 1,024 folds, or about 50 s at 30 ms each, for all shards at once in `restore` and again for each shard in `node join`.
+A hash chain is read one link at a time. That is up to 600 layers and 1,024 folds, or about 50 s at 30 ms each, for 16 shards at a time.

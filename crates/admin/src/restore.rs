@@ -4,12 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use lanternpost_backup::{LEDGER_VERSION, Op};
-use lanternpost_files::PieceDisk;
 use lanternpost_node::backup::LedgerReplay;
-use lanternpost_replica::{DiskError, ShardId};
+use lanternpost_replica::DiskError;
 use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
-use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
 use lanternpost_server::token::Token;
@@ -35,22 +33,20 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         if disk.is_only_restored() && files::read_text(&note).is_ok_and(|it| it == purpose) {
             return Ok(());
         }
-        let (config, chunks) = (host_config(settings, 1), &mut |shard| backup.chunks(shard));
-        let loaded = lanternpost_replica::Restore::begin(
+        let config = host_config(settings, 1);
+        let share = backup.share(&config.founding_shards(restore.era))?;
+        let mut loaded = lanternpost_replica::Restore::begin(
             disk,
             &config,
             &store_config(settings, settings.cluster.shards),
             restore.era,
             backup.active_version().max(ledger.is_some().then_some(LEDGER_VERSION)),
-            chunks,
+            &mut |shard| share.chunks(shard),
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.
-        let (folder, shards) = (settings.files.folder(&data), Vec::from_iter(loaded.shards()));
-        for shard in &shards {
-            let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
-            unreadable += copy_pieces(&backup, *shard, &folder).map_err(failed)?;
-        }
+        let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
+        unreadable = share.copy_pieces(&settings.files.folder(&data)).map_err(failed)?;
         let mut get = |op: &Op| match &ledger {
             Some(store) => {
                 store.run(op.clone()).map_err(|it| format!("can't read the ledger: {it}"))
@@ -62,13 +58,9 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
             goes_on: token.ledger.choice.clone(),
             get: &mut get,
         });
-        let ending = (&restore.closures[..], restore.era);
-        match &backup {
-            Source::Follower(backup) => backup.cut.replay(backup.log(), loaded, ending, replay),
-            Source::Objects(it) => {
-                it.cut.later(&*it.store, &shards)?.finish(loaded, ending, replay)
-            }
-        }
+        let later =
+            share.load(&mut loaded, replay.as_ref().is_some_and(|it| it.sealed.is_whole))?;
+        later.finish(loaded, (&restore.closures, restore.era), replay)
     });
     if let Some(Err(error)) = backup.folder().map(Backup::check_file_lists) {
         eprintln!("Files may have been left out, because {error:#}.");
@@ -81,25 +73,6 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         );
     }
     restored.with_context(|| format!("can't restore into {}", data.display()))
-}
-
-/// Returns how many of the shard's pieces the backup lacks.
-fn copy_pieces(backup: &Source, shard: ShardId, to: &PieceFolder) -> Result<usize> {
-    match backup {
-        Source::Follower(backup) => {
-            let pieces = Pieces::of(backup.dir());
-            let lost = pieces.lost().iter().filter(|name| name.shard == shard).count();
-            Ok(pieces.copy_to(shard, to)? + lost)
-        }
-        Source::Objects(it) => {
-            let mut lacked = 0;
-            it.cut.pieces(&*it.store, shard, |name, piece| {
-                lacked += usize::from(piece.is_none());
-                anyhow::Ok(piece.iter().try_for_each(|bytes| to.write(name, bytes))?)
-            })?;
-            Ok(lacked)
-        }
-    }
 }
 
 /// The ledger that the restore has sealed, or the copy of it in `backup`.

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_backup::{Chain, Place};
 use lanternpost_bucket::Cut;
-use lanternpost_replica::{Chunks, ShardId};
+use lanternpost_files::PieceDisk;
+use lanternpost_node::backup::Later;
+use lanternpost_replica::{Chunks, DiskError, Restore, ShardId};
 use lanternpost_server::ledger::{Access, Store};
+use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::token::Token;
+use lanternpost_store::Shard;
 use lanternpost_wire::Version;
 
-use crate::archive::{Backup, STILL_COPYING};
+use crate::archive::{Backup, Pieces, STILL_COPYING};
 use crate::ledger_store::LedgerStore;
 
 pub(crate) enum Source {
@@ -121,11 +125,12 @@ impl Source {
         }
     }
 
-    pub fn chunks(&self, shard: ShardId) -> Chunks {
-        match self {
-            Self::Follower(backup) => backup.chunks(shard),
-            Self::Objects(it) => it.cut.chunks(it.store.clone(), shard),
-        }
+    /// What a founder of these shards reads.
+    pub fn share(&self, shards: &[ShardId]) -> Result<Share<'_>, DiskError> {
+        Ok(match self {
+            Self::Follower(backup) => Share::Follower(backup, shards.into()),
+            Self::Objects(it) => Share::Objects(it.cut.share(it.store.clone(), shards)?),
+        })
     }
 }
 
@@ -133,5 +138,42 @@ impl ObjectBackup {
     /// Where a folder of objects has its cuts.
     pub fn cuts_in(dir: &Path) -> PathBuf {
         dir.join(lanternpost_bucket::CUTS)
+    }
+}
+
+/// One founder's shards.
+pub(crate) enum Share<'a> {
+    Follower(&'a Backup, Vec<ShardId>),
+    Objects(lanternpost_bucket::Share<'a>),
+}
+
+impl Share<'_> {
+    pub fn chunks(&self, shard: ShardId) -> Chunks {
+        match self {
+            Self::Follower(backup, _) => backup.chunks(shard),
+            Self::Objects(share) => share.chunks(shard),
+        }
+    }
+
+    /// Returns how many of the pieces the backup lacks.
+    pub fn copy_pieces(&self, to: &PieceFolder) -> Result<usize> {
+        match self {
+            Self::Follower(backup, shards) => {
+                let pieces = Pieces::of(backup.dir());
+                let lost = pieces.lost().iter().filter(|name| shards.contains(&name.shard)).count();
+                shards
+                    .iter()
+                    .try_fold(lost, |lacked, shard| Ok(lacked + pieces.copy_to(*shard, to)?))
+            }
+            Self::Objects(share) => Ok(share.pieces(|name, bytes| to.write(name, bytes))?),
+        }
+    }
+
+    /// Brings the loaded shards to the end of their messages, which is later if a ledger `is_whole`.
+    pub fn load(&self, loaded: &mut Restore<Shard>, is_whole: bool) -> Result<Later, DiskError> {
+        match self {
+            Self::Follower(backup, _) => backup.cut.load(backup.log(), loaded, is_whole),
+            Self::Objects(share) => Ok(share.later()?),
+        }
     }
 }

@@ -21,7 +21,7 @@ mod objects;
 mod pieces;
 mod service;
 
-pub use cut::{Cut, Findings, Import};
+pub use cut::{Cut, Findings, Import, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
 pub use service::{BucketService, BucketStatus, Config, Pace, Site};

@@ -178,6 +178,14 @@ pub(crate) fn restored_slot(shard: ShardId) -> Slot {
     Slot::from(shard) + 1
 }
 
+impl Config {
+    /// The shards that this founder holds in a cluster that is founded in `era`.
+    pub fn founding_shards(&self, era: u64) -> Vec<ShardId> {
+        let map = ClusterMap::found(&self.founders, self.shards, self.replicas, era);
+        (0..self.shards).filter(|shard| map.homes(*shard).contains(&self.me.id)).collect()
+    }
+}
+
 impl Disk {
     /// Whether it holds a whole backup, and has never been in a cluster.
     pub fn is_only_restored(&self) -> bool {
@@ -235,8 +243,7 @@ impl<M: Machine> Restore<M> {
     ) -> Result<Self, DiskError> {
         let active_version = active_version.unwrap_or(v2_map::ACTIVE_VERSION);
         config.check_version(active_version)?;
-        let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);
-        let own = (0..config.shards).filter(|shard| map.homes(*shard).contains(&config.me.id));
+        let own = config.founding_shards(era).into_iter();
         let restored = Restored { era, shards: config.shards };
         Self::load((disk, &config.tuning), machines, (restored, active_version), own, chunks)
     }

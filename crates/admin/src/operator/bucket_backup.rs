@@ -71,20 +71,21 @@ impl Operator {
         let (began, mut moved, mut least) = (Instant::now(), Instant::now(), usize::MAX);
         loop {
             let waited_ms = began.elapsed().as_millis() as u64;
-            let ClusterStatus { bucket_backup, shards: of, ledger, .. } = self.status()?;
+            let ClusterStatus { bucket_backup, shards: of, ledger, unavailable, .. } =
+                self.status()?;
             let backup = bucket_backup.context("the nodes no longer back up to the bucket")?;
             if backup.age_ms.is_some_and(|ms| ms < waited_ms) && !ledger.is_on_its_way() {
                 return Ok(());
             } else if backup.uncopied_shards < least {
                 (least, moved) = (backup.uncopied_shards, Instant::now());
                 tell(BackupEvent::Copied { shards: of - least, of })?;
-            } else if backup.state == BackupState::Behind && !ledger.has_failed() {
+            } else if backup.state != BackupState::Stopped
+                && unavailable == 0
+                && !ledger.has_failed()
+            {
                 moved = Instant::now();
             }
-            ensure!(
-                moved.elapsed() < STUCK || backup.state == BackupState::Following,
-                "the nodes go on trying, but {backup}; {ledger}"
-            );
+            ensure!(moved.elapsed() < STUCK, "the nodes go on trying, but {backup}; {ledger}");
             std::thread::sleep(Duration::from_millis(200));
         }
     }

@@ -26,29 +26,32 @@ pub struct Findings {
 impl Cut {
     /// Reads only what names the shards' parts, and returns their size. Each node checks its own parts.
     pub fn check_links(&self, objects: &dyn Objects) -> Result<u64, Error> {
-        let size = |head| async move {
-            Ok(Contents::of(objects, head).await?.spans().map(|it| it.bytes).sum::<u64>())
-        };
-        Ok(block_on(all(self.heads.iter().map(size)))?.into_iter().sum())
+        let mut bytes = 0;
+        self.for_each_shard(objects, |shard, contents| {
+            bytes += self.spans(shard, contents).map(|it| it.bytes).sum::<u64>();
+            Ok(())
+        })?;
+        Ok(bytes)
     }
 
     /// Reads every byte that a restore would, and the indexes too.
     pub fn verify(&self, objects: &dyn Objects) -> Result<Findings, Error> {
         let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
         let mut found = Findings::default();
-        for shard in self.shards() {
-            found.bytes +=
-                block_on(all(self.spans(objects, shard)?.map(size)))?.iter().sum::<u64>();
-            let names = block_on(self.piece_names(objects, shard))?;
+        self.for_each_shard(objects, |shard, contents| {
+            let sizes = block_on(all(self.spans(shard, contents).cloned().map(size)))?;
+            found.bytes += sizes.iter().sum::<u64>();
+            let names = self.piece_names(objects, (shard, contents))?;
             if self.head(shard).stamp.files == Files::LeftOut {
                 found.pieces_left_out += names.len();
-                continue;
+                return Ok(());
             }
             for size in block_on(all(names.iter().map(|name| piece_size(objects, name))))? {
                 found.bytes += size.unwrap_or(0);
                 found.lost_pieces += usize::from(size.is_none());
             }
-        }
+            Ok(())
+        })?;
         Ok(found)
     }
 
@@ -67,25 +70,22 @@ impl Cut {
             copy(piece_name(&name)).await?;
             if has(to, &piece_name(&name)).await? { Ok(()) } else { copy(loss_name(&name)).await }
         };
-        for shard in self.shards() {
-            let names = BTreeSet::from_iter(self.spans(from, shard)?.map(|it| it.object));
+        self.for_each_shard(from, |shard, contents| {
+            let names =
+                BTreeSet::from_iter(self.spans(shard, contents).map(|it| it.object.clone()));
             block_on(all(names.into_iter().map(copy)))?;
             if self.head(shard).stamp.files != Files::LeftOut {
-                let pieces = block_on(self.piece_names(from, shard))?;
+                let pieces = self.piece_names(from, (shard, contents))?;
                 block_on(all(pieces.into_iter().map(copy_piece)))?;
             }
-        }
+            Ok(())
+        })?;
         block_on(self.save(to))
     }
 
-    fn spans(
-        &self,
-        objects: &dyn Objects,
-        shard: u16,
-    ) -> Result<impl Iterator<Item = Span>, Error> {
-        let contents = block_on(Contents::of(objects, self.head(shard)))?;
-        let later = self.later.iter().filter(|it| it.shard == shard).map(|it| &it.content);
-        Ok(Vec::from_iter(contents.spans().chain(later).cloned()).into_iter())
+    fn spans<'a>(&'a self, shard: u16, contents: &'a Contents) -> impl Iterator<Item = &'a Span> {
+        let later = self.later.iter().filter(move |it| it.shard == shard).map(|it| &it.content);
+        contents.spans().chain(later)
     }
 }
 

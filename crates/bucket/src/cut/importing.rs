@@ -12,7 +12,7 @@ use lanternpost_wire::Version;
 use super::{Cause, Cut, LaterRecord};
 use crate::bases::{BaseWriter, PART_BYTES};
 use crate::format::{Files, Head, Lead, Stamp, part_name, piece_name};
-use crate::objects::{Span, has, put};
+use crate::objects::{Span, all, has, put};
 use crate::pieces::store_piece;
 use crate::{Error, Objects};
 
@@ -70,13 +70,15 @@ impl Import {
         }
         cut.causes =
             later.causes.into_iter().map(|(shard, command)| Cause { shard, command }).collect();
-        for shard in cut.shards().filter(|_| !leaves_files_out) {
-            for name in block_on(cut.piece_names(to, shard))? {
-                if !block_on(has(to, &piece_name(&name)))? {
-                    block_on(store_piece(to, &name, piece(&name)?))?;
-                }
-            }
-        }
+        cut.for_each_shard(to, |shard, contents| {
+            let names = cut.piece_names(to, (shard, contents))?;
+            let store = async |name| match has(to, &piece_name(&name)).await? {
+                true => Ok(()),
+                false => store_piece(to, &name, piece(&name)?).await,
+            };
+            block_on(all(names.into_iter().filter(|_| !leaves_files_out).map(|it| store(it))))
+                .map(drop)
+        })?;
         block_on(cut.save(to)).map(|()| cut)
     }
 }

@@ -15,6 +15,7 @@ use minicbor::{Decode, Encode};
 
 pub use self::copying::Findings;
 pub use self::importing::Import;
+pub use self::restoring::Share;
 use crate::format::{self, CUTS, Files, Head};
 use crate::objects::{Span, all, ask, first, get, hash, put};
 use crate::{Error, Objects, heads};

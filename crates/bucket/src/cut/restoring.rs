@@ -1,5 +1,6 @@
 //! What a founder reads of a cut: its own shards, and nothing else.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,67 +18,105 @@ use crate::pieces::read_piece;
 use crate::{Error, Objects};
 
 /// How much of a shard is read at once.
-pub(super) const BATCH_BYTES: u64 = 32 << 20;
+const BATCH_BYTES: u64 = 32 << 20;
+
+/// Some shards of a cut, whose parts have been looked up.
+pub struct Share<'a> {
+    cut: &'a Cut,
+    objects: Arc<dyn Objects>,
+    contents: BTreeMap<ShardId, Contents>,
+}
 
 impl Cut {
-    /// A shard's rows and records, for [`Restore::begin`](lanternpost_replica::Restore::begin).
-    pub fn chunks(&self, objects: Arc<dyn Objects>, shard: ShardId) -> Chunks {
-        let head = self.head(shard);
-        let contents = match block_on(Contents::of(&*objects, head)) {
-            Ok(contents) => contents,
-            Err(error) => return Box::new(std::iter::once(Err(error.into()))),
-        };
-        let mut loader = Loader::new(contents.data().cloned().collect(), BATCH_BYTES);
-        let writes = std::iter::from_fn(move || block_on(loader.next(&*objects)).transpose());
-        let chunks = writes.map(|it| Ok::<_, DiskError>(Bytes::from(it?.encode())));
-        Box::new(std::iter::once(Ok(Export::header_at(head.stamp.moment.commands))).chain(chunks))
+    /// Looks up the parts of `shards`.
+    pub fn share(&self, objects: Arc<dyn Objects>, shards: &[ShardId]) -> Result<Share<'_>, Error> {
+        let contents = self.contents(&*objects, shards)?.into_iter().collect();
+        Ok(Share { cut: self, objects, contents })
     }
 
-    /// What these shards are to take after their chunks.
-    pub fn later(&self, objects: &dyn Objects, shards: &[ShardId]) -> Result<Later, Error> {
-        let own = Vec::from_iter(self.later.iter().filter(|it| shards.contains(&it.shard)));
-        let contents = block_on(all(own.iter().map(|it| it.content.read(objects))))?;
-        let mut later = Later::default();
-        for (record, content) in own.into_iter().zip(contents) {
-            let kept = record.tier.and_later(&content).map_err(|_| record.content.damaged())?;
-            later.records.entry(record.shard).or_default().push(kept);
-        }
-        later.causes = self.causes.iter().map(|it| (it.shard, it.command.clone())).collect();
-        Ok(later)
-    }
-
-    /// Gives `keep` each piece of a shard's files, or `None` for one that the backup lacks.
-    pub fn pieces<E: From<Error>>(
+    /// A shard's links are read one after another, so several shards' are read side by side.
+    pub(super) fn contents(
         &self,
         objects: &dyn Objects,
-        shard: ShardId,
-        mut keep: impl FnMut(&PieceName, Option<Bytes>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        if self.head(shard).stamp.files == Files::LeftOut {
-            return Ok(());
-        }
-        for names in block_on(self.piece_names(objects, shard))?.chunks(AT_ONCE) {
-            let pieces = block_on(all(names.iter().map(|name| read_piece(objects, name))))?;
-            names.iter().zip(pieces).try_for_each(|(name, piece)| keep(name, piece))?;
+        shards: &[ShardId],
+    ) -> Result<Vec<(ShardId, Contents)>, Error> {
+        let read =
+            |&shard| async move { Ok((shard, Contents::of(objects, self.head(shard)).await?)) };
+        block_on(all(shards.iter().map(read)))
+    }
+
+    /// Visits each shard with its parts.
+    pub(super) fn for_each_shard(
+        &self,
+        objects: &dyn Objects,
+        mut visit: impl FnMut(ShardId, &Contents) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for shards in Vec::from_iter(self.shards()).chunks(AT_ONCE) {
+            self.contents(objects, shards)?.iter().try_for_each(|(shard, it)| visit(*shard, it))?;
         }
         Ok(())
     }
 
     /// The pieces that a shard's messages carry.
-    pub(super) async fn piece_names(
+    pub(super) fn piece_names(
         &self,
         objects: &dyn Objects,
-        shard: ShardId,
+        (shard, Contents { rows, tail, .. }): (ShardId, &Contents),
     ) -> Result<Vec<PieceName>, Error> {
         if self.head(shard).stamp.files == Files::None {
             return Ok(Vec::new());
         }
-        let Contents { rows, tail, .. } = Contents::of(objects, self.head(shard)).await?;
-        let (mut loader, mut files) =
-            (Loader::new([rows, tail].concat(), BATCH_BYTES), SentFiles::default());
-        while let Some(writes) = loader.next(objects).await? {
+        let mut loader = Loader::new([&rows[..], tail].concat(), BATCH_BYTES);
+        let mut files = SentFiles::default();
+        while let Some(writes) = block_on(loader.next(objects))? {
             writes.keys.iter().for_each(|(key, value)| files.see_row(key, value.as_deref()));
         }
         Ok(files.whole_before(u64::MAX).flat_map(|it| PieceName::all(shard, it)).collect())
+    }
+}
+
+impl Share<'_> {
+    /// The rows and records of one of its shards, for [`Restore::begin`](lanternpost_replica::Restore::begin).
+    pub fn chunks(&self, shard: ShardId) -> Chunks {
+        let Some(contents) = self.contents.get(&shard) else { return Box::new(std::iter::empty()) };
+        let (objects, mut loader) =
+            (self.objects.clone(), Loader::new(contents.data().cloned().collect(), BATCH_BYTES));
+        let writes = std::iter::from_fn(move || block_on(loader.next(&*objects)).transpose());
+        let chunks = writes.map(|it| Ok::<_, DiskError>(Bytes::from(it?.encode())));
+        let header = Export::header_at(self.cut.head(shard).stamp.moment.commands);
+        Box::new(std::iter::once(Ok(header)).chain(chunks))
+    }
+
+    /// What its shards are to take after their chunks.
+    pub fn later(&self) -> Result<Later, Error> {
+        let Self { cut, objects, contents } = self;
+        let own = Vec::from_iter(cut.later.iter().filter(|it| contents.contains_key(&it.shard)));
+        let records = block_on(all(own.iter().map(|it| it.content.read(&**objects))))?;
+        let mut later = Later::default();
+        for (record, content) in own.into_iter().zip(records) {
+            let kept = record.tier.and_later(&content).map_err(|_| record.content.damaged())?;
+            later.records.entry(record.shard).or_default().push(kept);
+        }
+        later.causes = cut.causes.iter().map(|it| (it.shard, it.command.clone())).collect();
+        Ok(later)
+    }
+
+    /// Gives `keep` each piece of its shards' files. Returns how many the backup lacks.
+    pub fn pieces(
+        &self,
+        mut keep: impl FnMut(&PieceName, &Bytes) -> std::io::Result<()>,
+    ) -> Result<usize, DiskError> {
+        let (objects, mut lacked) = (&*self.objects, 0);
+        let is_copied = |shard: &ShardId| self.cut.head(*shard).stamp.files != Files::LeftOut;
+        for (shard, contents) in self.contents.iter().filter(|it| is_copied(it.0)) {
+            for names in self.cut.piece_names(objects, (*shard, contents))?.chunks(AT_ONCE) {
+                let pieces = block_on(all(names.iter().map(|name| read_piece(objects, name))))?;
+                for (name, piece) in names.iter().zip(pieces) {
+                    lacked += usize::from(piece.is_none());
+                    piece.iter().try_for_each(|bytes| keep(name, bytes))?;
+                }
+            }
+        }
+        Ok(lacked)
     }
 }

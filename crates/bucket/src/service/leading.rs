@@ -1,6 +1,8 @@
 //! A leader's work for one shard: it goes on from the bucket's head, folds the layers now and then, and
 //! copies the shard if the layers have a gap, or the folds have grown long.
 
+use std::collections::BTreeMap;
+
 use futures_util::future::pending;
 use lanternpost_replica::{DiskError, Pages, ShardId, Writes};
 use tokio::sync::oneshot;
@@ -42,7 +44,6 @@ impl BucketService {
                 Ok(track) => track,
                 Err(error) => {
                     self.note_trouble(format!("shard {shard} is copied again, since {error}"));
-                    leader.base.take_if(|_| matches!(error, Error::Damaged(_)));
                     self.sleep(self.config.pace.pack_ms).await;
                     None
                 }
@@ -141,8 +142,8 @@ impl Leader<'_> {
     async fn copy(&mut self, track: Option<u64>) -> Result<u64, Error> {
         let (service, line, shard) = (self.service, self.line, self.shard);
         let _turn = service.copy_turn.acquire().await;
-        let history = self.shared_history().await?;
-        let ends = contents::ends(&line, &history).await?;
+        // A line does not fail, so that is damaged, and is written anew.
+        let (history, ends) = self.shared_history().await.unwrap_or_default();
         let gone = || Error::Failed("its replica has stopped".into());
         let id = track.or_else(|| service.change(|state| state.begin_track(shard, None)));
         let (id, (moment, export)) = id.zip(service.export(shard).await).ok_or_else(gone)?;
@@ -156,9 +157,10 @@ impl Leader<'_> {
         self.finish(id, writer, None).await.map(|()| id)
     }
 
-    /// The stored segments that are of this shard's own history. A recovery may have given up the last ones.
-    async fn shared_history(&self) -> Result<Vec<Segment>, Error> {
-        let Some(base) = &self.base else { return Ok(Vec::new()) };
+    /// The stored segments that are of this shard's own history, and where each log ends in them.
+    /// A recovery may have given up the last ones.
+    async fn shared_history(&self) -> Result<(Vec<Segment>, BTreeMap<u64, u64>), Error> {
+        let Some(base) = &self.base else { return Ok(Default::default()) };
         let mut history = Contents::of_base(&self.line, &base.span).await?.history;
         let (mut shared, mut most) = (0, history.len());
         while shared < most {
@@ -169,7 +171,7 @@ impl Leader<'_> {
             }
         }
         history.truncate(shared);
-        Ok(history)
+        contents::ends(&self.line, &history).await.map(|ends| (history, ends))
     }
 
     async fn next_page(&self, mut pages: Pages) -> Result<Option<(Writes, Pages)>, DiskError> {

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lanternpost_identity::sabotage::{self, Rule};
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Closure, Mend, Moment, Placed, Shard, Tier};
+use lanternpost_store::{Mend, Moment, Placed, Shard, Tier};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Later, LedgerReplay};
+use super::Later;
 
 /// Part of one shard's log, as a backup keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -107,19 +107,8 @@ impl Point {
 }
 
 impl ConsistentCut {
-    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded, and [finishes](Later::finish).
-    pub fn replay(
-        &self,
-        log: impl Iterator<Item = Result<Stretch, DiskError>>,
-        mut restore: Restore<Shard>,
-        closures_and_era: (&[Closure], u64),
-        ledger: Option<LedgerReplay>,
-    ) -> Result<(), DiskError> {
-        let is_whole = ledger.as_ref().is_some_and(|it| it.sealed.is_whole);
-        self.load(log, &mut restore, is_whole)?.finish(restore, closures_and_era, ledger)
-    }
-
-    /// Applies `log` up to the end of its messages, which is later if a ledger `is_whole`.
+    /// Applies `log` to the copies that `restore` has loaded, up to the end of its messages,
+    /// which is later if a ledger `is_whole`.
     pub fn load(
         &self,
         log: impl Iterator<Item = Result<Stretch, DiskError>>,

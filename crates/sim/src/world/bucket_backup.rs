@@ -35,7 +35,7 @@ impl BucketCopy {
 
     /// All the rows and records that it has of a shard.
     pub fn state(&self, shard: ShardId) -> Result<Writes, DiskError> {
-        let chunks = self.cut.chunks(self.objects.clone(), shard).skip(1);
+        let chunks = self.cut.share(self.objects.clone(), &[shard])?.chunks(shard).skip(1);
         let mut writes = chunks.map(|chunk| Writes::decode(&chunk?));
         let mut all =
             writes.try_fold(Writes::default(), |all, next| next.map(|it| all.then(it)))?;
@@ -155,15 +155,13 @@ impl World {
     pub fn restore_from_bucket(&mut self, copy: &BucketCopy, with_ledger: bool) -> bool {
         let BucketCopy { cut, objects } = copy;
         let load = |restore: &mut Restore<Shard>, disk: &dyn PieceDisk, _| {
-            let shards = Vec::from_iter(restore.shards());
-            for shard in &shards {
-                cut.pieces::<DiskError>(&**objects, *shard, |name, piece| {
-                    Ok(piece.iter().try_for_each(|bytes| disk.write(name, bytes))?)
-                })?;
-            }
-            Ok(cut.later(&**objects, &shards)?)
+            let share = cut.share(objects.clone(), &Vec::from_iter(restore.shards()))?;
+            share.pieces(|name, bytes| disk.write(name, bytes))?;
+            Ok(share.later()?)
         };
-        let chunks = |shard| cut.chunks(objects.clone(), shard);
+        let all = cut.share(objects.clone(), &Vec::from_iter(cut.shards()));
+        let all = all.expect("the backup is whole");
+        let chunks = |shard| all.chunks(shard);
         self.found_anew(cut.active_version(), with_ledger.then_some(BUCKET), &chunks, &load)
     }
 
