@@ -39,6 +39,7 @@ The follower's folder keeps its own format. Its witness, its forks and its lists
 - **A trail with no step passes for any history.** That suits a follower, which never outlives a restore. A bucket does, and the restored shard would have kept the segments of the messages that it had given up. It now needs the very step.
 - **The first witness came a second late.** A leader compared itself with its head once it served, and so could save messages that a restore then lost. The opening now waits for the comparison before it claims.
 - **A copy was to be a link in the chain of layers.** Layers would then have waited for it, and a copy that outlasts the backlog would never have ended. A head has two links instead.
+- **A leader that was cut off called its shard backed up,** since it saw no writes, while its successor had saved more. The simulator holds the status to its word, and found that in about one seed of a thousand. A look now counts only if the leader hears a majority.
 - 12 of the first 200 seeds failed after a restore without a ledger. That was the simulator, which went on offering the bucket to a cluster that had done without it. No runtime does.
 
 ## What comes next

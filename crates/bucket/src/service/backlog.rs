@@ -53,7 +53,9 @@ pub(super) struct Batch {
     pub writes: Arc<Tapped>,
     /// Only a leader's writes are whole, since a follower leaves rows in its caches.
     pub stamp: Option<Stamp>,
-    pub at_ms: u64,
+    at_ms: u64,
+    /// The same, if the shard had no later writes anywhere.
+    pub current_ms: Option<u64>,
 }
 
 /// The unbroken layers that a leader writes.
@@ -119,17 +121,18 @@ impl Backlog {
             self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
 
-    fn take(&mut self, Look { writes, leading, opening, .. }: Look, now_ms: u64) {
+    fn take(&mut self, Look { writes, leading, opening, is_current, .. }: Look, now_ms: u64) {
         if self.until.replace(writes.until) != Some(writes.since) {
             (self.reach, self.batches) = (writes.since, VecDeque::new());
         }
         (self.leading, self.opening) = (leading, opening);
         let (stamp, lead) = (leading.map(|it| it.stamp), self.lead());
         self.track.take_if(|it| Some(it.lead) != lead);
+        let current_ms = is_current.then_some(now_ms);
         if let Some(track) = self.track.as_mut().filter(|it| it.end() == writes.until) {
-            track.seen_ms = Some(now_ms);
+            track.seen_ms = track.seen_ms.max(current_ms);
         }
-        self.batches.push_back(Batch { writes: writes.into(), stamp, at_ms: now_ms });
+        self.batches.push_back(Batch { writes: writes.into(), stamp, at_ms: now_ms, current_ms });
         self.note_saved();
     }
 
@@ -186,7 +189,7 @@ impl State {
     /// Begins a shard's layers at `head`, if the backlog reaches that far back, or else at the last look.
     pub fn begin_track(&mut self, shard: ShardId, head: Option<&Head>) -> Option<u64> {
         self.tracks += 1;
-        let (id, folded_at_bytes, now_ms) = (self.tracks, self.packed_bytes, self.time.steady_ms);
+        let (id, folded_at_bytes) = (self.tracks, self.packed_bytes);
         let backlog = self.shard(shard);
         let Leading { lead, stamp: now, .. } = backlog.leading?;
         let stamp = head.map_or(now, |it| it.stamp);
@@ -194,7 +197,11 @@ impl State {
             id,
             lead,
             stamp,
-            seen_ms: (stamp.moment == now.moment).then_some(now_ms),
+            seen_ms: backlog
+                .batches
+                .back()
+                .filter(|_| stamp.moment == now.moment)
+                .and_then(|it| it.current_ms),
             tail: head.and_then(|it| it.tail.clone()),
             base: head.map(|it| it.base.clone()),
             is_pointed_at: false,

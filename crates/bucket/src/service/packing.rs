@@ -85,7 +85,7 @@ impl State {
             let backlog = self.shard(shard);
             let Some(track) = backlog.track(id) else { continue };
             (track.stamp, track.tail) = (stamp, tail);
-            track.seen_ms = batches.last().map(|it| it.at_ms).or(track.seen_ms);
+            track.seen_ms = batches.iter().map(|it| it.current_ms).fold(track.seen_ms, Option::max);
             head.iter().for_each(|head| backlog.publish(id, head));
             backlog.unpointed = head.or(backlog.unpointed.take());
         }

@@ -37,6 +37,8 @@ pub(super) struct Look {
     pub writes: Tapped,
     pub leading: Option<Leading>,
     pub opening: Option<Opening>,
+    /// Whether it leads, and hears a majority. A leader that is cut off takes its shard for idle.
+    pub is_current: bool,
 }
 
 /// A shard that this node leads, and that waits to be compared with the backup.
@@ -133,7 +135,8 @@ impl BucketService {
                 let opening = gate
                     .filter(|it| waits(it))
                     .map(|it| Opening { round: it.round, era: host.era() });
-                Some(Look { shard, writes, leading, opening })
+                let is_current = leading.is_some() && host.hears_majority(shard);
+                Some(Look { shard, writes, leading, opening, is_current })
             };
             Some((time, Vec::from_iter((0..shards).filter_map(look))))
         };

@@ -430,6 +430,11 @@ impl<M: Machine> Host<M> {
         self.rafts.end_taps();
     }
 
+    /// Whether the shard's leader, which is here, has lately heard from a majority that follows it.
+    pub fn hears_majority(&self, shard: ShardId) -> bool {
+        self.rafts.hears_majority(&self.control, shard)
+    }
+
     /// Whether the local replica is the shard's leader, even if it does not serve yet.
     pub fn leads(&self, shard: ShardId) -> bool {
         self.rafts.leads(shard)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::RaftHost;
 use crate::context::Context;
+use crate::control::NodeControl;
 use crate::stored::{MAP_GROUP, Position};
 use crate::{Commit, Export, LogRead, Machine, NodeId, ShardId, Tapped};
 
@@ -20,6 +21,12 @@ impl<M: Machine> RaftHost<M> {
 
     pub fn end_taps(&mut self) {
         self.groups.values_mut().for_each(|group| group.kv.end_tap());
+    }
+
+    pub fn hears_majority(&self, control: &NodeControl, shard: ShardId) -> bool {
+        self.groups.get(&shard).is_some_and(|group| {
+            2 * group.healthy_voters(control) > group.replica.applied.members.voters.len()
+        })
     }
 
     pub fn leads(&self, shard: ShardId) -> bool {

@@ -164,6 +164,15 @@ fn machines_that_go_back_with_their_memory_do_not_outrank_what_the_bucket_has() 
 }
 
 #[test]
+fn a_leader_that_is_cut_off_does_not_call_its_shard_backed_up() {
+    let (mut world, _) = chatting(8, 1, Pace::default());
+    let leader = world.leader(0).unwrap();
+    world.node_ids().into_iter().filter(|id| *id != leader).for_each(|id| world.cut_power(id));
+    world.run_for(5_000);
+    assert!(world.bucket_ages_ms().values().all(|age_ms| *age_ms > 4_000));
+}
+
+#[test]
 fn a_power_cut_is_no_fork() {
     for seed in 0..8 {
         let mut setup = Setup { shards: 2, ..Setup::default() };
