@@ -9,6 +9,7 @@ use std::task::Wake;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternpost_edge::Opener;
 use lanternpost_edge::websocket::{self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
     Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
@@ -68,6 +69,8 @@ pub(super) enum Input {
     Faults,
     /// A connection that a front carries may be read or written.
     News(ConnId),
+    /// The devices on this link are to leave within so many milliseconds.
+    FrontStops(Opener, u64),
 }
 
 /// What a connection that a front carries has in place of a socket's events.
@@ -298,6 +301,11 @@ impl Sockets {
                 Input::Visit(visit) => visit(&mut self.core),
                 Input::Evict(conn) => self.evict(conn),
                 Input::News(conn) => self.note_news(conn),
+                Input::FrontStops(link, span_ms) => {
+                    let all = self.devices.iter().map(|(_, device)| device);
+                    let carried = all.filter(|it| !it.closed && it.stream.is_on(&link));
+                    self.core.send_away(carried.map(|it| it.id).collect(), span_ms);
+                }
                 Input::Faults => {
                     let faults = self.shared.faults.borrow();
                     (self.is_cut_off, self.bad_link.faults) = (faults.no_devices, faults.link);

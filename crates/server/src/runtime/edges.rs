@@ -16,13 +16,15 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use self::fronts::{Fronts, Standing};
-use super::Shared;
 use super::gates::Arrival;
 use super::socket::{Accepted, Socket};
+use super::{Shared, devices};
 use crate::settings::Limits;
 
 /// How many streams may wait for a handshake or a seat, as sockets would in the kernel.
 const BACKLOG: usize = 16_384;
+/// Devices that were still in their handshakes are asked to leave a stopping front this much later.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(super) type Arrivals = mpsc::UnboundedReceiver<(Arrival, IpAddr)>;
 
@@ -75,14 +77,21 @@ async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
     let opening = Link::to_front(tls, edges.budget.clone());
     let patience = Duration::from_millis(settings.limits.handshake_timeout_ms);
     let link = tokio::time::timeout(patience, opening).await??;
-    let number = rand::random();
+    let (opener, number, mut ask_at) = (link.opener(), rand::random(), Instant::now());
     let hear = |heard: Option<(FrontBeat, usize)>| {
         let now = Instant::now();
-        let Some((FrontBeat { front, is_stopping }, _)) = heard else {
+        let Some((FrontBeat { front, is_stopping }, streams)) = heard else {
             return edges.change(|fronts| fronts.mark(number, Standing::Silent, now));
         };
         let standing = if is_stopping { Standing::Stopping } else { Standing::Serving };
         edges.change(|fronts| fronts.hear(number, front, standing, now));
+        if is_stopping && now >= ask_at {
+            let span_ms = settings.load.leaving_ms(streams as u64);
+            ask_at = now + Duration::from_millis(span_ms) + ASK_AGAIN;
+            for core in 0..shared.crew.cores() {
+                shared.tell_core(core, devices::Input::FrontStops(opener.clone(), span_ms));
+            }
+        }
     };
     let accept = |caller, stream| {
         if let Ok(file) = edges.streams.clone().try_acquire_owned() {

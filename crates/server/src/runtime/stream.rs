@@ -7,6 +7,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternpost_edge::Opener;
 use lanternpost_edge::tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -128,6 +129,10 @@ impl Stream {
 
     pub fn note_news(&mut self) {
         (self.readable, self.writable) = (true, true);
+    }
+
+    pub fn is_on(&self, link: &Opener) -> bool {
+        matches!(&self.line, Line::Carried(stream, _) if link.carries(stream))
     }
 
     pub fn note(&mut self, event: &Event) {
