@@ -9,9 +9,9 @@ A frozen front held its devices for 14.7 s, since both of a device's connections
 
 | Option | Verdict |
 |---|---|
-| `h2` | Chosen. It has windows for each stream, is already a dependency, and takes about 0.4 KiB for a stream. |
+| `h2` | Chosen. It has windows for each stream, is already a dependency. |
 | `yamux` | Not built. It would be a new dependency for the same job. |
-| Frames of our own | Not built. They would save about that 0.4 KiB at each end, and we would own the flow control. |
+| Frames of our own | Not built. `h2` meets the goal for memory, so owning the flow control would gain little. |
 | QUIC | Not built. A lost packet would hold up only its own streams, but links run inside a data centre. |
 
 We first meant to hand each stream's `h2` handles to whoever reads it. Reading the library's source showed three reasons not to:
@@ -62,6 +62,33 @@ we take its keys, as kernel TLS does, and call `rustls`'s own encrypter for each
 The price is that a key can't be renewed, so the connection ends at AES-GCM's limit of 16 million records. Links between nodes, and to fronts, stay whole for that reason.
 `rustls` takes back only keys of 256 bits, so a front no longer offers AES-128 in TLS 1.3.
 
+We opened 7,000 tunnels one after another, each with both handshakes and a ping but no sign-in, and divided the growth in resident memory over the last 6,000.
+These are single runs of development builds, with huge pages off.
+
+| | Node, KiB a connection | Front | The node's open files |
+|---|---|---|---|
+| `26d698fd` | 8.6 | 19.7 | 7,045 |
+| With links and bare keys | 2.6 | 1.5 | 43 |
+
+With the kernel's share, two such connections come to 16 KiB. A sign-in adds to that, and we could not isolate how much.
+With 9,000 signed-in devices against 900, the fronts grew by 7.7 KiB a device with expanded keys, and by 4.9 without. The nodes grew by 9.5 KiB in one such run and by 24 in a later one, in which standbys signed in too,
+but both figures include caches that were still filling. `bench idle-tight`, which has the same flaw, fell from 28.3 to 17.7 KiB a connection. So only a large run can show whether the goal of 24 KiB for a device is met.
+
+Our first figure for the fronts was 24 KiB a device. With huge pages off and fewer threads it was the 7.7 above, so a front now turns them off.
+
+## Faults
+
+One run of each, side by side on a machine at a load of about 100, with 2,000 devices, four fronts, three nodes and 100 sends a second. The generators lagged, so both are void, and show only the size of the change.
+The later build also has standbys that take over. Neither had a violation.
+
+| p99 and slowest delivery of the phase | `26d698fd` | The edge |
+|---|---|---|
+| A front is killed | 310 and 392 ms | 147 and 222 ms |
+| One freezes for 17 s | 11.0 and 14.6 s | 0.44 and 4.0 s |
+| All restart in turn | 5.0 and 5.6 s | 0.40 and 0.87 s |
+
+A file of 30 MB took 1.5 times as long through a link as through a socket of its own, and about three times the front's CPU, in development builds. We have since removed one copy, and not timed it again.
+
 ## A phone that vanishes
 
 A node wakes a phone when its connection closes, for all that was pushed since its last call. A balancer answers the kernel's probes, so that never happened.
@@ -71,5 +98,7 @@ An awake device pings its node sooner than that, so it is never asked. A balance
 ## What is left
 
 - No one tells a device that only its standby's front has frozen. It finds out at that link's next ping, within 66 s, and has no working standby meanwhile.
+  We suspect that the slowest deliveries of a freeze are of devices that moved onto such a standby, or had none at that moment. Telling every device of each loss would close the first gap, at a write to each.
 - A device that reaches fronts by several addresses in DNS, with no balancer, tries them in the resolver's order, and so gets the same front twice.
-- A browser's own connection through a front was tested only with a module from before the notices.
+- No test has a browser act on a notice, and none has a node freeze behind real fronts.
+- A node's threads for links wake its cores, and are woken by them. Running each link on a core would save that, which has not been measured.
