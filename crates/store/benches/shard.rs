@@ -222,7 +222,7 @@ impl Bench {
             let asked = Instant::now();
             match work.context("no replica")?.finish()?? {
                 Outcome::ChangesSince { heads, .. } => {
-                    let all = matches!(query, Query::ChangesSince { cursor, .. } if !cursor.listed().is_some());
+                    let all = matches!(query, Query::ChangesSince { cursor, .. } if cursor.listed().is_none());
                     ensure!(!all || !heads.is_empty(), "nothing moved");
                 }
                 Outcome::Answer(Answer::Page(page)) => ensure!(page.until == page.head, "too few"),
