@@ -34,6 +34,21 @@ keys and retirement for nothing. A copy reads the heads, and then lists the ledg
 
 The follower's folder keeps its own format. Its witness, its forks and its lists of files are well tested, and a cluster at version 5 needs it. It becomes objects by a restore onto a scratch disk, which works for every release.
 
+## Measured
+
+One run of a development build, on a machine that other work kept at a load of 80 to 150, so the times show only that nothing is far off. Three nodes had 64 shards and 1.5 million messages, and MinIO was on loopback.
+
+| | A follower's folder | The bucket |
+|---|---|---|
+| The first backup, of 457 MiB | 6.6 s | 12.5 s, with moving the ledger |
+| `verify` | 1.7 s | 1.9 s |
+| `restore` | 5.4 s | 2.4 s |
+| `node join` | 15.4 s | 13.4 to 16.0 s |
+| Bytes that the restored cluster wrote until its backup was whole | All, to a new folder | 7 MiB of rows, and no history |
+
+In the simulator, 480 short messages to 24 groups in 16 shards took 41 packs in 13 s, and 825 bytes each. A message is about 310 bytes of history, so rows, links and heads are most of a quiet shard's packs.
+We have not measured what the tap and the flush cost a message's p99.
+
 ## What we got wrong on the way
 
 - **A trail with no step passes for any history.** That suits a follower, which never outlives a restore. A bucket does, and the restored shard would have kept the segments of the messages that it had given up. It now needs the very step.

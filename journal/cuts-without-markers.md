@@ -37,3 +37,8 @@ Nodes still pass rounds on, since a node that the follower can't reach must make
 A cluster at version 5 keeps its markers, since its replies wait for such a cut and 0.5.0 must read its folder. That is the note which a node makes on first hearing of a round, and `Coverage::verdict`'s count. The repair for a shard with no leader was never about markers.
 
 In the milliseconds in which nodes activate version 6, a round could be taken for one by markers although a node that the follower can't reach has stopped passing them on. It matters only if the cluster is lost before the next cut.
+
+## What the simulator showed
+
+The mode `cold` restores nine states of a follower's folder without a ledger, half of them of clusters that never had one, and checks that no entry names an epoch which its account lacks. 300 new seeds passed. With all three tiers taken from one round, it fails.
+The order can't be turned round in a follower's log, since a shard's messages bring its own accounts with them. A bucket's can, and reading the ledger before the heads fails too.

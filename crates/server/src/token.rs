@@ -83,6 +83,11 @@ impl Token {
         files::write(&path, &format!("{self}\n")).map(|()| path)
     }
 
+    /// Whether it restores a backup that is in no bucket.
+    pub fn needs_backup_folder(&self) -> bool {
+        self.restore.is_some() && !matches!(self.ledger.cut, Some((_, Some(_))))
+    }
+
     /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
     pub fn settings(&self, data: PathBuf) -> Settings {
         let listen = settings::listen_for(&self.node.addr);

@@ -396,7 +396,7 @@ impl ClusterArgs {
 
     fn hand_out(&self, token: &Token, json: bool) -> Result<()> {
         let name = &token.node.name;
-        let option = if token.restore.is_some() { " --backup DIR" } else { "" };
+        let option = if token.needs_backup_folder() { " --backup DIR" } else { "" };
         let path = token.save(&self.operator)?;
         super::front::mention_replaced_key(&self.operator);
         let text = format!(

@@ -102,7 +102,7 @@ fn renew(dir: &Path, held: &Credentials, given: &Credentials) -> Result<()> {
 fn load_backup(dir: &Path, token: &Token, settings: &Settings, options: &Joining) -> Result<()> {
     match (&token.restore, &options.backup) {
         (Some(_), Some(backup)) => crate::restore(dir, settings, token, backup),
-        (Some(_), None) if matches!(token.ledger.cut, Some((_, Some(_)))) => {
+        (Some(_), None) if !token.needs_backup_folder() => {
             crate::restore(dir, settings, token, Path::new(""))
         }
         (Some(_), None) => bail!("this token restores a cluster; name its backup with --backup"),
