@@ -76,8 +76,7 @@ impl Import {
                 true => Ok(()),
                 false => store_piece(to, &name, piece(&name)?).await,
             };
-            block_on(all(names.into_iter().filter(|_| !leaves_files_out).map(|it| store(it))))
-                .map(drop)
+            block_on(all(names.into_iter().filter(|_| !leaves_files_out).map(store))).map(drop)
         })?;
         block_on(cut.save(to)).map(|()| cut)
     }
