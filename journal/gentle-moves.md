@@ -38,4 +38,9 @@ Holding invitations back while a node has a line for catching up changed nothing
 ## A node that freezes
 
 With 6,400 devices on each node, a freeze cost 4.7 s. We suspected that the limit on silence had grown under load, but every peer gave the node up after 300 ms, and told its standbys at once. The rest was the line for catching up.
-So we left detection alone. In the simulator, with 400 devices on each node, the longest stall was 420 to 645 ms before standbys took over, and is 285 ms with that. A warning at half the limit could gain 150 ms more, but a false one would move a whole node's devices.
+So we left detection alone. In the simulator, with 400 devices on each node, the longest stall was 420 to 645 ms before standbys took over, and is 285 ms with that. One run on real processes at `2c95c4c4`, which has takeover and none of the above, gave a p99 of 221 ms.
+A warning at half the limit could gain 150 ms more, but a false one would move a whole node's devices.
+
+## What is left
+
+The rolling restart has not been timed on real processes, so the rate of 500 devices a second rests on the simulator's prices. A device that goes home dials a new standby, although the link that it leaves could have become that.
