@@ -11,15 +11,18 @@ use crate::{counter, files};
 
 /// Beside the settings: the number that a founder has chosen for itself.
 const CHOSEN: &str = "lanes";
-/// Lanes do a little under half of a node's work, and an idle one still costs packets and syncs.
-const CPUS_PER_LANE: usize = 3;
+/// Lanes do about a third of a node's work, and the first also runs cores. An idle one still costs
+/// packets and syncs, so a small node has just that one.
+const CPUS_PER_LATER_LANE: usize = 3;
+const LEAST_CPUS: usize = 4;
 /// Each has caches and buffers of its own.
 const MIB_PER_LANE: u64 = 256;
 
 /// The number of lanes that suits a new node with so many CPUs to itself.
 pub fn usual_count(cpus: usize, memory_mib: u64) -> u8 {
     let most = (memory_mib / MIB_PER_LANE).min(MAX_LANES.into()) as usize;
-    (cpus / CPUS_PER_LANE).min(most).max(1) as u8
+    let wanted = if cpus < LEAST_CPUS { 1 } else { 1 + cpus / CPUS_PER_LATER_LANE };
+    wanted.min(most).max(1) as u8
 }
 
 /// Among how many lanes the node in `dir` is to divide its shards. Unless its settings say, a founder
@@ -77,13 +80,13 @@ mod tests {
     fn a_new_node_has_as_many_lanes_as_its_cpus_and_its_memory_can_use() {
         let machines = [
             (0, 64),
-            (2, 8_192),
-            (6, 8_192),
+            (3, 8_192),
+            (4, 8_192),
             (8, 8_192),
             (16, 16_384),
             (16, 1_024),
             (128, 1 << 20),
         ];
-        assert_eq!(machines.map(|(cpus, mib)| usual_count(cpus, mib)), [1, 1, 2, 2, 5, 4, 8]);
+        assert_eq!(machines.map(|(cpus, mib)| usual_count(cpus, mib)), [1, 1, 2, 3, 6, 4, 8]);
     }
 }

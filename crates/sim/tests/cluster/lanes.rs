@@ -194,3 +194,44 @@ fn a_device_that_returns_while_one_lane_is_late_misses_no_push() {
         it.assert_all_is_shown();
     }
 }
+
+#[test]
+fn a_node_whose_disk_is_lost_amid_a_swap_that_was_held_up_costs_no_majority() {
+    let mut it = Chatting::on(3, 1);
+    it.world.kill_node(3);
+    it.world.set_lanes(2, 2);
+    it.world.kill_node(2);
+    it.world.start_node(2);
+    it.world.run_for(5_000);
+    it.world.start_node(3);
+    let is_doubled = |world: &mut World| {
+        let shards = world.node_status(1).unwrap().shards;
+        shards.iter().any(|it| it.voters.iter().filter(|node| **node == 2).count() == 2)
+    };
+    it.world.run_until(1_000, is_doubled);
+    it.say_to_all();
+    it.world.kill_node(2);
+    *it.world.disk(2) = MemoryDisk::new();
+    it.world.run_for(2_000);
+    it.say_to_all();
+    it.assert_all_is_shown();
+}
+
+#[test]
+fn trusted_disks_do_not_wait_for_lanes_that_only_their_old_map_lists() {
+    let mut world = World::with(1, Setup { lanes: 1, shards: 1, ..Setup::default() });
+    let restart = |world: &mut World, id, lanes, disk: Option<MemoryDisk>| {
+        world.set_lanes(id, lanes);
+        world.kill_node(id);
+        disk.into_iter().for_each(|disk| *world.disk(id) = disk);
+        world.start_node(id);
+    };
+    restart(&mut world, 1, 3, None);
+    let disks = world.copy_disks();
+    assert!(world.node(2).unwrap().host().map().unwrap().has_mixed_lanes());
+    world.sign_up("ada");
+    (1..).zip(disks).for_each(|(id, disk)| restart(&mut world, id, 1, Some(disk)));
+    assert!(!world.run_until(3_000, |world| world.leader(0).is_some()));
+    world.trust_disks(&[]);
+    assert!(world.run_until(10_000, |world| is_whole(world)), "{:#?}", world.node_status(2));
+}
