@@ -18,19 +18,20 @@ pub(crate) struct CountFile {
     changed: mpsc::SyncSender<()>,
 }
 
-pub(crate) fn path(dir: &Path, lane: u8) -> PathBuf {
-    crate::lanes::file(dir.join("writes"), lane)
+pub(crate) fn path(dir: &Path) -> PathBuf {
+    dir.join("writes")
 }
 
 impl CountFile {
-    /// Also returns what the file holds. One that can't be read shows nothing.
-    pub fn open(dir: &Path, lane: u8) -> io::Result<(Self, Vec<u8>)> {
-        let (path, (changed, changes)) = (path(dir, lane), mpsc::sync_channel(1));
+    /// Also returns what the file holds from `offset` on, where one lane's count is. One that can't be
+    /// read shows nothing.
+    pub fn open(dir: &Path, offset: u64) -> io::Result<(Self, Vec<u8>)> {
+        let (path, (changed, changes)) = (path(dir), mpsc::sync_channel(1));
         let (found, file) = (fs::read(&path), Self { latest: Arc::default(), changed });
         let (latest, mut has_warned) = (file.latest.clone(), false);
         std::thread::Builder::new().name("count".into()).spawn(move || {
             for () in changes {
-                if let Err(error) = overwrite(&path, &latest.read())
+                if let Err(error) = overwrite(&path, offset, &latest.read())
                     && !std::mem::replace(&mut has_warned, true)
                 {
                     let path = path.display();
@@ -39,7 +40,7 @@ impl CountFile {
                 std::thread::sleep(PAUSE);
             }
         })?;
-        Ok((file, found.unwrap_or_default()))
+        Ok((file, found.unwrap_or_default().into_iter().skip(offset as usize).collect()))
     }
 
     /// It does not wait for the disk.
@@ -51,8 +52,8 @@ impl CountFile {
 }
 
 /// A count fits one sector, and a full disk has room for it in the same place.
-fn overwrite(path: &Path, count: &[u8]) -> io::Result<()> {
+fn overwrite(path: &Path, offset: u64, count: &[u8]) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    file.write_all_at(count, 0)?;
+    file.write_all_at(count, offset)?;
     file.sync_data()
 }

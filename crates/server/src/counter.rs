@@ -116,9 +116,10 @@ pub(crate) fn open_lanes(
     let may_have_joined = settings.joined_at.is_none() && !needs_backup;
     let (file, followers) = (file.ok().map(Arc::new), Arc::new(FollowerFile::open(dir)?));
     Ok(move |lane| {
-        let joined = crate::lanes::file(dir.join(JOINED), lane);
+        let joined = dir.join(if lane == 0 { JOINED.into() } else { format!("{JOINED}.{lane}") });
         let meetings = meetings_in(&joined);
-        let (copy, earlier_count) = CountFile::open(dir, lane)?;
+        let offset = u64::from(lane) * COUNT_BYTES as u64;
+        let (copy, earlier_count) = CountFile::open(dir, offset)?;
         Ok(Outside {
             earlier_count,
             followers: followers.clone(),
@@ -129,7 +130,7 @@ pub(crate) fn open_lanes(
             awaits_order: true,
             counter: Arc::new(SharedMemory {
                 file: file.clone(),
-                offset: u64::from(lane) * COUNT_BYTES as u64,
+                offset,
                 copy,
                 joined,
                 note_joining: Once::new(),
@@ -162,7 +163,7 @@ pub fn forget(dir: &Path) -> Result<()> {
 
 /// Deletes the count in the folder of a node that is not running, as if that had gone back with its data.
 pub fn forget_earlier_count(dir: &Path) {
-    (0..MAX_LANES).for_each(|lane| _ = fs::remove_file(count_file::path(dir, lane)));
+    fs::remove_file(count_file::path(dir)).ok();
 }
 
 /// Moves the counter of a node that is not running to a file beside its folder. A copy of the

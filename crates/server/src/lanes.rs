@@ -58,11 +58,6 @@ pub(crate) fn folder(data: &Path, lane: u8) -> PathBuf {
     if lane == 0 { data.into() } else { data.join(format!("lane-{lane}")) }
 }
 
-/// A lane's own file of a kind that each has.
-pub(crate) fn file(path: PathBuf, lane: u8) -> PathBuf {
-    if lane == 0 { path } else { path.with_extension(lane.to_string()) }
-}
-
 /// Deletes the folder of a lane that has handed everything over. Half of one would stop a start.
 pub(crate) fn discard(data: &Path, lane: u8) -> Result<()> {
     let (folder, aside) = (folder(data, lane), data.join("lane-discarded"));
