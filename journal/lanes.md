@@ -53,3 +53,28 @@ A queue to a core is bounded by leaving the links unread. Dropping pushes and de
 ## The default
 
 Only founders choose, and only once. If every start chose by the CPUs, a node on a larger machine would move all its data and leave the cluster mixed for good.
+
+## What it gained
+
+These are single runs on the bench box at 3ebf7426, which is before inboxes, so trust only the large differences. The load is the peak's mix.
+
+| One node with no peers | Saved a second | p50, ms | p99, ms |
+|---|---:|---:|---:|
+| 1 core | 1,657 | 8.8 | 48 |
+| | 1,970 | 33 | 710 |
+| 6 cores, 2 lanes | 7,996 | 15 | 65 |
+| | 9,605 | 109 | 576 |
+| 6 cores, 3 lanes | 8,005 | 10.7 | 42 |
+| | 9,865 | 39 | 197 |
+| | 11,188 | 235 | 1,163 |
+
+At like delays that is 4.8 times one core, and 5.7 times when both are overloaded. The goal was 5. The run with six cores and one lane timed out, so we can't say how much of this is due to lanes.
+
+| Six nodes at half the peak | p50, ms | p99, ms | CPU, µs a send |
+|---|---:|---:|---:|
+| 1 lane | 10.8 | 41.7 | 1,409 |
+| 2 lanes | 9.3 | 24.2 | 1,520 |
+| 1 lane, rounds of 400 µs | 6.5 | 28.9 | 1,663 |
+| 1 lane, no pause between rounds | 4.3 | 23.6 | 1,801 |
+
+All of these **miss** the goal of 6 and 15 ms. The pause buys a fifth of the CPU with over half of the median, and we left it as it was. No setting of it cured the tail.
