@@ -331,6 +331,7 @@ impl Device {
                 account.on_name(cx, &name, &found);
                 chats.on_name(cx, &name, found);
             }
+            Signal::SigningIn { is_member } => chats.on_signing_in(cx, is_member),
             Signal::Online => chats.on_online(cx),
             Signal::Offline => chats.on_offline(),
             Signal::Refresh => chats.refresh(cx),

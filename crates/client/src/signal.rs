@@ -28,6 +28,10 @@ pub(crate) enum Boundary {
 
 /// A word from one part of the device to another, delivered once the speaker has returned.
 pub(crate) enum Signal {
+    /// A sign-in has just been made. If it is a member's, a question may follow it at once.
+    SigningIn {
+        is_member: bool,
+    },
     /// Signed in as a member, with the account's facts fetched.
     Online,
     Offline,

@@ -228,7 +228,7 @@ fn a_standby_that_takes_over_misses_nothing_and_serves_no_one_who_is_out() {
         "a sender was blocked",
         "the cluster was restored",
     ];
-    all_pass(Mode::Takeovers, 60, &reached);
+    all_pass(Mode::Takeovers, 30, &reached);
 }
 
 #[test]

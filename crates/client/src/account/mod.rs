@@ -239,7 +239,7 @@ impl Account {
                 // One may have ended unseen. The node tells of any that are new.
                 self.own.due.proposals |= !self.own.announced.is_empty();
                 self.want_facts();
-                cx.signals.extend(cx.online().then_some(Signal::Refresh));
+                cx.signals.push_back(Signal::Refresh);
             }
             Notice::Closing(Failure::Denied(Denial::Version(_))) => {
                 cx.emit(Event::Warning(Warning::Failed(Error::TooOld)));

@@ -418,6 +418,8 @@ impl Own {
                 ..SignIn::new(account, keys.signing(), &binding)
             }),
         );
+        let is_member = self.recovery.is_none() && !self.forgotten && cx.shut_out().is_none();
+        cx.signals.push_back(Signal::SigningIn { is_member });
     }
 
     pub(super) fn on_answer(&mut self, cx: &mut Ctx, turn: u64, answer: Result<Answer, Lost>) {

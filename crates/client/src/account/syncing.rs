@@ -104,7 +104,7 @@ fn report_status(env: &mut Env<'_>) -> Flow {
 }
 
 fn refresh_chats(env: &mut Env<'_>) {
-    env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
+    env.cx.signals.push_back(Signal::Refresh);
 }
 
 fn has_caught_up(env: &Env<'_>) -> bool {

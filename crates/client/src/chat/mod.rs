@@ -72,6 +72,7 @@ use self::schedule::namesakes::own_chat;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
 use self::sync::changes::Heads;
+use self::sync::early::EarlyQuestion;
 use self::sync::one_chat::{Need, OneChat};
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
@@ -95,6 +96,7 @@ const KEYS_DOUBTED_MS: u64 = 10_000;
 pub(crate) struct Chats {
     scheduler: Scheduler,
     heads: Heads,
+    early: EarlyQuestion,
     /// Those that callers want read to their ends.
     awaited: BTreeMap<ChatId, OneChat>,
     own_sends: FindOwnSends,
@@ -117,6 +119,7 @@ impl Chats {
         Self {
             scheduler: Scheduler::open(cx, heads.baseline()),
             heads,
+            early: EarlyQuestion::None,
             awaited: BTreeMap::new(),
             own_sends: FindOwnSends::default(),
             renewal: Renewal::default(),
@@ -211,10 +214,28 @@ impl Chats {
         self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
     }
 
+    pub(crate) fn on_signing_in(&mut self, cx: &mut Ctx, is_member: bool) {
+        if let EarlyQuestion::Answered(resets, _) = std::mem::take(&mut self.early) {
+            self.heads.on_changes(cx, &mut self.scheduler, resets, Err(Lost::Link));
+        }
+        if is_member && self.heads.can_resume() && !self.scheduler.shared.listing.is_asked() {
+            self.scheduler.shared.on_interruption();
+            self.heads.ask(cx, &mut self.scheduler);
+            self.early = EarlyQuestion::Asked;
+        }
+    }
+
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
         (self.online_ms, self.scheduler.shared.progress_ms) = (cx.now_ms, cx.now_ms);
-        self.refresh(cx);
+        let early = std::mem::take(&mut self.early);
+        match early {
+            EarlyQuestion::None => self.refresh(cx),
+            _ => self.on_interruption(cx),
+        }
         self.heads.note_era(cx, &mut self.scheduler);
+        if let EarlyQuestion::Answered(resets, answer) = early {
+            self.on_answer(cx, Tag::ChangesSince { resets }, Ok(*answer));
+        }
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
     }
 
@@ -233,10 +254,15 @@ impl Chats {
 
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
+        self.scheduler.shared.on_interruption();
+        self.on_interruption(cx);
+    }
+
+    /// Pushes may have been missed.
+    fn on_interruption(&mut self, cx: &mut Ctx) {
         self.hearing.on_interruption();
         self.heads.on_interruption();
         self.awaited.values_mut().for_each(OneChat::on_interruption);
-        self.scheduler.shared.on_interruption();
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_interruption(cx));
     }
 
@@ -376,7 +402,9 @@ impl Chats {
         }
         match tag {
             Tag::ChangesSince { resets } => {
-                self.heads.on_changes(cx, &mut self.scheduler, resets, answer);
+                if let Some(answer) = self.early.keep(resets, answer) {
+                    self.heads.on_changes(cx, &mut self.scheduler, resets, answer);
+                }
             }
             Tag::Signals { command, chats } => self.telling.on_answer(cx, command, chats, &answer),
             Tag::WatchSignals { chat, number } => self.hearing.on_answer(cx, chat, number, answer),
@@ -434,7 +462,7 @@ impl Chats {
         self.scheduler.step_due(cx, may_ask);
         let last_priority = self.last_priority(cx);
         if cx.online() {
-            self.heads.ask(cx, &mut self.scheduler, &mut self.alarm);
+            self.heads.ask_if_due(cx, &mut self.scheduler, &mut self.alarm);
             self.renewal.step(cx, &mut self.scheduler, &mut self.alarm);
             let allows_long = self.own_sends.needs_backlog
                 || self.scheduler.load().outboxes == 0

@@ -131,6 +131,7 @@ impl<'a> Visit<'a> {
                     self.connection.sign_in(self.me.account, &self.me.devices[self.device.nth])
             {
                 self.call(Purpose::SignIn, request);
+                self.ask_what_has_changed();
             }
             self.connection
                 .set_has_work(!self.inbox.behind.is_empty() || !self.inbox.wants.is_empty());
@@ -179,12 +180,16 @@ impl<'a> Visit<'a> {
         WantedBacklog::with_places(self.device.known.latest_ms, places)
     }
 
-    fn fetch(&mut self) {
+    fn ask_what_has_changed(&mut self) {
         if self.doubts_heads && self.may_call(Purpose::ChangesSince) {
             self.doubts_heads = false;
             let (cursor, backlog) = (self.device.known.cursor.clone(), Some(self.wanted_backlog()));
             self.call(Purpose::ChangesSince, Request::ChangesSince { cursor, backlog });
         }
+    }
+
+    fn fetch(&mut self) {
+        self.ask_what_has_changed();
         for want in std::mem::take(&mut self.inbox.wants) {
             let (purpose, request) = match want {
                 Want::Facts(account) => {

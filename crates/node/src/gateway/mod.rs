@@ -54,7 +54,9 @@ pub(crate) use self::{
 };
 use self::{
     admission::Spacing,
-    calls::{AfterReadIndexBatch, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans, Waiter},
+    calls::{
+        AfterReadIndexBatch, Arrival, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans, Waiter,
+    },
     delivery::Pushes,
     feed_lease::FeedLeases,
     inbox::Inbox,
@@ -143,6 +145,7 @@ pub(crate) struct Gateway {
     pub meter: Meter,
     pub inbox: Inbox,
     costly: CostlyCalls,
+    arrivals: Vec<Arrival>,
     spacing: Spacing,
     catch_up: CatchUp,
     journals: Journals,
@@ -166,6 +169,7 @@ impl Gateway {
             plans: Plans::default(),
             meter: Meter::default(),
             costly: CostlyCalls::default(),
+            arrivals: Vec::new(),
             spacing: Spacing::default(),
             catch_up: CatchUp::new(place.1),
             journals: Journals::default(),

@@ -27,7 +27,7 @@ const GAP_PER_PEER_MS: u64 = 1;
 const PATIENCE_MS: u64 = 400;
 
 /// What a ReadIndex batch has found. A shard that is missing needs a barrier of its own.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Leaders {
     by_shard: Arc<[Option<Found>]>,
     pub(super) haste: Haste,

@@ -4,7 +4,7 @@
 //!
 //! - for an event, every message that it has been handed since it started, and
 //! - every message for its account that was saved before the command began, or, if there was no
-//!   command, before it connected.
+//!   command, before it asked to sign in.
 //!
 //! A message is known to be for an account once the store has given it to any of that account's
 //! devices. That may be long after the claim, so claims are kept.
@@ -22,6 +22,9 @@ use super::{Ticket, Who, World};
 
 type Message = (ChatId, MessageId);
 
+/// The links from this number on carry only files.
+const FILE_LINKS: u64 = 1 << 63;
+
 #[derive(Default)]
 pub(super) struct Currency {
     is_checked: bool,
@@ -37,7 +40,9 @@ pub(super) struct Currency {
 #[derive(Default)]
 struct Reader {
     account: Option<AccountId>,
-    online_ms: u64,
+    /// When it made its latest sign-in, and the one with which it last came online.
+    signing_in_ms: u64,
+    signed_in_ms: u64,
     handed: BTreeSet<Message>,
 }
 
@@ -125,17 +130,23 @@ impl Currency {
     fn claim_in(&mut self, now_ms: u64, who: Who, output: &Output) -> Option<u64> {
         let reader = self.devices.entry(who).or_default();
         let (reply, asked): (&Result<Reply, Error>, _) = match output {
-            Output::Event(Event::Online { .. }) => {
-                reader.online_ms = now_ms;
+            Output::Send { link, frame }
+                if matches!(frame.request, Request::SignIn(_)) && link.0 < FILE_LINKS =>
+            {
+                reader.signing_in_ms = now_ms;
                 return None;
             }
-            Output::Event(Event::Current) => return Some(reader.online_ms),
+            Output::Event(Event::Online { .. }) => {
+                reader.signed_in_ms = reader.signing_in_ms;
+                return None;
+            }
+            Output::Event(Event::Current) => return Some(reader.signed_in_ms),
             Output::Reply(id, reply) => (reply, self.asked_ms.remove(&Ticket(id.0))),
             _ => return None,
         };
         match (reply, asked) {
             (Ok(Reply::Status(status)), _) if !status.current || status.removed => None,
-            (Ok(Reply::Status(_)), None) => Some(reader.online_ms),
+            (Ok(Reply::Status(_)), None) => Some(reader.signed_in_ms),
             (Ok(_), Some(began_ms)) => Some(began_ms),
             _ => None,
         }

@@ -329,9 +329,15 @@ fn two_copies_of_a_home_keep_one_order_when_a_run_ends_with_a_message_on_its_way
 
 #[test]
 fn two_copies_of_a_home_keep_one_order_on_a_shard_that_their_account_joins_later() {
-    let mut world = World::with(3, lanternpost_sim::Setup { shards: 32, ..Default::default() });
-    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    let club = world.create_group(ada, "club", &["bob"]);
+    let on_two_shards = |seed| {
+        let setup = lanternpost_sim::Setup { shards: 32, ..Default::default() };
+        let mut world = World::with(seed, setup);
+        let both @ [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let club = world.create_group(ada, "club", &["bob"]);
+        let direct = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+        (direct.shard(32) != club.shard(32)).then_some((world, both, club))
+    };
+    let (mut world, [ada, bob], club) = (3..).find_map(on_two_shards).expect("a seed");
     world.sync(bob);
     world.stop(bob);
     world.say(ada, "club", "before");

@@ -78,7 +78,7 @@ fn a_reader_that_is_killed_every_few_round_trips_keeps_what_it_has_achieved() {
     let mut counts = Vec::new();
     for _ in 0..8 {
         world.restart(bob);
-        world.run_for(6 * ROUND_TRIP_MS);
+        world.run_for(5 * ROUND_TRIP_MS);
         counts.push(world.shown(bob).len());
     }
     assert!(counts[0] < 20 + 2_000, "no run was cut short");

@@ -405,10 +405,15 @@ fn guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes() {
     let FullFact { fact, mut secrets } = seen;
     secrets.seals.clear();
     let flood = Request::Submit(vec![(fact, secrets); 50]);
+    // A new node refuses every fact until it knows the time, which is no limit.
+    world.run_for(2_000);
     let guest = HolderKeys::generate(&mut world.rng);
     let is_limited = |_: u32| {
         let answers = world.ask_all(1, (AccountId([7; 32]), &guest), vec![flood.clone()], 1_000);
-        matches!(answers[1], Err(Failure::Unavailable { .. }))
+        matches!(
+            answers[1],
+            Err(Failure::Unavailable { why: lanternpost_wire::Outage::RateLimited, .. })
+        )
     };
     assert!((0..40).any(is_limited), "the guests never reached a limit");
 

@@ -11,7 +11,7 @@ use lanternpost_wire::Request;
 const TO_OPEN: usize = 2;
 
 #[test]
-fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
+fn a_short_backlog_is_shown_within_three_round_trips_of_dialling() {
     let mut world = World::new(1, 3);
     let [ada, bob, cy] = ["ada", "bob", "cy"].map(|name| world.sign_up(name).0);
     let say = |world: &mut World, text| [bob, cy].map(|who| world.say(who, "@ada", text));
@@ -35,7 +35,48 @@ fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
         }
     }
     println!("{round_trips} round trips");
-    assert!(round_trips <= 4, "{round_trips}");
+    assert!(round_trips <= 3, "{round_trips}");
+}
+
+/// With an odd seed, the return is not to the account's first home.
+#[test]
+fn a_message_that_is_saved_at_any_moment_of_a_return_is_shown() {
+    for seed in 0..4 {
+        let mut world = World::with(seed, Setup { nodes: 5, shards: 8, ..Setup::default() });
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.say(bob, "@ada", "hello");
+        world.run_for(15_000);
+        world.sync(ada);
+        if seed % 2 == 1 {
+            world.set_reachable(world.nodes_of(ada)[0], false);
+        }
+        for offset_ms in 0..20 {
+            world.set_online(ada, false);
+            world.run_for(5_000);
+            let is_signing_in = Rc::new(Cell::new(false));
+            let seen = is_signing_in.clone();
+            world.filter(move |who, frame| match frame {
+                Frame::Up(call) if who == ada => {
+                    seen.set(seen.get() || matches!(call.request, Request::SignIn(_)));
+                    Verdict::Hold
+                }
+                _ => Verdict::Pass,
+            });
+            world.set_online(ada, true);
+            assert!(world.run_until(10_000, |_| is_signing_in.get()));
+            let text = offset_ms.to_string();
+            world.after(offset_ms, World::release);
+            world.run_for(6);
+            world.say(bob, "@ada", &text);
+            world.run_for(500);
+            assert!(world.shown(ada).contains(&text), "seed {seed}, {offset_ms} ms");
+            world.sync(ada);
+            world.set_online(ada, false);
+            world.run_for(5_000);
+            world.set_online(ada, true);
+            world.sync(ada);
+        }
+    }
 }
 
 #[test]

@@ -141,28 +141,39 @@ impl Heads {
         self.save(&mut cx.db);
     }
 
-    pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
+    /// Whether an answer would serve as it is, unless the sign-in tells of a loss.
+    pub fn can_resume(&self) -> bool {
+        self.knows_boundary && self.era.is_some()
+    }
+
+    pub fn ask_if_due(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if scheduler.shared.listing.due_ms().is_some_and(|due_ms| alarm.is_due(cx, due_ms)) {
-            if !self.knows_boundary && self.began_ms.is_none() {
-                self.set_began(&mut cx.db, cx.session_state.signed_in);
-            }
-            let unlisted = std::mem::take(&mut scheduler.unlisted);
-            let seen = |chat| {
-                let log = &scheduler.get(&cx.db, chat).log;
-                log.is_unlisted().then(|| (chat, log.checkpoints.reach()))
-            };
-            self.expected = unlisted.into_iter().filter_map(seen).collect();
-            scheduler.unlisted = self.expected.keys().copied().collect();
-            let unshown = scheduler.active().map(|(it, _)| it);
-            let unshown = unshown.filter(|it| !it.holds.is_empty() || !it.log.is_caught_up());
-            self.unshown = unshown.map(|it| (it.chat, (it.log.rewinds, it.log.head))).collect();
-            let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
-            let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
-            let serial = scheduler.shared.next_serial();
-            // Bare heads are given to a suspended account too, so they vouch for no pushes.
-            scheduler.shared.listing.on_asked(serial, self.knows_boundary);
-            cx.request(Tag::ChangesSince { resets: self.resets }, request);
+            self.ask(cx, scheduler);
         }
+    }
+
+    /// The device must have signed in, or be signing in.
+    pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+        if !self.knows_boundary && self.began_ms.is_none() {
+            self.set_began(&mut cx.db, cx.session_state.signed_in);
+        }
+        let unlisted = std::mem::take(&mut scheduler.unlisted);
+        let seen = |chat| {
+            let log = &scheduler.get(&cx.db, chat).log;
+            log.is_unlisted().then(|| (chat, log.checkpoints.reach()))
+        };
+        self.expected = unlisted.into_iter().filter_map(seen).collect();
+        scheduler.unlisted = self.expected.keys().copied().collect();
+        let unshown = scheduler.active().map(|(it, _)| it);
+        let unshown = unshown.filter(|it| !it.holds.is_empty() || !it.log.is_caught_up());
+        self.unshown = unshown.map(|it| (it.chat, (it.log.rewinds, it.log.head))).collect();
+        let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
+        let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
+        let serial = scheduler.shared.next_serial();
+        // Bare heads are given to a suspended account too, so they vouch for no pushes.
+        scheduler.shared.listing.on_asked(serial, self.knows_boundary);
+        let tag = crate::ctx::Tag::Chat(Tag::ChangesSince { resets: self.resets });
+        cx.session.call(cx.now_ms, tag, request);
     }
 
     /// The cursor's time says where a conversation's backlog begins, unless the device has seen more

@@ -2,6 +2,7 @@
 
 pub mod boundary;
 pub mod changes;
+pub mod early;
 pub mod one_chat;
 pub mod own_sends;
 pub mod renewal;

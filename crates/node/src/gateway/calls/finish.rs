@@ -17,7 +17,7 @@ impl Gateway {
     pub(crate) fn finish_done(&mut self, cx: &mut Context) {
         loop {
             let Some((waiter, got)) = self.router.next_done() else {
-                if self.offer_next(cx) {
+                if self.offer_next(cx) || self.ask_roles(cx) {
                     continue;
                 }
                 return;
@@ -47,8 +47,8 @@ impl Gateway {
                     }
                 }
                 Waiter::Plan { plan, step } => self.step_done(cx, plan, step, result),
-                Waiter::SignIn { caller, nodes_version } => {
-                    self.signed_in(cx, caller, nodes_version, result, current)
+                Waiter::SignIn { caller, nodes_version, batch } => {
+                    self.signed_in(cx, caller, (nodes_version, batch), result, current)
                 }
                 Waiter::Check(Check::Role { conn, whose }) => {
                     self.role_checked(cx, conn, whose, result, current)
@@ -150,8 +150,8 @@ impl Gateway {
                 AfterReadIndexBatch::Plan(owner, then) => {
                     self.run_plan(cx, owner, then(leaders.clone()))
                 }
-                AfterReadIndexBatch::Question(question) => {
-                    let (query, waiter) = *question;
+                AfterReadIndexBatch::SignIn { arrival, is_return } => {
+                    let (query, waiter) = arrival.into_question(is_return.then(|| leaders.clone()));
                     let step = leaders.ask(query, Freshness::BestEffort);
                     self.router.route(cx, step.task(leaders.shards()), waiter);
                 }

@@ -7,6 +7,7 @@ mod journals;
 mod limits;
 mod meter;
 mod plans;
+mod returns;
 mod sign_in;
 mod start;
 #[cfg(test)]
@@ -23,11 +24,12 @@ pub(crate) use self::{
     journals::Journals,
     meter::Meter,
     plans::{AfterReadIndexBatch, Plans},
+    returns::Arrival,
 };
 use crate::{
     ConnId,
     errand::ErrandId,
-    gateway::{Checked, Context, Gateway, admission::Turn, sessions::Check},
+    gateway::{Checked, Context, Gateway, Leaders, admission::Turn, sessions::Check},
     outage::unavailable,
 };
 
@@ -62,6 +64,8 @@ pub(crate) enum Waiter {
     SignIn {
         caller: Caller,
         nodes_version: u64,
+        /// The ReadIndex batch that it has waited for, if its first question may share that.
+        batch: Option<Box<Leaders>>,
     },
     /// Everyone who has asked for this account's first facts.
     Journal(AccountId),

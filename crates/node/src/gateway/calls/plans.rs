@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lanternpost_backup::LEDGER_VERSION;
-use lanternpost_store::Query;
 use lanternpost_wire::{Answer, BackedUp, Failure, Outage};
 
-use super::{Caller, Owner, Waiter};
+use super::{Arrival, Caller, Owner, Waiter};
 use crate::{
+    ConnId,
     backup::Wait,
     errand::ErrandId,
     gateway::{
-        Context,
+        Context, Leaders,
         plan::{
             Plan, Planned, StepResult, Then, ThenBackedUp, ThenConfirmed, ask_ledger, unexpected,
         },
@@ -64,8 +64,11 @@ impl AwaitingBackup {
 /// What waits for a ReadIndex batch.
 pub(crate) enum AfterReadIndexBatch {
     Plan(Owner, ThenConfirmed),
-    /// A question that will make do with a stale answer, if it must.
-    Question(Box<(Query, Waiter)>),
+    /// It makes do with a stale answer, if it must.
+    SignIn {
+        arrival: Box<Arrival>,
+        is_return: bool,
+    },
 }
 
 /// How a call's plan has ended.
@@ -78,6 +81,8 @@ pub(super) enum Reply {
 pub(crate) struct Plans {
     running: BTreeMap<u64, Running>,
     last_plan: u64,
+    /// Set while the calls behind a sign-in start, for the first of them that needs a ReadIndex batch.
+    pub(super) shared_batch: Option<(ConnId, Box<Leaders>)>,
     awaiting_backup: AwaitingBackup,
     /// With whether each succeeded.
     ended_errands: VecDeque<(ErrandId, bool)>,
@@ -133,6 +138,11 @@ impl Plans {
                 return self.run(cx, router, batches, owner, planned);
             }
             (Ok(Plan::AwaitReadIndexBatch(then)), _) => {
+                if let Owner::Call(Caller { conn, .. }) = owner
+                    && let Some((_, leaders)) = self.shared_batch.take_if(|it| it.0 == conn)
+                {
+                    return self.run(cx, router, batches, owner, then(*leaders));
+                }
                 let waiter = AfterReadIndexBatch::Plan(owner, then);
                 batches.join(waiter);
                 return None;

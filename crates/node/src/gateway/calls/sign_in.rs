@@ -7,15 +7,14 @@ use lanternpost_wire::{
     Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, TAKEOVER_VERSION, Welcome,
 };
 
-use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, kind, not_allowed};
+use super::{Arrival, Caller, Kind, Owner, kind, not_allowed};
 use crate::{
     ConnId,
     gateway::{
-        Checked, Context, Gateway,
+        Checked, Context, Gateway, Leaders,
         notices::Addresses,
         plan::{Step, StepResult, unexpected},
         presence,
-        router::Freshness,
         sessions::{SignInStage, Trust, User, Whose},
     },
     outage::unavailable,
@@ -50,7 +49,7 @@ impl Gateway {
         // Presence goes first, so that a removal after the answer is pushed here.
         sessions.set_user(caller.conn, Some(user), cx.links);
         watchers.set_foreground(cx, sessions, caller.conn, background != Some(true));
-        self.ask_role(cx, caller, (account, key), nodes_version, shards);
+        self.ask_role(caller, (account, key), nodes_version, shards);
     }
 
     pub(super) fn sign_standby_in(
@@ -65,33 +64,19 @@ impl Gateway {
         user.is_standing_by = true;
         self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, false);
         self.sessions.set_user(caller.conn, Some(user), cx.links);
-        self.ask_role(cx, caller, (account, key), self.notices.addresses().version, shards);
+        self.ask_role(caller, (account, key), self.notices.addresses().version, shards);
     }
 
-    fn ask_role(
-        &mut self,
-        cx: &mut Context,
-        caller: Caller,
-        (account, key): Whose,
-        nodes_version: u64,
-        shards: u16,
-    ) {
+    fn ask_role(&mut self, caller: Caller, (account, key): Whose, nodes_version: u64, shards: u16) {
         let query = Query::SignIn { account, key };
-        let waiter = Waiter::SignIn { caller, nodes_version };
-        // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
-        if self.read_index_batches.is_busy {
-            let question = AfterReadIndexBatch::Question(Box::new((query, waiter)));
-            self.read_index_batches.join(question);
-        } else {
-            self.router.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
-        }
+        self.arrivals.push(Arrival { caller, query, nodes_version, shards });
     }
 
     pub(super) fn signed_in(
         &mut self,
         cx: &mut Context,
         caller: Caller,
-        nodes_version: u64,
+        (nodes_version, batch): (u64, Option<Box<Leaders>>),
         result: StepResult,
         current: bool,
     ) {
@@ -129,7 +114,11 @@ impl Gateway {
             self.answer(cx, Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
         }
         if is_welcome {
+            let has_all =
+                current && self.sessions.user(conn).is_some_and(|it| it.has_missed_nothing());
+            self.plans.shared_batch = batch.filter(|_| has_all).map(|leaders| (conn, leaders));
             self.resume_as_checked(cx, conn, current);
+            self.plans.shared_batch = None;
         } else {
             self.resume(cx, conn);
         }

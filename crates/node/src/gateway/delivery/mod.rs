@@ -96,8 +96,16 @@ impl Pushes {
         let (mut to_confirm, mut to_resync) = (Vec::new(), Vec::new());
         for reader in readers {
             self.leasing.check(cx, sessions, reader, saved.at_ms);
-            if sessions.of(reader).any(|(_, user)| user.is_standing_by) {
+            let (mut has_standby, mut has_newcomer) = (false, false);
+            for (_, user) in sessions.of(reader) {
+                has_standby |= user.is_standing_by;
+                has_newcomer |= user.is_signing_in();
+            }
+            if has_standby {
                 self.takeovers.keep(cx.now_ms, *reader, at, saved.for_reader(reader));
+            }
+            if has_newcomer {
+                sessions.note_missed_news(reader);
             }
             let wanted = |(conn, user): &(ConnId, &User)| {
                 user.takes_pushes() && !user.is_in_line && told != Some(*conn)
@@ -222,6 +230,7 @@ pub(super) fn heed_registration(
     router: &mut Router<impl From<Check>>,
     account: &AccountId,
 ) {
+    sessions.note_missed_news(account);
     for conn in sessions.conns_of(account) {
         if sessions.user(conn).is_some_and(|user| user.expects_pushes) {
             sessions.resync(conn);

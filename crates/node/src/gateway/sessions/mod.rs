@@ -93,6 +93,8 @@ pub(crate) struct User {
     pub owes_check_in: bool,
     /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.
     has_missed: bool,
+    /// Whether news came for it while it was signing in, and was not passed on.
+    has_missed_news: bool,
     /// Epochs at which the device is known to be a member, newest last.
     pub epochs: Vec<EpochId>,
     /// An append waits for the store to say whether the device is a member at its epoch.
@@ -128,6 +130,7 @@ impl User {
             quarantine: None,
             owes_check_in: false,
             has_missed: false,
+            has_missed_news: false,
             epochs: Vec::new(),
             checking_epoch: false,
             expects_pushes: false,

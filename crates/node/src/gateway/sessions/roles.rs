@@ -1,7 +1,7 @@
 //! Keeps what is known of each session's role true, by asking again whenever a change may have been missed.
 
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{Placed, Query};
 use lanternpost_wire::{Notice, Role};
@@ -24,6 +24,11 @@ const CHECKS_PER_SWEEP: usize = 500;
 const RESYNCS_PER_SWEEP: usize = 2_000;
 
 impl User {
+    /// Whether it has been pushed all that has come since it began to sign in.
+    pub fn has_missed_nothing(&self) -> bool {
+        !(self.has_missed || self.has_missed_news)
+    }
+
     fn heeds_changes(&self) -> bool {
         !(broken(Rule::T1) && self.is_standing_by)
     }
@@ -53,6 +58,13 @@ impl Sessions {
             let is_trusted = user.trust == Trust::Watched && user.quarantine.is_none();
             user.takes_pushes() && is_trusted && !self.is_suspended(&user.account)
         })
+    }
+
+    /// The account has news that its sessions are not told of while they sign in.
+    pub fn note_missed_news(&mut self, account: &AccountId) {
+        for conn in self.conns_of(account) {
+            self.user(conn).into_iter().for_each(|it| it.has_missed_news |= it.is_signing_in());
+        }
     }
 
     /// Has the connection's device told to sync, on one of the next sweeps.

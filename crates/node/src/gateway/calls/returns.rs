@@ -1,0 +1,47 @@
+//! Gives a returning device one ReadIndex batch for both its sign-in and its question of what has changed.
+//!
+//! The question was made before that batch began, and the session's presence went ahead of it. So the batch
+//! shows all that the answer owes, and all later entries come here. Until the role is known they are not
+//! pushed, so a session that has missed one needs a batch of its own.
+
+use lanternpost_store::Query;
+use lanternpost_wire::Request;
+
+use super::{AfterReadIndexBatch, Caller, Waiter};
+use crate::gateway::{Checked, Context, Gateway, plan::Step, router::Freshness};
+
+/// A sign-in whose role has yet to be asked for.
+pub(crate) struct Arrival {
+    pub(super) caller: Caller,
+    pub(super) query: Query,
+    pub(super) nodes_version: u64,
+    pub(super) shards: u16,
+}
+
+impl Arrival {
+    pub(super) fn into_question(self, batch: Option<crate::gateway::Leaders>) -> (Query, Waiter) {
+        let Self { caller, query, nodes_version, .. } = self;
+        (query, Waiter::SignIn { caller, nodes_version, batch: batch.map(Box::new) })
+    }
+}
+
+impl Gateway {
+    /// Comes after the calls that were read with the sign-ins. Says whether there were any.
+    pub(super) fn ask_roles(&mut self, cx: &mut Context) -> bool {
+        let has_any = !self.arrivals.is_empty();
+        for arrival in self.arrivals.drain(..) {
+            let is_question = |it: &Checked| matches!(it.request, Ok(Request::ChangesSince { .. }));
+            let session = self.sessions.get(arrival.caller.conn);
+            let is_return = session.and_then(|it| it.waiting.front()).is_some_and(is_question);
+            // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
+            if is_return || self.read_index_batches.is_busy {
+                let arrival = Box::new(arrival);
+                self.read_index_batches.join(AfterReadIndexBatch::SignIn { arrival, is_return });
+            } else {
+                let (shards, (query, waiter)) = (arrival.shards, arrival.into_question(None));
+                self.router.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
+            }
+        }
+        has_any
+    }
+}
