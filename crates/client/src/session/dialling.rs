@@ -140,6 +140,7 @@ impl<T> Session<T> {
         let need = match &self.active {
             None => Need::Any,
             Some(_) if !urgent && self.is_homeward() => Need::Home,
+            Some(_) if !urgent => Need::Standby,
             Some(_) => Need::Second,
         };
         let Some(node) =

@@ -27,7 +27,9 @@ const HURRIED_BACKOFF_MS: u64 = 400;
 pub(super) enum Need {
     /// The device has no link, so even the node that failed longest ago will do.
     Any,
-    /// To stand by for the active link, or to replace it.
+    /// To stand by for the active link.
+    Standby,
+    /// To replace it. A crowd that has no standbys had better spread over all nodes.
     Second,
     /// To move to the home node, whatever its zone.
     Home,
@@ -72,7 +74,7 @@ impl Nodes {
     }
 
     /// A fit node that is not `closed`: by preference one that no node has reported, then one in a zone
-    /// where none is `taken`, then the home node, and then the second.
+    /// where none is `taken`, then the home node, and for a standby then the second.
     pub(super) fn pick(
         &mut self,
         now_ms: u64,
@@ -101,13 +103,9 @@ impl Nodes {
         let used: BTreeSet<_> = self.zones.iter().filter(is_used).flatten().collect();
         let rank = |node: &NodeAddress| {
             let is_home = Some(node.id) == self.home;
+            let is_second = Some(node.id) == self.second && need == Need::Standby;
             let shares_zone = used.contains(&node.id) && !(is_home && need == Need::Home);
-            (
-                self.reported.contains_key(&node.id),
-                shares_zone,
-                !is_home,
-                Some(node.id) != self.second,
-            )
+            (self.reported.contains_key(&node.id), shares_zone, !is_home, !is_second)
         };
         let best = fit.clone().map(rank).min()?;
         fit.filter(|node| rank(node) == best).choose(&mut self.rng).cloned()
