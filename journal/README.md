@@ -38,6 +38,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Backlogs from memory](backlogs-from-memory.md)
 - [A standby that takes over](takeover.md)
 - [Homes and their inboxes](homes-and-inboxes.md)
+- [A return in one exchange](one-exchange.md)
 - [Cheap returns](cheap-returns.md)
 - [What a return costs, and the inbox timed](what-a-return-costs.md)
 - [Where a returning device learns what moved](what-moved.md)

@@ -26,6 +26,7 @@ The takeover is deliberately no part of any promise. It may miss or repeat anyth
 - **Asking is second best.** At first a device asked for the takeover as soon as its link closed. At a kill that is a call from every device, in the worst moment. It now waits 50 to 100 ms for the node to act.
 - **Where to stand by.** A standby on a random node makes each entry travel to one more node for each device. The second replica of the account's shard is shared by all its devices, and usually leads next.
   With all of them there, a busy account's devices no longer spread out when told to, which a test caught. So only the first four are sent there.
+  We also had any dial prefer that replica. A crowd that left a doubted node then met in one line, and a story of distant nodes with four shards failed for five seeds of eight, against one once only standbys did so.
 
 ## In the simulator
 
