@@ -38,6 +38,20 @@ Three nodes of half a core have 1,700 devices, and 100 messages follow the fault
 | Takeover, asked for at once | 180 ms; 24 | 330 ms; 24 |
 | The same with no idle devices | 35 ms; 41 | 285 ms; 41 |
 
+A later change made a device wait before it asks. Its tests hold the kill under 150 ms.
+
+## On real processes
+
+These are the p99 and p99.9 of the worst 10 s, in ms, with 6,400 devices on each of six one-core nodes. Each row is **one** valid run, and the second also has lanes' groundwork, the edge and cheaper sends, so it is not the takeover alone.
+
+| | A death | A second, 10 s after the first node is back | A freeze | A storm |
+|---|---|---|---|---|
+| About `aa03586a` | 1,018; 1,807 | 994; 1,445 | 4,728; 5,425 | 10,488 |
+| `2c95c4c4` | 115; 228 | 265; 396 | 221; 401 | 10,489 |
+
+The goal of 500 ms at p99.9 is met, and so is that for a freeze. **The goal of 50 ms at p99 is missed.** We have not profiled what is left. The likely cause is that handshakes and sign-ins share one core with the sends,
+so the first things to try are a wider gap between idle devices, and a later start for new standbys.
+
 ## What it costs
 
 A standby now costs a signature and a role. An idle device is not current for seconds after a large failure, and `watch` then says `offline` although it prints messages.

@@ -14,6 +14,7 @@ mod start;
 mod tests;
 
 use lanternpost_identity::AccountId;
+use lanternpost_store::Query;
 use lanternpost_wire::{
     Answer, Checkpoint, Denial, Failure, FromNode, Outage, Request, Role, encode,
 };
@@ -24,7 +25,6 @@ pub(crate) use self::{
     journals::Journals,
     meter::Meter,
     plans::{AfterReadIndexBatch, Plans},
-    returns::Arrival,
 };
 use crate::{
     ConnId,
@@ -72,6 +72,21 @@ pub(crate) enum Waiter {
     Check(Check),
     /// The meter.
     Report(meter::Report),
+}
+
+/// A sign-in whose role has yet to be asked for.
+pub(crate) struct Arrival {
+    caller: Caller,
+    query: Query,
+    nodes_version: u64,
+    shards: u16,
+}
+
+impl Arrival {
+    fn into_question(self, batch: Option<Leaders>) -> (Query, Waiter) {
+        let Self { caller, query, nodes_version, .. } = self;
+        (query, Waiter::SignIn { caller, nodes_version, batch: batch.map(Box::new) })
+    }
 }
 
 impl From<Check> for Waiter {

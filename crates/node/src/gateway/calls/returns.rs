@@ -4,26 +4,10 @@
 //! shows all that the answer owes, and all later entries come here. Until the role is known they are not
 //! pushed, so a session that has missed one needs a batch of its own.
 
-use lanternpost_store::Query;
 use lanternpost_wire::Request;
 
-use super::{AfterReadIndexBatch, Caller, Waiter};
+use super::AfterReadIndexBatch;
 use crate::gateway::{Checked, Context, Gateway, plan::Step, router::Freshness};
-
-/// A sign-in whose role has yet to be asked for.
-pub(crate) struct Arrival {
-    pub(super) caller: Caller,
-    pub(super) query: Query,
-    pub(super) nodes_version: u64,
-    pub(super) shards: u16,
-}
-
-impl Arrival {
-    pub(super) fn into_question(self, batch: Option<crate::gateway::Leaders>) -> (Query, Waiter) {
-        let Self { caller, query, nodes_version, .. } = self;
-        (query, Waiter::SignIn { caller, nodes_version, batch: batch.map(Box::new) })
-    }
-}
 
 impl Gateway {
     /// Comes after the calls that were read with the sign-ins. Says whether there were any.
