@@ -23,11 +23,12 @@ Table = dict[str, Any]
 ROOT = Path(__file__).resolve().parent.parent
 PEAK = "--nodes 6 --real-share 0.01"
 CROWD = "--cores-each 1 --real-share 0.001"
+BEHIND_FRONTS = "--cores-each 4 --fronts 36 --front-cores 9"
 # Clusters of circles, which are made once and serve every run of their rows.
 CLUSTERS = {
     "six": ("crowded-gateways", "--nodes 6"),
     "three": ("growing-storms", "--nodes 3"),
-    "lean": ("quarter-million", "--nodes 3"),
+    "lean": ("quarter-million", "--nodes 3 --lanes 2"),
 }
 # Each row's workload, options and cluster.
 ROWS = {
@@ -40,7 +41,7 @@ ROWS = {
     "fronts": ("crowded-fronts", f"{CROWD} --fronts 6", "six"),
     "old-cursors": ("old-cursors", "--real-share 0.001", "six"),
     "storms": ("growing-storms", "--cores-each 1 --real-share 0", "three"),
-    "quarter-million": ("quarter-million", "--fronts 40 --real-share 0.0005", "lean"),
+    "quarter-million": ("quarter-million", f"{BEHIND_FRONTS} --real-share 0.0005", "lean"),
 }
 LEGEND = """Times are in ms. Each phase has: the delivery's p50/p99, and the p99/p99.9 of its worst 10 s;
 the number of returns, and their p50/p99 until current; the servers' CPU for a send; the cores and GiB of the nodes,

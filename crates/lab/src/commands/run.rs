@@ -64,6 +64,9 @@ pub struct RunArgs {
     /// Gives each of those nodes and fronts this many cores of its own, so that a dead one frees nothing. The generators get the rest.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "cluster")]
     cores_each: Option<u16>,
+    /// Deals the fronts onto this many cores in all, one each, in place of giving them their own.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), requires = "cores_each")]
+    front_cores: Option<u16>,
     /// Keeps those nodes' data and logs in this folder.
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
@@ -202,8 +205,13 @@ impl RunArgs {
     /// The CPUs of each node and front.
     fn set_cpus_aside(&self) -> Result<Vec<Vec<usize>>> {
         let Some(each) = self.cores_each.map(usize::from) else { return Ok(Vec::new()) };
-        let cpus = cpus::set_aside(each * usize::from(self.nodes + self.fronts))?;
-        Ok(cpus.chunks(each).map(Vec::from).collect())
+        let (nodes, fronts) = (usize::from(self.nodes), usize::from(self.fronts));
+        let (in_all, per_front) =
+            self.front_cores.map_or((each * fronts, each), |it| (it.into(), 1));
+        let cpus = cpus::set_aside(each * nodes + in_all)?;
+        let (of_nodes, of_fronts) = cpus.split_at(each * nodes);
+        let of_fronts = of_fronts.chunks(per_front).cycle().take(fronts);
+        Ok(of_nodes.chunks(each).chain(of_fronts).map(Vec::from).collect())
     }
 
     fn layout(&self, zones: usize, cpus: Vec<Vec<usize>>, stub: SocketAddr) -> Result<Layout> {

@@ -17,12 +17,14 @@ mod visit;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{Options, Shaping};
 use lanternpost_wire::ClusterFile;
 use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep_until};
 
 use self::commons::Commons;
 use self::device::{Order, Slot};
@@ -34,7 +36,10 @@ use crate::{DeviceNo, MessageNo, Micros, NEVER, User};
 /// How many devices catch up at once, in setup and in the drain: on one generator, and on all together.
 /// More would be a storm, which nodes put off.
 const AT_ONCE: usize = 256;
-const AT_ONCE_IN_ALL: usize = 1_536;
+const AT_ONCE_IN_ALL: usize = 768;
+/// The most that all generators bring online in a second. Each device dials its standby later, and
+/// then pings, so to wait only until it is current would let that work pile up.
+const ARRIVALS_PER_S: u32 = 3_000;
 
 /// For each user, whether it is light. Real devices play `real_share` of them, and also all who carry out an
 /// operation, have a sleeper, or write a sleeper's backlog.
@@ -68,6 +73,7 @@ pub(crate) struct LightCrowd {
     slots: HashMap<DeviceNo, Arc<Slot>>,
     commons: OnceLock<Arc<Commons>>,
     at_once: usize,
+    arrival_gap: Duration,
 }
 
 impl LightCrowd {
@@ -96,7 +102,9 @@ impl LightCrowd {
             }
         }
         let at_once = AT_ONCE_IN_ALL.div_ceil(generators).min(AT_ONCE);
-        Self { stage, cluster, options, shaping, people, slots, commons: OnceLock::new(), at_once }
+        let arrival_gap = Duration::from_secs(generators as u64) / ARRIVALS_PER_S;
+        let commons = OnceLock::new();
+        Self { stage, cluster, options, shaping, people, slots, commons, at_once, arrival_gap }
     }
 
     pub fn plays(&self, user: User) -> bool {
@@ -129,15 +137,18 @@ impl LightCrowd {
     /// Brings the devices that start online there, and waits until they are current.
     pub async fn connect(&self) -> Result<()> {
         let devices = &self.stage.schedule.devices;
-        let mut online = Vec::new();
+        let (mut online, mut due) = (Vec::new(), Instant::now());
         for (&device, slot) in &self.slots {
             if devices[device as usize].start == Start::Online {
-                online.push(Ok(slot));
+                online.push(Ok((slot, due)));
+                due += self.arrival_gap;
             }
         }
-        let arrivals = stream::iter(online).try_for_each_concurrent(self.at_once, |slot| {
+        let online = stream::iter(online);
+        let arrivals = online.try_for_each_concurrent(self.at_once, |(slot, due)| async move {
+            sleep_until(due).await;
             slot.order(self.commons(), Order::Arrive(Arrival::Setup, -NEVER));
-            in_time(slot.wait(self.commons(), Order::Sync))
+            in_time(slot.wait(self.commons(), Order::Sync)).await
         });
         arrivals.await
     }
