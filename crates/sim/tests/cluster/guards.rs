@@ -388,6 +388,8 @@ fn an_accounts_changes_have_one_rate_however_many_guests_bring_them() {
 fn guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes() {
     let mut world = World::with(1, Setup { shards: 1, ..Setup::default() });
     let (ada, _) = world.sign_up("ada");
+    // A new node dates no fact before its first sweep.
+    world.run_for(200);
     let (account, keys) = world.keys(ada);
     let Ok(Answer::Facts(page)) =
         world.ask(1, account, &keys, Request::Facts { account, after: 0 })
