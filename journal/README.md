@@ -158,6 +158,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Towards two million accounts](two-million.md)
 - [Crowds in the lab](crowds-in-the-lab.md)
 - [Cheaper generators, and quicker runs](cheaper-generators.md)
+- [Crowds and the peak, measured](crowds-measured.md)
 - [The runs at full size](full-size.md)
 - [What a message costs the nodes](server-cpu.md)
 - [What more cores buy one node](splitting-the-core.md)
