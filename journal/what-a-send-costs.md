@@ -37,6 +37,15 @@ the samples under the functions that it touches, as a share of all samples befor
 | One unanswered notice of commits for all quiet groups | Raft: 437; 431 | None with 48 shards |
 | **All** | **32,725; 30,887** | **5.6%** |
 
+On a quiet 32-core machine, six nodes played half the peak for 12 s after a warm-up of 5 s, in plain release builds that took turns. No run was void, and none had a violation.
+
+| | Before (`6401f85b`) | After (`c4224a5f`) |
+|---|---|---|
+| µs a send | 1,162; 1,115; 1,199 | 1,084; 1,120; 1,107 |
+| p99, ms | 20.1; 19.9; 20.6 | 19.3; 20.0; 19.8 |
+
+The medians differ by 4.7%, and the ranges just overlap. Runs this short seldom have a flush, so they are cheaper than the 1,350 µs above.
+
 The copies fell from 840 to 700 KB a send.
 
 Without its dry run, a follower's apply makes the cold reads itself, so 60% of the dry runs' time was saved. A follower now waits for more of its reads, and no sender waits for it.
@@ -56,6 +65,11 @@ It now flushes every 250 ms, and applies about 14 entries a second where it appl
 | An entry that stays bytes from the gate to the device | With sends alone at 194 µs each, all encoding and decoding of an entry with its hints is 12%, and we reckon 4% in the mix. The gate's and the three applies' parsing must stay, which is 5 of those 12. `Entry`'s fields are public, and are edited, so kept bytes would need a new type in every crate. Hints are now stored without two copies, which we did not time. |
 | No work at all for idle shards | Six idle nodes with 256 shards take 0.11 cores, of which the groups' ticks are a fifth: 4 ms a second on each node. A group that slept would have to be woken by every change of liveness. |
 | Followers that apply once a tick, so that their code stays warm | Not built. It could save 1.5% at most, and each burst would hold up the node for a millisecond. |
+
+## A profile-guided build
+
+`scripts/build-profiled.sh` trains on a workload of its own. The lab kills its nodes, so they count into mapped files. Its one whole run failed at the merge, since such files lack the profiles of values that their headers promise.
+A small program showed the same, and merged and compiled cleanly once those were turned off, as the script now does. **The mended script has not been run, and its gain is not measured.**
 
 ## Where the time is now
 

@@ -16,8 +16,9 @@ out=$PWD/target/profiled
 program=$out/$host/release/lanternpost
 
 # RUSTFLAGS would replace the flags in .cargo/config.toml. Naming the target spares build scripts.
+# Profiles of values are off, since only a process that exits by itself writes them.
 build() {
-  cargo --config "target.$host.rustflags=[$1]" build --locked --release \
+  cargo --config "target.$host.rustflags=[$1, '-Cllvm-args=-disable-vp']" build --locked --release \
     --target "$host" --target-dir "$out" -p lanternpost
 }
 
