@@ -36,12 +36,46 @@ A round still asks every node. A device that says "current" must have heard from
 
 A busy gateway begins a round at most once in as many milliseconds as it has peers, and its messages ride in other packets. So a node handles at most about 4,000 of them a second, whatever the returns and the nodes.
 
+## The figures
+
+These are the simulator's counts (`costs.rs`), before and after this change alone. Its returns come slowly enough that each has a round of its own.
+
+| With 96 shards, on 3; 6; 12 nodes | Before | After |
+|---|---|---|
+| A send's messages of summaries and progress | 1.7; 5.3; 12.8 | 0.02; 0.11; 0.52 |
+| A send's feeds, in a group of four | 1.7; 2.6; 3.2 | 2.0; 4.1; 5.7 |
+| A send's bytes between nodes | 2,571; 3,341; 4,508 | 2,771; 4,014; 5,457 |
+| A return's presence, summaries and questions | 9.6; 17.2; 31.3 | 0.01 or less |
+| A return's messages for its round | 3.6; 9.0; 19.8 | The same |
+| A return's bytes, with its share of idle chatter | 3,853; 6,037; 11,449 | 471; 1,491; 5,004 |
+
+So nothing grows with the shards but a little progress. **The goal that nothing grows with the nodes is missed.** A round asks every node, and a send is fed to more nodes than before, up to two for each reader.
+
+Then we played an eighth of `workloads/old-cursors.toml` on six nodes with 128 MiB each: 5,000 accounts that had missed 50,000 messages, 650 sends and 195 returns a second. `6fd4042a` has the summaries, and `32d302ab` the inbox. They took turns.
+These are debug builds on a machine whose load was 58 to 100, so **the CPU is rough and the delays are void**. No run had a violation.
+
+| | Summaries | Inbox |
+|---|---|---|
+| Nodes' cores, sends alone | 0.95, 1.46, 1.18 | 1.33, 1.42, 1.17 |
+| Nodes' cores, with returns | 1.81, 2.73, 2.40 | 1.83, 1.90, 1.62 |
+| What returns add | 0.86, 1.27, 1.22 | 0.50, 0.48, 0.45 |
+| Shards asked for each return, in the last 15 s | Over 15 | Under 0.04 |
+
+The inbox stays. It halves what returns add, and its cost to a send is within the noise. That is about 400 returns a core-second in that build and at that light load, so **the goal of 1,500 is not shown**. We did not time a quiet machine, or twelve nodes against six.
+
+The other design was a cursor that advances on a live connection, beside the summaries. We did not build it. It does nothing for a device that has been away, so on this workload it would be the left column.
+It would still help a device that stays connected for longer than the inbox reaches, and then moves. Such a device need only ask again now and then, which costs no shard. That is not built either.
+
+An entry is still decoded once at each node that it is fed to, and encoded again for the inbox.
+
 ## What the comparison found
 
 The simulator asks the shard whatever an inbox has answered, in every story, unless the shard has gone on meanwhile. A source that replays nothing after a failover makes that fail.
 
 - **A block left entries in the inbox.** A shard stops listing a muted conversation, and the inbox did not. Muting now leaves an item that sends the next return to the shard.
+- **A barred member was still fed the marker of a stale key,** so its inbox named a head that it could not read. The marker has no content, and is now kept from it too.
+- **A false alarm.** When one member ends a block, the shard lists that conversation again for the others, who lack nothing. In a story with a block, the comparison therefore allows the shard further conversations.
 - **Two races in the device** showed in stories whose timing had shifted. A sync could end before the secrets of its own rotation had come. And a group's fact that came before its signer's facts never counted as seen, so a later removal of that device stopped the member's sends.
 - One command that told a shard of device sets and also made a key stale was fed only to nodes with a reader online, where device sets alone went to all. It now goes to all.
 
-Until version 6, a source has a gateway of 0.5.0 restart its summary whenever the shard has moved. That is true, keeps its leases, and took fifteen lines in place of the summary's 330.
+Until version 6, a source has a gateway of 0.5.0 restart its summary whenever the shard has moved. That is true, keeps its leases, and takes a few lines.

@@ -36,7 +36,10 @@ impl World {
                 }
             };
             self.inbox_answers_compared += 1;
-            let muted = self.muted_after(&query, cursor);
+            let mut muted = self.muted_after(&query, cursor);
+            // The end of one member's block has a shard list that conversation again for all.
+            let is_missing = |it: &&Head| heads.iter().all(|own| own.chat != it.chat);
+            muted.extend(truth.0.iter().filter(|_| self.has_blocked).filter(is_missing));
             let ends = |heads: &[Head]| ends(heads, &muted);
             assert_eq!(
                 ends(&heads),

@@ -204,8 +204,10 @@ impl Chats {
             let before = self.logs.load(&chat, kv).map(|log| **log);
             let circle = self.circles.load(&chat, kv);
             muted.extend(circle.iter().flat_map(|it| it.screen.muted()).copied());
-            let audience = circle.map(|circle| circle.sorted.clone());
-            let Some((before, audience)) = before.zip(audience) else { continue };
+            let Some((before, circle)) = before.zip(circle) else { continue };
+            let expelled = super::expelled::expelled(&chat, kv);
+            let audience =
+                circle.sorted.iter().filter(|it| !expelled.contains(it)).copied().collect();
             let entry = Arc::new(Entry::marker(chat, Vec::new()));
             let log = before.next(&entry, place, before.at_ms, &self.skips);
             self.logs.insert(chat, log);
