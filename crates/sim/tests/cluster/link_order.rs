@@ -26,6 +26,24 @@ fn apart(replicas: u8) -> Apart {
 }
 
 fn apart_at(version: Version, replicas: u8) -> Apart {
+    apart_after(version, replicas, |_, _| ())
+}
+
+/// The same, but that ada can reach neither her one home node nor her conversation's.
+fn visiting() -> Apart {
+    let mut it = apart_after(VERSION, 1, |world, ada| {
+        let shard = world.keys(ada).0.shard(SHARDS);
+        world.set_reachable(world.leader(shard).expect("it has a leader"), false);
+        world.restart(ada);
+        world.run_for(10_000);
+        world.sync(ada);
+    });
+    it.world.set_reachable(it.world.leader(it.chat.shard(SHARDS)).expect("it has a leader"), false);
+    it.world.run_for(10_000);
+    it
+}
+
+fn apart_after(version: Version, replicas: u8, prepare: fn(&mut World, Who)) -> Apart {
     let mut world = World::founded_by(
         version,
         1,
@@ -33,6 +51,7 @@ fn apart_at(version: Version, replicas: u8) -> Apart {
     );
     world.run_for(15_000);
     let ada = world.sign_up("ada").0;
+    prepare(&mut world, ada);
     let account = world.keys(ada).0;
     let candidate = |n| {
         let bo = world.sign_up(&format!("bo{n}")).0;
@@ -46,8 +65,8 @@ fn apart_at(version: Version, replicas: u8) -> Apart {
 }
 
 /// What ada is shown, if bo writes as soon as her return has told her that nothing has moved.
-fn shown_after_a_return(version: Version, straggler: Option<Straggler>) -> Vec<String> {
-    let Apart { mut world, ada, bo, name, .. } = apart_at(version, 3);
+fn shown_after_a_return(apart: Apart, straggler: Option<Straggler>) -> Vec<String> {
+    let Apart { mut world, ada, bo, name, .. } = apart;
     world.say(ada, &name, "hello");
     world.say(bo, "@ada", "before");
     world.run_for(1_000);
@@ -65,14 +84,16 @@ fn shown_after_a_return(version: Version, straggler: Option<Straggler>) -> Vec<S
 
 #[test]
 fn presence_precedes_rounds_so_a_device_that_has_just_returned_misses_no_push() {
+    assert_eq!(shown_after_a_return(visiting(), None), ["after"]);
+    assert_eq!(shown_after_a_return(visiting(), Some(Straggler::Presence)), [""; 0]);
     // Until version 6 there are no homes, so every device is a visitor.
-    assert_eq!(shown_after_a_return(5, None), ["after"]);
-    assert_eq!(shown_after_a_return(5, Some(Straggler::Presence)), [""; 0]);
+    assert_eq!(shown_after_a_return(apart_at(5, 3), None), ["after"]);
+    assert_eq!(shown_after_a_return(apart_at(5, 3), Some(Straggler::Presence)), [""; 0]);
 }
 
 #[test]
 fn a_device_that_returns_to_its_home_needs_no_presence() {
-    assert_eq!(shown_after_a_return(VERSION, Some(Straggler::Presence)), ["after"]);
+    assert_eq!(shown_after_a_return(apart(3), Some(Straggler::Presence)), ["after"]);
 }
 
 /// How many of her own three messages ada is pushed. Either way, each is held once.

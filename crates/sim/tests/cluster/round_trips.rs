@@ -79,9 +79,11 @@ fn a_message_that_is_saved_at_any_moment_of_a_return_is_shown() {
     }
 }
 
-#[test]
-fn a_return_to_its_home_asks_no_shard() {
-    let mut world = World::with(1, Setup { nodes: 6, shards: 32, ..Setup::default() });
+/// How many shards each of four returns asks. Only the third has news.
+fn shards_asked(inbox_bytes: usize) -> [u64; 4] {
+    let mut setup = Setup { nodes: 6, shards: 32, ..Setup::default() };
+    setup.limits.inbox_bytes = inbox_bytes;
+    let mut world = World::with(1, setup);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     for n in 0..400 {
         world.create_group(ada, &format!("club {n}"), &[]);
@@ -101,8 +103,14 @@ fn a_return_to_its_home_asks_no_shard() {
         asked(&world) - before
     };
     let asked = [&[][..], &[], &["one", "two"], &[]].map(&mut questions_after);
-    assert!(asked[1..] == [0, 0, 0], "{asked:?}");
     assert_eq!(world.shown(ada), ["hello", "one", "two"]);
+    asked
+}
+
+#[test]
+fn a_return_to_its_home_asks_no_shard_unless_the_inbox_has_forgotten() {
+    let [with, without] = [64 << 20, 0].map(shards_asked);
+    assert!(with[1..] == [0, 0, 0] && without[2] > 0, "{with:?}, {without:?}");
 }
 
 #[test]

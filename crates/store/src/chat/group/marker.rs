@@ -205,7 +205,7 @@ impl Chats {
             let circle = self.circles.load(&chat, kv);
             muted.extend(circle.iter().flat_map(|it| it.screen.muted()).copied());
             let Some((before, circle)) = before.zip(circle) else { continue };
-            let expelled = super::expelled::expelled(&chat, kv);
+            let expelled = crate::chat::state::expelled(&chat, kv);
             let audience =
                 circle.sorted.iter().filter(|it| !expelled.contains(it)).copied().collect();
             let entry = Arc::new(Entry::marker(chat, Vec::new()));
