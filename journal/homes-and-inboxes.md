@@ -74,7 +74,7 @@ The simulator asks the shard whatever an inbox has answered, in every story, unl
 
 - **A block left entries in the inbox.** A shard stops listing a muted conversation, and the inbox did not. Muting now leaves an item that sends the next return to the shard.
 - **A barred member was still fed the marker of a stale key,** so its inbox named a head that it could not read. The marker has no content, and is now kept from it too.
-- **A false alarm.** When one member ends a block, the shard lists that conversation again for the others, who lack nothing. In a story with a block, the comparison therefore allows the shard further conversations.
+- **A false alarm.** When one member ends a block, the shard lists that conversation again for the others, who lack nothing. The comparison therefore lets the shard list a conversation whose other member has ended a block.
 - **Two races in the device** showed in stories whose timing had shifted. A sync could end before the secrets of its own rotation had come. And a group's fact that came before its signer's facts never counted as seen, so a later removal of that device stopped the member's sends.
 - One command that told a shard of device sets and also made a key stale was fed only to nodes with a reader online, where device sets alone went to all. It now goes to all.
 

@@ -177,8 +177,7 @@ impl World {
     pub fn start(&mut self, who: Who, command: Command) -> Ticket {
         let (ticket, timeout_ms) = (Ticket(self.next_number()), self.timeout_ms);
         self.currency.on_command(self.now_ms, ticket, &command);
-        self.has_blocked |=
-            matches!(command, Command::SetStance { stance: lanternpost_wire::Stance::Blocked, .. });
+        self.note_blocker(who, &command);
         match &mut self.devices.slots[who.0].process {
             Some(process) => process.open.push(ticket),
             None => _ = self.devices.replies.insert(ticket, Err(Error::Closed)),

@@ -1,14 +1,41 @@
 //! Asks the shards whatever an inbox has answered in their place, and compares the two.
 
+use std::collections::BTreeMap;
+
+use lanternpost_client::Command;
+use lanternpost_identity::AccountId;
 use lanternpost_node::{Core, InboxAnswer};
 use lanternpost_store::{Outcome, Placed, Query, ShardCursor};
 use lanternpost_wire::{
-    Answer, ChangesSince, EncodedBacklog, FromNode, Head, NodeId, Stored, decode,
+    Answer, ChangesSince, EncodedBacklog, FromNode, Head, NodeId, Stance, Stored, decode,
 };
 
-use super::World;
+use super::{Who, World};
+
+/// The accounts that have blocked someone, each with whether it may have ended a block since.
+pub(super) type Blockers = BTreeMap<AccountId, bool>;
 
 impl World {
+    pub(super) fn note_blocker(&mut self, who: Who, command: &Command) {
+        let is_block = match command {
+            Command::SetStance { stance, .. } => *stance == Stance::Blocked,
+            Command::Accept(_) if !self.blockers.is_empty() => false,
+            _ => return,
+        };
+        let Some(Ok(secrets)) = self.with_device(who, |device, _| device.secrets()) else { return };
+        match self.blockers.get_mut(&secrets.account) {
+            Some(has_ended) => *has_ended |= !is_block,
+            None => self.blockers.extend(is_block.then_some((secrets.account, false))),
+        }
+    }
+
+    /// The end of one member's block has a shard list that conversation again for the others.
+    fn may_be_listed_again(&mut self, query: &Query, head: &Head) -> bool {
+        let Query::ChangesSince { account, .. } = query else { return false };
+        let members = self.members(head.chat).unwrap_or_default();
+        members.iter().any(|it| it != account && self.blockers.get(it) == Some(&true))
+    }
+
     /// How many of inboxes' answers have been compared with a shard's.
     pub fn inbox_answers_compared(&self) -> u64 {
         self.inbox_answers_compared
@@ -22,7 +49,9 @@ impl World {
             let Outcome::ChangesSince { heads, cursor, backlog, .. } = outcome else { continue };
             let index = index.max(cursor.listed().map_or(0, |it| it.1.index));
             let shard = query.shard(self.setup.shards);
-            let applied = self.leader(shard).and_then(|it| self.node(it)?.host().applied(shard));
+            let applied = self.leader(shard).and_then(|it| {
+                self.slot(it).process.as_mut()?.read(shard, |machine, _| machine.moment().commands)
+            });
             // A shard that has gone on would say more.
             if applied != Some(index) {
                 continue;
@@ -37,9 +66,8 @@ impl World {
             };
             self.inbox_answers_compared += 1;
             let mut muted = self.muted_after(&query, cursor);
-            // The end of one member's block has a shard list that conversation again for all.
-            let is_missing = |it: &&Head| heads.iter().all(|own| own.chat != it.chat);
-            muted.extend(truth.0.iter().filter(|_| self.has_blocked).filter(is_missing));
+            let missing = truth.0.iter().filter(|it| heads.iter().all(|own| own.chat != it.chat));
+            muted.extend(missing.filter(|it| self.may_be_listed_again(&query, it)));
             let ends = |heads: &[Head]| ends(heads, &muted);
             assert_eq!(
                 ends(&heads),
