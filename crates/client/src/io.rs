@@ -1,6 +1,6 @@
 //! What a device is told by its driver, and asks of it.
 
-use lanternpost_wire::{Binding, Busy, Call, FromNode, FrontNotice, NodeAddress};
+use lanternpost_wire::{Binding, Busy, Call, FromNode, FrontNotice, NodeAddress, NodeId};
 
 use crate::{CommandId, Error, Event, Reply};
 
@@ -12,6 +12,8 @@ pub struct LinkId(pub u64);
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "nearly every input is a frame")]
 pub enum Input {
+    /// This node has answered a dial. A front may lead to another than the one that was dialled.
+    Certified(LinkId, NodeId),
     /// A dial succeeded, and the connection has this binding.
     Connected(LinkId, Binding),
     /// A frame arrived.
@@ -57,6 +59,7 @@ impl Input {
     /// The connection that this is about.
     pub fn link(&self) -> LinkId {
         let (Self::Connected(link, _)
+        | Self::Certified(link, _)
         | Self::Frame(link, _)
         | Self::Front(link, _)
         | Self::Closed(link)

@@ -91,15 +91,15 @@ impl Known {
     }
 
     /// Where a tunnel to `id` may lead, best first. A device whose nodes have all gone, or fallen silent,
-    /// still gets one.
+    /// still gets one. A silent node comes first all the same, since it may be back by now.
     fn addresses_for(&self, id: NodeId) -> Vec<String> {
         if let Some(node) = self.nodes.get(&id).filter(|it| it.answered != Some(false)) {
             return vec![node.addr.clone()];
         }
-        let mut all = Vec::from_iter(self.nodes.values());
+        let mut all = Vec::from_iter(&self.nodes);
         all.shuffle(&mut rand::rng());
-        all.sort_by_key(|node| !node.answers());
-        all.into_iter().take(TRIES).map(|node| node.addr.clone()).collect()
+        all.sort_by_key(|(other, node)| (**other != id, !node.answers()));
+        all.into_iter().take(TRIES).map(|(_, node)| node.addr.clone()).collect()
     }
 }
 
@@ -238,7 +238,7 @@ impl Nodes {
                     "{error}; are the cluster file and the key this cluster's?"
                 ))
             })?;
-            lanternpost_pin::refuse_retired(tls.get_ref().1, &self.known().retired).map(|()| tls)
+            lanternpost_pin::current_node(tls.get_ref().1, &self.known().retired).map(|_| tls)
         };
         direct(addr, greet).await
     }
@@ -276,12 +276,12 @@ mod tests {
     }
 
     #[test]
-    fn a_tunnel_to_a_silent_node_leads_to_another_until_it_answers_again() {
+    fn a_tunnel_to_a_silent_node_tries_it_and_then_another_until_it_answers_again() {
         let (mut known, both) = (Known::default(), || list(&[1, 2], Retired::default()));
         known.add("n1", both());
         known.nodes.get_mut(&2).unwrap().answered = Some(false);
         known.add("n1", both());
-        assert_eq!(known.addresses_for(2), ["n1", "n2"]);
+        assert_eq!(known.addresses_for(2), ["n2", "n1"]);
         known.add("n2", both());
         assert_eq!(known.addresses_for(2), ["n2"]);
     }

@@ -73,9 +73,8 @@ async fn open_tunnel(
         carry(shared, (upgrade, notices), (tokio::io::empty(), None), terms, held);
         return response;
     }
-    let lost = terms.beside.filter(|it| shared.links.is_lost(*it)).map(FrontNotice::Lost);
-    let notices = [FrontNotice::Through(own.front)].into_iter().chain(lost);
-    let device = (upgrade, notices.filter(|_| terms.takes_notices).collect());
+    let device =
+        (upgrade, Vec::from_iter(terms.takes_notices.then_some(FrontNotice::Through(own.front))));
     match shared.nodes.connect(id, caller).await {
         Some(Reached::Carried(stream, link)) => {
             carry(shared, device, (stream, Some(link)), terms, held)
@@ -95,12 +94,15 @@ async fn open_tunnel(
 /// Starts a tunnel whose device gets these notices first. It keeps what is `held` for as long as it lasts.
 fn carry(
     shared: &Shared,
-    (upgrade, notices): (OnUpgrade, Vec<FrontNotice>),
+    (upgrade, mut notices): (OnUpgrade, Vec<FrontNotice>),
     (node, link): (impl AsyncRead + AsyncWrite + Unpin + Send + 'static, Option<Opener>),
     terms: TunnelTerms,
     held: impl Send + 'static,
 ) {
     let (entry, threads) = (shared.tunnels.enter(link, terms), shared.carrying.clone());
+    // Only now, since a loss is told just to the tunnels that have entered.
+    let lost = terms.beside.filter(|it| terms.takes_notices && shared.links.is_lost(*it));
+    notices.extend(lost.map(FrontNotice::Lost));
     tokio::spawn(async move {
         let Ok(device) = upgrade.await else { return };
         let mut tunnel = Tunnel::new(TokioIo::new(device), node, entry);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use lanternpost_wire::{AuthorityKey, Certified, Retired};
+use lanternpost_wire::{AuthorityKey, Certified, NodeId, Retired};
 use rustls::client::Resumption;
 use rustls::pki_types::TrustAnchor;
 use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
@@ -43,12 +43,13 @@ pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
     config
 }
 
-/// The authority's signature never expires, so it does not show that a node is still in the cluster.
-pub fn refuse_retired(connection: &rustls::CommonState, retired: &Retired) -> io::Result<()> {
+/// The node at the other end, unless it is retired. The authority's signature never expires, so it does
+/// not show that a node is still in the cluster.
+pub fn current_node(connection: &rustls::CommonState, retired: &Retired) -> io::Result<NodeId> {
     let cert = connection.peer_certificates().and_then(<[_]>::first);
     let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
     match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
-        Some(node) if !retired.contains(node) => Ok(()),
+        Some(node) if !retired.contains(node) => Ok(node.id),
         _ => Err(io::Error::other(rustls::Error::from(CertificateError::Revoked))),
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_crypto::OperatorKey;
-use lanternpost_pin::refuse_retired;
+use lanternpost_pin::current_node;
 use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
@@ -171,7 +171,9 @@ pub(super) async fn run(
             let tcp = InspectReader::new(tcp, report_progress(link, inbound.clone()));
             let name = ServerName::try_from(TLS_SERVER_NAME).map_err(io::Error::other)?;
             let stream = TlsConnector::from(tls.clone()).connect(name, tcp).await?;
-            refuse_retired(stream.get_ref().1, &retired).map(|()| stream)
+            let node = current_node(stream.get_ref().1, &retired)?;
+            inbound.send(Box::new(Input::Certified(link, node))).await.map_err(io::Error::other)?;
+            Ok(stream)
         };
         // Boxed, so that the handshake's state is freed once it is over.
         let opening = async { frame(route.connect(greet).await?).await };

@@ -7,7 +7,7 @@
 //! A crowded node says how long to wait, or hangs up. Where several addresses stay silent
 //! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
-use lanternpost_wire::Busy;
+use lanternpost_wire::{Busy, NodeId};
 
 use super::crowding::SPREAD_MS;
 use super::line::Line;
@@ -204,6 +204,19 @@ impl<T> Session<T> {
                 None => self.nodes.set_swept(link.node.id, false),
             }
         }
+    }
+
+    /// What nodes say of each other is about the `node` that a spare has reached, whichever was dialled.
+    pub(super) fn identify(&mut self, now_ms: u64, at: usize, node: NodeId) {
+        let dialled = self.spares[at].node.id;
+        if node == dialled {
+            return;
+        }
+        if self.active.as_ref().is_some_and(|link| link.node.id == node) {
+            return self.fail_spare(now_ms, at);
+        }
+        self.nodes.avoid(now_ms, dialled);
+        self.spares[at].node.id = node;
     }
 
     pub(super) fn unguarded_ping_ms(&self, now_ms: u64) -> u64 {

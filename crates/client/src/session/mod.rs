@@ -320,7 +320,7 @@ impl<T> Session<T> {
             self.outputs.push_back(Output::Send { link: id, frame: self.calls.untracked(request) });
         }
         match input {
-            Input::Connected(..) | Input::Busy(..) | Input::Front(..) => {}
+            Input::Certified(..) | Input::Connected(..) | Input::Busy(..) | Input::Front(..) => {}
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => {
                 self.note_loss(now_ms);
@@ -400,6 +400,7 @@ impl<T> Session<T> {
             Input::Frame(_, FromNode::Answer { id, result }) if link.is_answered_by(id) => {
                 link.on_standby_sign_in(result)
             }
+            Input::Certified(_, node) => self.identify(now_ms, at, node),
             Input::Busy(_, busy) => self.hear_busy(now_ms, at, busy),
             Input::Closed(_) => self.lose_spare(now_ms, at),
             Input::Frame(

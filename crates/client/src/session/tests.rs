@@ -33,6 +33,8 @@ enum Behind {
     Refusing(u64),
     /// Something that keeps saying to wait, and opens the connection after so many milliseconds.
     Line(u64),
+    /// A front that leads to this node instead.
+    Detour(NodeId),
 }
 
 struct Bench {
@@ -78,6 +80,11 @@ impl Bench {
                     self.after(at_ms, Input::Busy(link, Busy { wait_ms: 3_000 }));
                 }
                 (wait_ms, Input::Connected(link, [0; 32]))
+            }
+            Behind::Detour(node) => {
+                self.links.insert(link, node);
+                self.after(2 * ROUND_TRIP_MS, Input::Certified(link, node));
+                (3 * ROUND_TRIP_MS, Input::Connected(link, [0; 32]))
             }
             Behind::Stranger => (2 * ROUND_TRIP_MS, Input::Closed(link)),
             Behind::Crowd => (ROUND_TRIP_MS + 2_000, Input::Closed(link)),
@@ -450,4 +457,15 @@ fn devices_that_lose_both_links_together_do_not_dial_together() {
     };
     let fifths = std::collections::BTreeSet::from_iter((0..100).map(|seed| device(seed) / 51));
     assert_eq!(Vec::from_iter(fifths), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_link_is_known_by_the_node_that_answered_and_no_standby_shares_it() {
+    let mut bench = Bench::new(1, vec![Behind::Detour(2), Behind::Detour(2), Behind::Node]);
+    bench.session.failover = Failover::Standby;
+    bench.run_until_up(1_000);
+    bench.session.signed_in(bench.now_ms, None);
+    assert_eq!(bench.session.active.as_ref().map(|link| link.node.id), Some(2));
+    bench.run_until_up(30_000);
+    assert!(bench.dials > 1 && bench.session.spares.iter().all(|link| link.binding.is_none()));
 }
