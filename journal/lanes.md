@@ -39,7 +39,7 @@ The mode `lanes` also found, in 3 of 600 seeds, that `trust-disk` waited for lan
 | Thing | Now | Why |
 |---|---|---|
 | Incarnations, counts of writes, fences, witnesses, detours | Each lane's | They are about a log, or a link. |
-| Verdicts on slow nodes | Each lane's. Devices hear those of the first. | One busy lane is a reason to move its shards, and passing verdicts between threads gained nothing. |
+| Verdicts on slow nodes | Each lane's, from the round trips of all. Devices hear those of the first. | One busy lane is a reason to move its shards. See [below](#a-slow-machine). |
 | The map | The first lane's group. Lanes share the newest copy. | Only committed maps are passed on, so any source will do. |
 | The date | The first lane's | Cores already ran it on from a bulletin. |
 | The running time | One count behind a lock | A leader judges a command's time by it, and a node counts as current once it leads. Either may be in any lane. |
@@ -49,6 +49,15 @@ The mode `lanes` also found, in 3 of 600 seeds, that `trust-disk` waited for lan
 | A follower's note | Joined from all lanes | Cuts at version 6 need no order between shards. |
 
 A queue to a core is bounded by leaving the links unread. Dropping pushes and declaring a gap was the other option, and would have made every device of that core ask again just when it was behind.
+
+## A slow machine
+
+At first each lane judged by its own links alone. In the simulator a node that froze for 25 ms in every 100 was then demoted after 1.25 s with one lane, and with three not within the story's 4 s, by any lane that we watched. The p99 stayed at 31 ms, against 13.
+A link is timed only while it is in use, and each had a third of the traffic, so too few windows met a stall.
+
+We guessed that the first lane only failed to hear the others' verdicts, but there were none to hear. Timing all links whenever one is in use would cost packets, and was not built.
+Instead a lane passes each round trip to the others, which count it as a stall of their own link to that node. It is passed at once, since a whole window's figure could make one stall count in three windows.
+The trips of a busy lane are not passed on, because its excuse would not come with them. This has run only in the simulator.
 
 ## The default
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU16;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::ids::lane_of;
+use crate::ids::{HostId, host_id, lane_of, node_of_host};
 use crate::stored::Charter;
 use crate::{ClusterMap, NodeId, ShardId, Version};
 
@@ -39,6 +39,8 @@ pub(crate) struct Board {
     /// How many lanes each peer runs that the first lane hears.
     pub peers: BTreeMap<NodeId, u8>,
     pub lanes: Vec<LaneState>,
+    /// For each lane: the longest round trip to each node that the others have timed in its window.
+    trips_ms: BTreeMap<u8, BTreeMap<NodeId, u64>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,6 +67,26 @@ impl Lane {
     /// Whether a shard belongs in this lane.
     pub fn has(&self, shard: ShardId) -> bool {
         lane_of(shard, self.count) == self.index
+    }
+
+    /// Tells the other lanes of round trips to hosts. A node's traffic is divided among its lanes, so
+    /// each alone would meet too few of a peer's short stalls.
+    pub(crate) fn pass_trips(&self, trips_ms: &[(HostId, u64)]) {
+        let others = (0..self.running).filter(|lane| *lane != self.index && !trips_ms.is_empty());
+        for lane in others {
+            let mut board = self.board();
+            let theirs = board.trips_ms.entry(lane).or_default();
+            for &(host, ms) in trips_ms {
+                let most_ms = theirs.entry(node_of_host(host)).or_default();
+                *most_ms = ms.max(*most_ms);
+            }
+        }
+    }
+
+    /// Takes what the others have [passed](Self::pass_trips), by this lane's peers.
+    pub(crate) fn take_trips(&self) -> impl Iterator<Item = (HostId, u64)> {
+        let trips_ms = self.board().trips_ms.remove(&self.index).unwrap_or_default();
+        trips_ms.into_iter().map(|(node, ms)| (host_id(node, self.index), ms))
     }
 
     pub(crate) fn board(&self) -> MutexGuard<'_, Board> {

@@ -24,6 +24,7 @@ impl NodeControl {
     /// Begins a round that is `late_ms` late.
     pub(super) fn time_round(&mut self, cx: &mut Context<impl Machine>, late_ms: u64) {
         let is_over = self.speeds.advance(self.clock_ms, late_ms);
+        self.lane.pass_trips(self.speeds.trips_ms());
         self.speeds.note_write(cx.shared.log.under_way());
         let nodes = self.hosts.as_ref().map(|map| &map.nodes);
         let zone = |node| nodes.and_then(|it| it.get(&node)).map_or("", |it| &it.info.zone);
@@ -34,6 +35,7 @@ impl NodeControl {
         if is_over {
             let behind = Vec::from_iter(self.peers_behind());
             self.speeds.find_lags(|node| behind.contains(&node));
+            self.speeds.add_trips(self.lane.take_trips());
             self.speeds.close_window(zone);
             if self.heartbeat.suspects != self.speeds.votes() {
                 (cx.shared.news, cx.shared.must_review) = (true, true);

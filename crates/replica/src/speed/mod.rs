@@ -117,6 +117,7 @@ pub(crate) struct Speeds {
     peers: BTreeMap<NodeId, Watched>,
     /// Stamps wait here for the time that the next round brings.
     arrived: Vec<(NodeId, Stamp)>,
+    trips_ms: Vec<(NodeId, u64)>,
     own: OwnTiming,
     vitals: Vitals,
     /// As [`Watched::busy_windows`], for this node.
@@ -206,11 +207,30 @@ impl Speeds {
     pub(crate) fn advance(&mut self, now_ms: u64, late_ms: u64) -> bool {
         self.now_ms = now_ms;
         self.own.paused_ms = self.own.paused_ms.max(late_ms);
+        self.trips_ms.clear();
         for (from, stamp) in self.arrived.drain(..) {
             let peer = self.peers.entry(from).or_default();
-            peer.timing.hear(stamp, now_ms, peer.best_ms);
+            let trip_ms = peer.timing.hear(stamp, now_ms, peer.best_ms);
+            // Another lane would not know what excuses this one's late answers.
+            let Vitals { is_busy, is_filling, .. } = peer.timing.vitals;
+            let is_excused = is_busy || is_filling.is_some() || peer.busy_windows != 0;
+            self.trips_ms.extend(trip_ms.filter(|_| !is_excused).map(|ms| (from, ms)));
         }
         now_ms >= self.window_ends_ms
+    }
+
+    /// The round trips that have ended in this round, for the node's other lanes.
+    pub(crate) fn trips_ms(&self) -> &[(NodeId, u64)] {
+        &self.trips_ms
+    }
+
+    /// Counts another lane's round trips to the same nodes as stalls of this lane's links.
+    pub(crate) fn add_trips(&mut self, trips_ms: impl Iterator<Item = (NodeId, u64)>) {
+        for (peer, ms) in trips_ms {
+            if let Some(trips) = self.peers.get_mut(&peer).and_then(|it| it.timing.trips.as_mut()) {
+                trips.most_ms = trips.most_ms.max(ms);
+            }
+        }
     }
 
     /// Suspects each settled peer whose link is delayed, if most other links are quick, and one to

@@ -65,17 +65,17 @@ impl LinkTiming {
         Stamp { sent_ms: now_ms, echo_ms, vitals }
     }
 
-    /// `best_ms` is the link's shortest round trip, once that is known.
-    pub(super) fn hear(&mut self, stamp: Stamp, now_ms: u64, best_ms: Option<u64>) {
+    /// `best_ms` is the link's shortest round trip, once that is known. Returns the one that the stamp ends.
+    pub(super) fn hear(&mut self, stamp: Stamp, now_ms: u64, best_ms: Option<u64>) -> Option<u64> {
         let ahead_ms = stamp.sent_ms.wrapping_sub(now_ms).cast_signed();
         self.ahead_ms = Some(self.ahead_ms.map_or(ahead_ms, |least_ms| least_ms.min(ahead_ms)));
         self.vitals = stamp.vitals;
         self.usual_trip_ms = self.usual_trip_ms.max(stamp.vitals.trip_ms);
-        if let Some(ms) = stamp.echo_ms.map(|echo_ms| now_ms.saturating_sub(echo_ms)) {
-            let trips = self.trips.get_or_insert(Trips { least_ms: ms, most_ms: ms });
-            *trips = Trips { least_ms: trips.least_ms.min(ms), most_ms: trips.most_ms.max(ms) };
-            self.delay.note(now_ms, ms, best_ms.unwrap_or(ms));
-        }
+        let ms = now_ms.saturating_sub(stamp.echo_ms?);
+        let trips = self.trips.get_or_insert(Trips { least_ms: ms, most_ms: ms });
+        *trips = Trips { least_ms: trips.least_ms.min(ms), most_ms: trips.most_ms.max(ms) };
+        self.delay.note(now_ms, ms, best_ms.unwrap_or(ms));
+        Some(ms)
     }
 }
 

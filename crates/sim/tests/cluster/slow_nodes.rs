@@ -59,7 +59,7 @@ impl Town {
         // again. See journal/slow-nodes.md.
         if std::env::var_os("NO_VERDICTS").is_some() {
             (1..=nodes)
-                .for_each(|id| town.world.operate(id, |node| node.host_mut().set_busy(true)));
+                .for_each(|id| town.world.operate_lanes(id, |lane| lane.host_mut().set_busy(true)));
         }
         town.world.run_for(40_000);
         town
@@ -84,7 +84,7 @@ impl Town {
                 [false, true].into_iter().for_each(|online| self.world.set_online(who, online));
             }
             self.world.run_for(1);
-            if self.world.node(1).is_some_and(|node| node.host().slow_nodes().count() > 0) {
+            if self.world.lanes(1).iter().any(|lane| lane.host().slow_nodes().count() > 0) {
                 self.demoted_ms.get_or_insert(self.world.now_ms());
             }
             self.note_shown();
@@ -260,14 +260,16 @@ fn a_second_slow_node_costs_no_more_than_the_first() {
 }
 
 fn is_demoted(world: &mut World, node: u16) -> bool {
-    world.node(1).is_some_and(|it| it.host().slow_nodes().any(|slow| slow.node == node))
+    world.node_status(1).is_some_and(|it| it.slow.iter().any(|slow| slow.node == node))
 }
 
 #[test]
 fn short_freezes_are_found_on_links_that_carry_no_replicas_traffic() {
-    let mut town = Town::new(9, 90, 1);
-    let [calm, p99, _] = town.suffer(2, Drag { stutter_ms: Some((25, 100)), ..NONE }, 4_000, 0);
-    assert!(p99 <= 2 * calm, "{calm} and {p99} ms");
+    for lanes in [1, 3] {
+        let mut town = Town::with(Setup { nodes: 9, shards: 36, lanes, ..Setup::default() }, 90, 1);
+        let [calm, p99, _] = town.suffer(2, Drag { stutter_ms: Some((25, 100)), ..NONE }, 4_000, 0);
+        assert!(p99 <= 2 * calm, "{lanes} lanes: {calm} and {p99} ms");
+    }
 }
 
 #[test]
