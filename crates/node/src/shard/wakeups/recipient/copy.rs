@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use lanternpost_wire::cbor;
 
-use super::{Backoff, FRESH_MS, MANY, Recipient, Sleeper};
+use super::{Backoff, FRESH_MS, MANY, RETURN_MS, Recipient, Sleeper};
 use crate::wakeup::Saved;
 
 impl Recipient {
@@ -60,7 +60,8 @@ impl Recipient {
         let has_room = self.sleepers.len() < MANY;
         let backoff = Backoff { next_ms: return_ms, gap_ms: 0 };
         match self.sleepers.iter_mut().find(|it| it.device == device) {
-            Some(it) if it.return_ms < return_ms => {
+            // The times of one departure differ between copies, by the delays of their links.
+            Some(it) if it.return_ms + RETURN_MS / 2 < return_ms => {
                 *it = Sleeper { alive_ms, return_ms, backoff, was_connected: false, ..*it };
             }
             Some(it) => it.alive_ms = alive_ms,
@@ -69,5 +70,28 @@ impl Recipient {
             }
             None => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_comes_quicker_than_the_last_keeps_its_gap() {
+        let device = Default::default();
+        let [mut leader, mut replica] = [(); 2].map(|()| Recipient::default());
+        leader.left(&device, 0, 10_000);
+        // The gateway's word took longer to reach this one than the copy will.
+        replica.left(&device, 0, 10_002);
+        leader.revision = (1, 0);
+        leader.sleepers[0].backoff = Backoff { next_ms: 90_000, gap_ms: 40_000 };
+        replica.merge(Recipient::from_copy(&leader.to_copy(), 50_000, 50_001).unwrap(), 50_001);
+        assert_eq!(replica.sleepers[0].backoff.next_ms, 90_001);
+
+        replica.left(&device, 0, 60_000);
+        leader.revision = (2, 0);
+        replica.merge(Recipient::from_copy(&leader.to_copy(), 60_000, 60_001).unwrap(), 60_001);
+        assert_eq!(replica.sleepers[0].backoff.gap_ms, 0, "a later departure was forgotten");
     }
 }
