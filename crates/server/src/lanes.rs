@@ -11,6 +11,8 @@ use crate::{counter, files};
 
 /// Beside the settings: the number that a founder has chosen for itself.
 const CHOSEN: &str = "lanes";
+/// Beside them too, while the node's data was last found to be of a version that has no lanes.
+const AWAITS_UPGRADE: &str = "lanes-await-upgrade";
 /// Lanes do about a third of a node's work, and the first also runs cores. An idle one still costs
 /// packets and syncs, so a small node has just that one.
 const CPUS_PER_LATER_LANE: usize = 3;
@@ -53,6 +55,18 @@ pub(crate) fn count(dir: &Path, settings: &Settings, machine_cpus: usize) -> Res
     count.with_context(|| format!("{} is damaged; set `lanes` in the settings", path.display()))
 }
 
+/// Whether the node must keep to one lane. An empty disk can't say, so then the last answer holds.
+pub(crate) fn awaits_upgrade(dir: &Path, is_data_old: bool, is_disk_empty: bool) -> Result<bool> {
+    let path = dir.join(AWAITS_UPGRADE);
+    let awaits = is_data_old || is_disk_empty && path.exists();
+    match (path.exists(), awaits) {
+        (false, true) => files::write(&path, "")?,
+        (true, false) => fs::remove_file(&path)?,
+        _ => {}
+    }
+    Ok(awaits)
+}
+
 /// The first lane has the data folder itself, as a node without lanes does.
 pub(crate) fn folder(data: &Path, lane: u8) -> PathBuf {
     if lane == 0 { data.into() } else { data.join(format!("lane-{lane}")) }
@@ -70,6 +84,15 @@ pub(crate) fn discard(data: &Path, lane: u8) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_is_wiped_before_its_cluster_is_upgraded_keeps_to_one_lane() {
+        let dir = tempfile::tempdir().unwrap();
+        let (empty, old, upgraded) = ((false, true), (true, false), (false, false));
+        let start = |(is_old, is_empty)| awaits_upgrade(dir.path(), is_old, is_empty).unwrap();
+        let starts = [empty, old, empty, upgraded, empty];
+        assert_eq!(starts.map(start), [false, true, true, false, false]);
+    }
 
     #[test]
     fn a_new_node_has_as_many_lanes_as_its_cpus_and_its_memory_can_use() {

@@ -51,7 +51,7 @@ fn hosts(
         private_disk(&lanes::folder(data, lane), cache_bytes).with_context(|| unusable(lane))
     };
     let (mut count, mut disks) = (wanted, vec![open(0, wanted.max(found))?]);
-    if count > 1 && disks[0].is_before_lanes() {
+    if count > 1 && lanes::awaits_upgrade(dir, disks[0].is_before_lanes(), disks[0].is_vacant())? {
         tracing::warn!("this node has one lane until it is restarted after `cluster upgrade`");
         disks.clear();
         (count, disks) = (1, vec![open(0, found)?]);
