@@ -42,6 +42,11 @@ impl World {
         Some(status)
     }
 
+    /// How many groups a node leads, in all its lanes.
+    pub fn leading(&self, id: NodeId) -> usize {
+        self.lanes(id).iter().map(|lane| lane.host().leading()).sum()
+    }
+
     /// Whether every running node's map says that all replicas are in like lanes.
     pub fn are_lanes_settled(&self) -> bool {
         self.node_ids().into_iter().flat_map(|id| self.lanes(id)).all(|lane| {

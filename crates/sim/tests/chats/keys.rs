@@ -10,16 +10,18 @@ use super::*;
 fn spoiled_for_cyd(seed: u64) -> (World, [Who; 3], ChatId) {
     let (mut world, [ada, bob, cyd], chat) = club(seed);
     let (victim, mut rng) = (world.keys(cyd).0, world.rng.clone());
-    world.set_online(cyd, false);
-    world.change(&[ada], Command::Rotate);
-    world.run_for(100);
+    // Neither may start a sound generation first.
+    [bob, cyd].into_iter().for_each(|who| world.set_online(who, false));
     on_appends(&mut world, ada, Verdict::Pass, move |append| {
         let seals = append.seals.iter_mut().filter(|(account, _)| *account == victim);
         seals.for_each(|(_, seal)| *seal = Seal::junk(&mut rng));
         true
     });
+    world.change(&[ada], Command::Rotate);
+    world.run_for(100);
     world.say(ada, "club", "spoiler");
     world.release();
+    world.set_online(bob, true);
     world.say(bob, "club", "honest");
     (world, [ada, bob, cyd], chat)
 }

@@ -16,8 +16,8 @@ fn a_device_whose_removal_is_lost_gets_no_later_key_by_rotating() {
         let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
         let chat = world.create_group(bob, "club", &["ada"]);
         let [hers, its] = [world.keys(ada).0.shard(SHARDS), chat.shard(SHARDS)].map(|shard| {
-            let node = world.node(world.leader(shard).expect("a leader")).expect("it runs");
-            let mut all = node.host().status().shards.into_iter();
+            let node = world.node_status(world.leader(shard).expect("a leader")).expect("it runs");
+            let mut all = node.shards.into_iter();
             all.find(|it| it.shard == shard).expect("a replica").voters
         });
         hers.iter().all(|node| !its.contains(node)).then_some((world, ada, bob, hers))

@@ -25,12 +25,8 @@ fn after_a_loss_with_shares(
             (world.sign_up("ada"), ["bob", "cyd"].map(|name| world.sign_up(name).0));
         let chat = world.create_group(bob, "club", &["ada", "cyd"]);
         let [hers, its] = [world.keys(ada).0.shard(SHARDS), chat.shard(SHARDS)].map(|shard| {
-            let all = world
-                .node(world.leader(shard).expect("a leader"))
-                .expect("it runs")
-                .host()
-                .status()
-                .shards;
+            let all =
+                world.node_status(world.leader(shard).expect("a leader")).expect("it runs").shards;
             all.into_iter().find(|it| it.shard == shard).expect("a replica").voters
         });
         let are_apart = !hers.iter().any(|node| its.contains(node));

@@ -74,7 +74,7 @@ fn an_edit_does_not_wait_for_the_facts_of_whoever_wrote_its_key() {
 fn with_each_node_down_in_turn_a_message_needs_only_its_own_shards() {
     const SHARDS: u16 = 16;
     let mut judged = 0;
-    for (seed, turn) in (1..4).flat_map(|seed| (0..7).map(move |turn| (seed, turn))) {
+    for (seed, turn) in (1..6).flat_map(|seed| (0..7).map(move |turn| (seed, turn))) {
         let mut world =
             World::with(seed, Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() });
         let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
@@ -149,7 +149,7 @@ fn a_new_member_needs_only_one_replica_of_the_founders_shard() {
         world.sync(cyd);
         world.say(cyd, &chat.to_string(), "from cyd");
         let voters = |shard| {
-            let all = world.node(world.leader(shard).unwrap()).unwrap().host().status().shards;
+            let all = world.node_status(world.leader(shard).unwrap()).unwrap().shards;
             all.into_iter().find(|it| it.shard == shard).unwrap().voters
         };
         let down = Vec::from_iter(voters(shards[0]).into_iter().take(2));

@@ -120,7 +120,12 @@ fn a_cluster_that_was_restored_from_an_earlier_cut_keeps_none_of_the_later_histo
     assert_eq!(restored_texts(&mut world, &early, people), ["first"]);
     world.say(bob, "@ada", "after");
     world.crash(bob);
-    let copy = caught_up(&mut world);
+    // Housekeeping may write after the cut, so the shard must be the same before it and after.
+    let cut_while_still = |_| {
+        let (state, copy) = (world.state_of(0), caught_up(&mut world));
+        (state == world.state_of(0)).then_some(copy)
+    };
+    let copy = (0..3).find_map(cut_while_still).expect("the shard comes to rest");
     assert_eq!(copy.state(0).ok(), world.state_of(0));
     assert_eq!(restored_texts(&mut world, &copy, people), ["first", "after"]);
 }

@@ -100,7 +100,7 @@ fn a_node_that_restarts_during_trust_disk_keeps_its_closings() {
     world.kill_node(3);
     world.start_node(3);
     world.run_for(3_000);
-    world.operate(3, move |node| node.trust_disk(&[1, 2], era));
+    world.operate_lanes(3, move |node| node.trust_disk(&[1, 2], era));
     world.run_for(10_000);
     assert!(world.ask(3, account, &keys, Request::Ping).is_err(), "the closed account is served");
 }

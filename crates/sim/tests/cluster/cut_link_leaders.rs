@@ -5,8 +5,7 @@ use lanternpost_sim::{Setup, World};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 fn leaders(world: &World, node: u16) -> Vec<Option<u16>> {
-    let host = world.node(node).expect("it runs").host();
-    (0..Setup::default().shards).map(|shard| host.leader(shard)).collect()
+    world.node_status(node).expect("it runs").leaders
 }
 
 #[test]

@@ -177,7 +177,7 @@ fn a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account()
         let pushed = only_listen(&mut world, devices);
         move_to(&mut world, devices, gateway, [laptop, bo]);
         for node in [gateway, own[2]] {
-            world.operate(node, |node| node.host_mut().step_aside());
+            world.operate_lanes(node, |lane| lane.host_mut().step_aside());
         }
         world.run_for(1_000);
         // Of the account's shard, the gateway reaches one replica, which will miss the removal.

@@ -361,7 +361,7 @@ fn a_majority_that_was_given_up_stops_although_it_reaches_only_the_ledger() {
     world.partition(&[3]);
     world.run_for(10_000);
     let era = world.brief_nodes();
-    world.operate(3, move |node| node.trust_disk(&[1, 2], era));
+    world.operate_lanes(3, move |node| node.trust_disk(&[1, 2], era));
     world.set_reachable(3, false);
     world.run_for(10_000);
     world.restart(it.phone);
@@ -400,6 +400,9 @@ fn a_members_removal_of_a_device_replaces_the_key_although_a_dropped_expulsion_b
             let (mut world, it) = with_ledger(seed);
             let (chat, account) =
                 (world.create_group(it.bob, "club", &["ada"]), world.keys(it.phone).0);
+            // A stand-in would hand the group over, to a node that reaches the ledger.
+            let first = world.node(1)?.host().map()?.placement[usize::from(chat.shard(4))][0];
+            assert!(world.run_until(10_000, |world| world.leader(chat.shard(4)) == Some(first)));
             let [leader, home] =
                 [chat.shard(4), account.shard(4)].map(|it| world.leader(it).unwrap());
             (leader != home).then_some((world, it, chat, leader))

@@ -74,15 +74,16 @@ impl Crowd {
     }
 
     fn begin_stop(&mut self, id: NodeId) {
-        self.world
-            .operate(id, |node| node.step_aside(limits().leaving_ms(node.stats().connections)));
+        self.world.operate_lanes(id, |node| {
+            node.step_aside(limits().leaving_ms(node.stats().connections))
+        });
     }
 
     /// Restarts a node, and waits as `cluster wait` does.
     fn start_again(&mut self, id: NodeId) {
         self.world.kill_node(id);
         self.world.start_node(id);
-        self.talk_until(10_000, |world| world.node(id).is_some_and(|it| it.host().leading() > 0));
+        self.talk_until(10_000, |world| world.leading(id) > 0);
         self.talk_until(10_000, |world| away_from_home(world) == 0);
     }
 
@@ -130,7 +131,7 @@ fn away_from_home(world: &World) -> u64 {
 }
 
 fn is_empty(world: &World, node: NodeId) -> bool {
-    world.node(node).is_some_and(|it| it.stats().connections == 0 && it.host().leading() == 0)
+    world.node(node).is_some_and(|it| it.stats().connections == 0) && world.leading(node) == 0
 }
 
 #[test]

@@ -144,8 +144,8 @@ fn starved_nodes_fail_over_in_one_election_and_lose_no_push() {
         zone.iter().for_each(|node| world.set_reachable(*node, false));
         let began_ms = world.now_ms();
         world.run_until(60_000, |world| {
-            let leader = |shard| world.node(2).unwrap().host().leader(shard);
-            (0..SHARDS).all(|shard| leader(shard).is_some_and(|it| !zone.contains(&it)))
+            let leaders = world.node_status(2).unwrap().leaders;
+            leaders.iter().all(|leader| leader.is_some_and(|it| !zone.contains(&it)))
         });
         let took_ms = world.now_ms() - began_ms;
         world.run_for(10_000);
@@ -169,9 +169,9 @@ fn starved_nodes_refuse_nothing_while_one_hands_its_shards_over() {
             )
         )
     });
-    world.operate(1, |node| node.host_mut().step_aside());
+    world.operate_lanes(1, |lane| lane.host_mut().step_aside());
     (0..10).for_each(|_| write(&mut world, &people));
-    assert_eq!((world.node(1).unwrap().host().leading(), refusals.get()), (0, 0));
+    assert_eq!((world.leading(1), refusals.get()), (0, 0));
 }
 
 #[test]

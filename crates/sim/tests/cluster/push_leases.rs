@@ -119,6 +119,9 @@ fn overtakes(seed: u64, stops_clock: bool) -> bool {
     }
     it.world.set_frozen(gateway, false);
     let is_first = it.receives("unwanted") && !it.has("a block");
+    // It comes later if the frozen node led its chat, and until then there is nothing to judge.
+    let has_come = |world: &mut World| world.shown(it.tablet).iter().any(|it| it == "unwanted");
+    assert!(it.world.run_until(10_000, has_come), "seed {seed}: the message never came");
     assert!(!it.confirms() || it.has("a block"), "seed {seed}");
     is_first
 }

@@ -292,8 +292,10 @@ fn an_invitation_that_no_account_records_stays_used_although_its_claim_was_lost(
         let (account, shard) = (world.keys(who).0, shard_of(world, who));
         let blank = lanternpost_store::Command::Invited { account, code: Default::default() };
         let leader = world.leader(shard).expect("the shard has just made the account");
-        world.operate(leader, move |node| {
-            node.host_mut().propose(shard, blank.encode()).expect("it leads");
+        world.operate_lanes(leader, move |lane| {
+            if lane.host().lane().has(shard) {
+                lane.host_mut().propose(shard, blank.encode()).expect("it leads");
+            }
         });
         world.run_for(100);
     };

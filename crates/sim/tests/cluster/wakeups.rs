@@ -359,7 +359,7 @@ fn a_planned_hand_over_keeps_what_went_into_a_dead_connection() {
     world.say(bob, "@ada", "pushed, and never answered");
     assert_eq!(woken(&mut world, phone, 3_000), []);
     let leader = home(&mut world, phone);
-    world.operate(leader, |node| node.host_mut().step_aside());
+    world.operate_lanes(leader, |lane| lane.host_mut().step_aside());
     assert_eq!(woken(&mut world, phone, 1_000), []);
     world.crash(phone);
     assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
@@ -384,12 +384,12 @@ fn a_node_that_stops_once_it_holds_no_wakeups_loses_none() {
 /// Stops a node as SIGTERM does.
 fn stop(world: &mut World, node: NodeId) {
     let (tell, told) = std::sync::mpsc::channel();
-    world.operate(node, |node| node.step_aside(0));
+    world.operate_lanes(node, |lane| lane.step_aside(0));
     let has_let_go = (0..300).any(|_| {
         let tell = tell.clone();
-        world.operate(node, move |node| _ = tell.send(node.holds_wakeups()));
+        world.operate_lanes(node, move |lane| _ = tell.send(lane.holds_wakeups()));
         world.run_for(10);
-        told.try_iter().any(|holds| !holds)
+        told.try_iter().max() == Some(false)
     });
     assert!(has_let_go);
     world.run_for(100);

@@ -32,8 +32,8 @@ fn story(seed: u64, setup: Setup, disks_know_follower: bool) -> Story {
 }
 
 fn forked(world: &World) -> Vec<u16> {
-    let nodes = world.node_ids().into_iter().filter_map(|node| world.node(node));
-    nodes.flat_map(|node| node.host().status().forked).collect()
+    let nodes = world.node_ids().into_iter().filter_map(|node| world.node_status(node));
+    nodes.flat_map(|status| status.forked).collect()
 }
 
 fn cut_all_power(world: &mut World, disks: Vec<MemoryDisk>) {
@@ -191,7 +191,7 @@ fn a_sole_founder_from_before_its_cluster_grew_does_not_serve() {
     world.cut_power(1);
     others.into_iter().for_each(|node| world.set_blocked(1, node, true));
     world.put_machine_back(1, disk);
-    let leads = |world: &World| world.node(1).unwrap().host().status().leaders.contains(&Some(1));
+    let leads = |world: &World| world.node_status(1).unwrap().leaders.contains(&Some(1));
     assert!(!world.run_until(20_000, |world| leads(world)), "it serves alone");
     others.into_iter().for_each(|node| world.set_blocked(1, node, false));
     assert!(world.run_until(30_000, |world| world.is_serving() && forked(world).is_empty()));
@@ -205,7 +205,7 @@ fn a_power_cut_heals_once_the_follower_has_spoken_or_is_retired() {
         cut_all_power(&mut world, Vec::new());
         if fate != "runs" {
             assert!(!world.run_until(5 * STOPPED_MS, |world| world.is_serving()), "{fate}");
-            let waiting = world.node(1).unwrap().host().status().waiting.concat();
+            let waiting = world.node_status(1).unwrap().waiting.concat();
             assert!(waiting.contains("retire-backup"), "{waiting}");
             if fate == "returns" {
                 world.start_following(folder)
