@@ -653,6 +653,8 @@ fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) -> 
     let disks = world.copy_disks();
     if !is_in_a_copy {
         world.follow();
+        // Whether a fetch or a trim comes first depends on when the message is saved.
+        world.run_for(seed * 35);
     }
     world.say(ada, "@bob", "lost");
     if is_in_a_copy {

@@ -167,8 +167,9 @@ impl Peak {
         let busy = (self.world.cpu_ms() - cpu_ms) as f64 / (6.0 * self.cores * SPELL_MS as f64);
         let node = |id| {
             let node = self.world.node(id)?;
-            let leads = (0..SHARDS).filter(|it| node.host().leader(*it) == Some(id)).count();
-            let is_slow = node.host().slow_nodes().any(|slow| slow.node == id);
+            let status = self.world.node_status(id)?;
+            let leads = status.leaders.iter().filter(|it| **it == Some(id)).count();
+            let is_slow = status.slow.iter().any(|slow| slow.node == id);
             Some(format!("{}/{leads}{}", node.stats().accounts_online, ["", "!"][is_slow as usize]))
         };
         let nodes = Vec::from_iter(self.world.node_ids().into_iter().filter_map(node)).join(" ");
