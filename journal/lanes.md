@@ -59,6 +59,23 @@ We guessed that the first lane only failed to hear the others' verdicts, but the
 Instead a lane passes each round trip to the others, which count it as a stall of their own link to that node. It is passed at once, since a whole window's figure could make one stall count in three windows.
 The trips of a busy lane are not passed on, because its excuse would not come with them. This has run only in the simulator.
 
+## The stories with three lanes
+
+The simulator's scripted stories were written for one lane. With three, 14 of the cluster's failed at first, and 16 of the chats'. None showed lost data, a wrong answer or a stopped shard that was due to lanes.
+
+| Cause | Stories |
+|---|---|
+| The story looked at the first lane alone, or gave only that its order. | Most |
+| It staged its fault by the luck of its seeds. One lane fails the two that we swept too, at 2 of 88 and 1 of 20 seeds. | A message that overtakes a setting, a bucket's state at a cut, and four more kinds |
+| A slow machine was not found, as above. | 1 |
+| A replica took the jitter of links for a new departure of a device, and woke it early. One lane did so too, in 1 of 12 seeds. | 1 |
+
+Three still fail with three lanes, and are run with one.
+
+- At the peak the same load takes 78% of the nodes' CPU, against 67%. In 1 of 5 seeds the busier trial then needs about 34 s to get over a lost zone, where 30 are allowed. It is the same without the passing of round trips.
+- A send costs 29 messages in one of the cluster shapes of `costs`, where the budget is 27.
+- A control that turns a rule off is caught by another assertion than the one that it expects.
+
 ## The default
 
 Only founders choose, and only once. If every start chose by the CPUs, a node on a larger machine would move all its data and leave the cluster mixed for good.
