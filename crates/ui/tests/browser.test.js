@@ -16,6 +16,7 @@ import {
   Stage,
   say,
   shot,
+  until,
 } from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -276,7 +277,8 @@ test("a removal that waited for the ledger is no longer called barred once the d
   await page.getByText(/^Remove iris-old: Not confirmed. Barred/).waitFor();
   stage.run("iris", ["device", "remove", "iris-old"]);
   await page.getByText(/^Remove iris-old: Removing…/).waitFor();
-  assert.equal(await page.getByText("Barred").count(), 0);
+  // The line follows the list of devices, and the notice the status, which was read before that.
+  await until(async () => (await page.getByText("Barred").count()) === 0);
 });
 
 test("nor is a member, once they are out of the group", async (context) => {

@@ -2,10 +2,15 @@
 
 use lanternpost_server::token::Token;
 
-use crate::world::{Cluster, PATIENCE, People};
+use crate::world::{Cluster, PATIENCE, People, wait_until};
 
 fn lanes_of(cluster: &Cluster, node: usize) -> u8 {
-    cluster.operator().report(&cluster.nodes()[node].addr).unwrap().status.lanes
+    let mut report = None;
+    wait_until("the node reports", || {
+        report = cluster.operator().report(&cluster.nodes()[node].addr).ok();
+        report.is_some()
+    });
+    report.unwrap().status.lanes
 }
 
 fn restart_with(cluster: &mut Cluster, node: usize, lanes: u8) {

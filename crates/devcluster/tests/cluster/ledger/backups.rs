@@ -3,7 +3,7 @@
 mod bucket {
     use std::path::Path;
 
-    use lanternpost_admin::{BackupState, ClusterStatus, LedgerState};
+    use lanternpost_admin::{BackupState, LedgerState};
 
     use super::super::churn::Churn;
     use super::super::{cut_power, wait_for};
@@ -23,10 +23,10 @@ mod bucket {
         (server.access().url(), key)
     }
 
-    fn await_backup(cluster: &Cluster, state: BackupState) -> ClusterStatus {
+    fn await_backup(cluster: &Cluster, state: BackupState) {
         cluster.wait_for_status(&format!("the bucket's backup is {state:?}"), |status| {
             status.bucket_backup.as_ref().is_some_and(|it| it.state == state)
-        })
+        });
     }
 
     fn restore(cluster: &mut Cluster, from: &Path) -> usize {
@@ -62,8 +62,11 @@ mod bucket {
 
         server.kill();
         uploader.say(&cluster, node, None);
-        let status = await_backup(&cluster, BackupState::Stopped).to_string();
-        assert!(status.contains("has stopped") && status.contains("refused"), "{status}");
+        await_backup(&cluster, BackupState::Stopped);
+        // The cause is that of the latest request, which the server's death may have cut short.
+        cluster.wait_for_status("the status names the cause", |status| {
+            ["has stopped", "refused"].iter().all(|words| status.to_string().contains(words))
+        });
         server.start();
         await_backup(&cluster, BackupState::Following);
 
