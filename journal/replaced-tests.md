@@ -599,3 +599,52 @@ These are as strict, or stricter.
 | `scenario race` | Stricter. Every device must catch up within 30 s. |
 
 The stories of `disasters` and `outages` are new, but their judges were eased after seeds had failed. `disasters` excuses a group that an unconfirmed removal stops, which is a known issue. `outages` excuses what a departing member misses from the moment that its departure is offered, and a gap in a log once all its members have been offered one. It does not ask whether a bar had begun. The other modes have neither excuse.
+
+## When nodes got lanes and inboxes, and fronts became edges
+
+This is a model review, by a model that wrote none of these changes. It read each change to an existing test, story, judge, limit or workload from `26d698fd` to `41e0dd28`, and ran none of the old tests.
+
+The check `rollback` now waits until the follower has a message before it kills the nodes. The old check was wrong. In the run that failed, the nodes died at most 210 ms after that message was saved, and a follower asks every 200 ms. The message is nowhere in that follower's folder, which has the one before it and copied no shard again. So the backup had nothing that the disks lacked, and the loss was within the promised 2 s. The ledger stopped the shards, and both removals held. Every assertion stays, and the kill still follows the removals at once.
+
+These had been loosened without need, and were made strict again.
+
+| Test | What was lost |
+|---|---|
+| `presence_precedes_rounds_so_a_device_that_has_just_returned_misses_no_push` | It ran only at version 5, though a visitor at version 6 relies on the same order. It has both now. |
+| `a_return_to_its_home_asks_no_shard_unless_the_inbox_has_forgotten` | It would have passed with a counter that never moves. It has a control again. |
+| The comparison of inboxes with shards | After any block, it excused every conversation that an inbox left out. It now excuses only those in which another member may have ended a block. |
+
+These ask for less, and were left so.
+
+| Test | Verdict |
+|---|---|
+| `a_fellow_that_has_flushed_lends_any_kind_of_key_that_has_not_changed` | **Eased after it failed, and the system was not fixed.** An unchanged row of an account's writers now counts as changed if another row of its scan has. The known issue was widened to say so. That cause was read in the code, and not traced. |
+| `most_of_a_leaders_reads_are_loaded_before_their_entry_is_committed` | Followers no longer load ahead, on purpose. It has the same bound for the leader alone, with one shard and half the load. |
+| The simulator's check of "current" | It owes what was saved before the device asked to sign in, and no longer what was saved before the answer. That is what the promise says. A standby that takes over is still dated by its own sign-in. |
+| `fresh_copies_keep_the_log_short_and_hold_up_no_cut` | The limit of 400 ms holds for a restore with a ledger. Without one it is 800 ms, since a cut now takes three rounds. The promise is 2 s. |
+| A local cluster's stop, and the workload `crowded-restart` | A node has 30 s to stop in place of 20, and six restarts have 130 s in place of 42, since stops are paced. The load is the same, but the old figures no longer compare. The check still demands 3 s of a node with few devices. |
+| `devices_move_back_one_by_one_to_a_node_that_has_returned` | Stricter in time. But it sets the pace that it checks, so it no longer bounds the default. |
+| The five stories of a line in `turns.rs` | They run with no inbox, or no line forms. So none has a line beside an inbox. |
+| `a_reader_that_is_killed_every_few_round_trips_keeps_what_it_has_achieved`, and the packets of a quiet return | A return takes less, so each control had to move: five round trips for six, and 10 packets for 14. What they guard is unchanged, and the first is harder to pass. |
+| `known_issue_senders_are_told_whose_rotation_is_lost_until_she_connects` | It takes any refusal that does not name her, in place of one wording that depended on a race. |
+| `a_message_that_overtakes_a_setting_by_a_lease_is_not_judged_without_it` | It judges only once the message has come, which it now demands. So a confirmation before that is no longer checked. Four messages must still come first. |
+| The stories of `peak` | They are unchanged, but CI leaves them out of its run with three lanes, which need more CPU. That is a known issue. |
+| The two tests of a tunnel's pump | The front has their equals. Nothing now tests giving up on a node that stalls. |
+| The unit test of a saturated core | It no longer checks the share of busy time, which the test of rounds still covers. |
+| The lab's light devices | They check no signature in TLS, and arrive at a limited rate during setup. A node's work for each is the same. |
+
+Fourteen tests went with the spreading of shards and with summaries, whose code is gone. The mode `lanes`, the comparison of inboxes with shards, and tests of lanes on real processes take their place. In the successor of `killing_nodes_whose_shards_run_on_several_threads_loses_nothing`, one node of three is stopped and not killed.
+
+These are as strict, or stricter.
+
+| Test | Verdict |
+|---|---|
+| `catch_up` in `disasters`, `check_epochs` in `follows`, the round trips of a short backlog, and `guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes` | Stricter. The last had taken any outage for a limit. |
+| `limit_a_removal_that_needs_two_signatures_bars_no_one_without_the_ledger` | Its bug is fixed, and three tests demand the opposite. |
+| Two known issues of rollbacks that are now called limits | Their bodies are the same, and each must still fail. |
+| Four filters that pin a device to its node, `a_sleeper_sends_before_it_has_read_its_backlog`, and the test of two copies on a later shard | Each only sets its premise up again. The last takes the first seed that gives two shards, whatever follows. |
+| `a_gap_in_an_inbox_is_noticed` | It plants the new kind of gap, and demands the comparison's failure. It no longer shows that the promises' own checks would notice. |
+| `spoiled_for_cyd`, the forks in a trimmed log, the cut that must equal its shard, the dropped expulsion, and each node down in turn | Each had its premise by luck, and now sets it up or tries more seeds. No assertion changed. |
+| The follower's unit tests, the acceptor's, those of WebSocket frames, and all that read a node's lanes | They moved with their code, and ask the same. |
+
+Three new tests on real processes looked once at something that can come a moment later: a node's report, the cause in a bucket's status, and the removal of a notice in the page. They now wait for it.
