@@ -19,6 +19,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Undoing a theft](undoing-a-theft.md)
 - [An admin's resignation waits](resignations-wait.md)
 - [One ballot for each device](ballots.md)
+- [Renewing device sets at every opening](renewing-device-sets.md)
 
 ## Sending and reading
 - [An envelope that lets versions mix](envelope.md)
@@ -99,6 +100,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A log that lost writes](a-log-that-lost-writes.md)
 - [No answer rests on one clock](clocks.md)
 - [Moving devices off a silent node](moving-off-a-silent-node.md)
+- [Moving devices off a node that stops, and home again](gentle-moves.md)
 - [Connections that give way](connections-that-give-way.md)
 - [The slowest message after a node fails](a-crowd-after-a-failure.md)
 - [How long a device takes to come back](back-after-a-heal.md)
@@ -119,6 +121,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)
+- [A ledger ahead of every fact](ledger.md)
 - [Preparing a change, and applying it once the ledger has it](prepare-then-apply.md)
 - [Operating the ledger](operating-the-ledger.md)
 - [A roll call after a restore](roll-call-after-a-restore.md)
@@ -143,6 +146,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Going round a cut link](detours.md)
 - [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)
+- [A crowd waits in line for its handshakes](storms-wait-in-line.md)
 - [One account's load on others](one-accounts-load.md)
 - [Limits for each account](limits-for-accounts.md)
 - [What a busy group or account costs everyone else](busy-groups-and-accounts.md)
@@ -151,6 +155,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 
 ## Speed
 - [What the fixes of 0.5.0 cost](what-0.5.0-costs.md)
+- [What the fixes of 0.6.0 cost](what-0.6.0-costs.md)
 - [Measuring without fooling ourselves](measuring.md)
 - [The baseline](baseline.md)
 - [The tail at peak load on separate machines](separate-machines.md)
@@ -167,6 +172,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Splitting the node's state, and a design for several cores](splitting-the-node.md)
 - [Running a node's shards on several threads](spreading-the-shards.md)
 - [A hub and cores](a-hub-and-cores.md)
+- [Owners in the gateway and the group](owners-in-the-gateway-and-the-group.md)
 - [Lanes](lanes.md)
 - [The last try for a third of the CPU](a-flat-profile.md)
 - [What a send itself costs](what-a-send-costs.md)
