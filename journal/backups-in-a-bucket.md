@@ -12,7 +12,7 @@ Only the chosen designs were built. The others have calculated figures, at list 
 | Design | PUTs a month, for 24 nodes and 256 shards | Verdict |
 |---|---|---|
 | An object for each shard each second | 663 million, or $3,300 | The simplest, and each shard's objects could be listed. Too dear. |
-| **A pack for each node each second** | 62 million, and about 13 million for folds | Chosen. |
+| **A pack for each node each second** | 62 million, and about 13 million for folds | Chosen. Receipts have since doubled it. |
 
 Packs make it hard to find a shard's latest state. Listing every node's packs takes longer the older the bucket is. Logging each head in Raft would make idle shards write. So a leader writes a pointer that names its own packs, and each pack
 ends with its heads. With inverted numbers, a new leader needs two short listings and two reads. At first we ranked pointers by their count of commands. A deposed leader's last word would then have hidden its successor's packs, so the term comes first.
@@ -56,6 +56,24 @@ We have not measured what the tap and the flush cost a message's p99.
 - **A copy was to be a link in the chain of layers.** Layers would then have waited for it, and a copy that outlasts the backlog would never have ended. A head has two links instead.
 - **A leader that was cut off called its shard backed up,** since it saw no writes, while its successor had saved more. The simulator holds the status to its word, and found that in about one seed of a thousand. A look now counts only if the leader hears a majority.
 - 12 of the first 200 seeds failed after a restore without a ledger. That was the simulator, which went on offering the bucket to a cluster that had done without it. No runtime does.
+
+## What a tester found
+
+All four faults took the absence of something for an answer.
+
+- **Clocks chose between a copied cut and the nodes' heads,** and among cuts. With the nodes five minutes slow, a restore took an old single backup, and lost all 107 later messages. Eras and commands now decide, shard by shard.
+  When each side is further in some shard we could mix their heads, but only if both follow one ledger. We refuse instead, and let the operator give the messages up.
+- **A hash chain can't show that its end is gone.** Without a shard's newest pointer, the last leader's head looked whole. The options are below.
+- **A cut was dated by its newest shard.** It was called 2 s old while three shards lacked 20 s. It now takes the oldest, and a leader that hears no majority does not advance its shard's time.
+  An idle shard therefore makes a backup look old. A heartbeat would cure that, at a PUT a second for each idle node, so we say that it is unknown.
+- **An old disk was asked whether there is a backup to compare it with.** Having every opening look for a head costs a request that a follower of 0.5.0 does not know. An opening lists the ledger's marks anyway, so a shard now leaves one
+  before its first pointer. The mark names the era, since disks that an operator has trusted would otherwise stop again at their next power cut.
+
+| To notice that the newest object is lost | Cost, calculated | Verdict |
+|---|---|---|
+| A receipt only when a node falls idle | Nothing at the peak | The last pack of a node that dies while busy has none, though the status has called it saved. |
+| Every object twice | Twice the PUTs and twice the bytes of packs | It would lose nothing. A scrub is the better way to that. |
+| **An empty receipt after each** | Twice the PUTs, or $310 more a month for 24 nodes, and one more round trip | Chosen. It is one rule for packs, pointers and cuts. |
 
 ## What comes next
 

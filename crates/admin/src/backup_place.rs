@@ -136,5 +136,14 @@ fn verify(cut: &Cut, store: &LedgerStore) -> Result<BackupSummary> {
 
 fn summary(cut: &Cut, bytes: u64) -> BackupSummary {
     let (taken_at_s, era, entries) = (cut.taken_at_ms() / 1000, cut.eras().0, cut.commands());
-    BackupSummary { bytes, taken_at_s, era, entries, ..BackupSummary::default() }
+    let (shards_behind, may_be_later) = (cut.quiet_shards(), cut.is_of_nodes());
+    BackupSummary {
+        bytes,
+        taken_at_s,
+        may_be_later,
+        era,
+        entries,
+        shards_behind,
+        ..BackupSummary::default()
+    }
 }

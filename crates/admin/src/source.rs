@@ -116,6 +116,11 @@ impl Source {
         }
     }
 
+    /// Fails if a restore is known to lack messages that the backup was given.
+    pub fn check_is_latest(&self) -> Result<()> {
+        if let Self::Objects(it) = self { Ok(it.cut.check_is_latest()?) } else { Ok(()) }
+    }
+
     /// Fails if a restore is known to lack pieces that the cluster had.
     pub fn check_pieces(&self) -> Result<()> {
         match self {

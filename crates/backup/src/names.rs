@@ -111,6 +111,13 @@ pub enum Mark {
     Ended(u64),
     /// The operator has given it up, or these objects are a copy, in which a claim stops no one.
     Retired,
+    /// A shard has begun a backup beside it.
+    BackedUp {
+        /// That in which the shard serves.
+        era: u64,
+        /// The shard.
+        shard: u16,
+    },
     /// A node has been removed from the cluster.
     Removed {
         /// That of the cluster's founding. A restored cluster may give the number out again.
@@ -128,6 +135,7 @@ impl Mark {
             Self::Whole(shard) => format!("whole-{shard}"),
             Self::Ended(era) => format!("ended-{era}"),
             Self::Retired => "retired".into(),
+            Self::BackedUp { era, shard } => format!("backup-{era}-{shard}"),
             Self::Removed { era, node } => format!("removed-{era}-{node}"),
         };
         Op::Put { name: format!("{MARKS}{ledger:016x}-{mark}"), bytes: Bytes::new() }
@@ -145,6 +153,10 @@ impl Mark {
             ("whole", shard) => Self::Whole(shard.parse().ok()?),
             ("ended", era) => Self::Ended(era.parse().ok()?),
             ("retired", "") => Self::Retired,
+            ("backup", rest) => {
+                let (era, shard) = rest.split_once('-')?;
+                Self::BackedUp { era: era.parse().ok()?, shard: shard.parse().ok()? }
+            }
             ("removed", rest) => {
                 let (era, node) = rest.split_once('-')?;
                 Self::Removed { era: era.parse().ok()?, node: node.parse().ok()? }

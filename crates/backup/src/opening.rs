@@ -26,6 +26,8 @@ pub struct Intent {
     pub last_claim: Option<Claim>,
     /// What they have of this ledger, if anything.
     pub holding: Option<Holding>,
+    /// Whether they know of a backup beside the ledger, and so are compared with that before they claim.
+    pub knows_backup: bool,
     /// Whether an operator has accepted that they may be behind. Otherwise, if they are, they stop
     /// without a claim, so that a stale clone can't stop a live cluster.
     pub is_recovery: bool,
@@ -185,8 +187,10 @@ impl Opening {
         };
         let has_shard = marks.contains(&Mark::Whole(self.chain.shard));
         // A shard logs each claim before it makes it, so only old disks don't know the latest.
-        let Intent { is_recovery, holding, last_claim, .. } = self.intent;
-        let has_served_since = last_claim.is_some() && sealed_by > last_claim;
+        // Likewise it logs that it is to be backed up before it marks that.
+        let Intent { era, is_recovery, holding, last_claim, knows_backup, .. } = self.intent;
+        let has_served_since = last_claim.is_some() && sealed_by > last_claim
+            || !knows_backup && marks.contains(&Mark::BackedUp { era, shard: self.chain.shard });
         if marks.iter().any(ends) {
             return Err(Halt::Dead);
         } else if has_shard && sealed_by.is_none() {

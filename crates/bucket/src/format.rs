@@ -40,7 +40,7 @@ pub(crate) struct Stamp {
     pub era: u64,
     #[n(4)]
     pub shards: u16,
-    /// The Unix time.
+    /// A Unix time at which the shard had nothing later, or 0. It is only shown, and decides nothing.
     #[n(5)]
     pub at_ms: u64,
     #[n(6)]

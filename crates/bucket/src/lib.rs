@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `objects` | The way to a store, and checked parts of its objects |
 //! | `format` | What each object holds, and its name |
+//! | `receipts` | Noticing that an object is gone to which nothing links |
 //! | `heads` | Finding how far a shard is backed up |
 //! | `contents`, `bases`, `pieces` | Reading a shard; writing its base; its files |
 //! | `cut` | One state of the whole cluster: finding, checking, copying and restoring it |
@@ -19,6 +20,7 @@ mod format;
 mod heads;
 mod objects;
 mod pieces;
+mod receipts;
 mod service;
 
 pub use cut::{Cut, Findings, Import, Share};

@@ -39,6 +39,9 @@ pub enum Error {
     /// Only so many shards are there.
     #[error("it holds no finished backup: {0} shards are copied so far")]
     Unfinished(usize),
+    /// What can be restored is not the latest that the store was given, for this reason.
+    #[error("it lacks later messages, since {0}")]
+    Short(String),
 }
 
 impl From<Error> for DiskError {

@@ -163,13 +163,15 @@ pub(crate) struct Backup {
 pub struct BackupSummary {
     /// The size of the files that a restore would read.
     pub bytes: u64,
-    /// When its cut was saved, in Unix time by the clock of the machine that took it.
+    /// When its cut was saved, in Unix time by the clock of the machine that took it. 0 if that is unknown.
     pub taken_at_s: u64,
+    /// Whether that is the last write of its oldest shard, which may have been idle since.
+    pub may_be_later: bool,
     /// The latest era that all its shards have reached. Each restore and each `trust-disk` begins a higher one.
     pub era: u64,
     /// How many entries of the shards' logs its cut covers. This orders two backups of one era.
     pub entries: u64,
-    /// Shards that had no leader then, so that their last entries may be missing.
+    /// Shards that had no leader then, or wrote nothing while others did. Their last entries may be missing.
     pub shards_behind: Vec<ShardId>,
     /// For how long files had been waiting to be copied then, if any may have been.
     pub files_behind_s: Option<u64>,
@@ -297,6 +299,7 @@ impl Backup {
             taken_at_s: self.manifest.taken_at_s,
             era: self.manifest.catalog.era_of_cut(),
             entries: self.cut.points.iter().map(|point| point.until).sum(),
+            may_be_later: false,
             shards_behind: self.cut.behind.clone(),
             files_behind_s: (self.manifest.files.behind_since_s)
                 .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),

@@ -127,6 +127,7 @@ pub(super) fn describe(dir: &Path, summary: &BackupSummary, json: bool) -> Resul
     let BackupSummary {
         bytes,
         taken_at_s,
+        may_be_later,
         era,
         entries,
         shards_behind,
@@ -145,10 +146,20 @@ pub(super) fn describe(dir: &Path, summary: &BackupSummary, json: bool) -> Resul
             "is sound, but leaves out {pieces_left_out} pieces of files, which only the bucket has"
         ),
     };
-    let mut text = format!("{} {verdict}: {mib} MiB, as of {age_s} s ago.", dir.display());
+    let age = match (taken_at_s, may_be_later) {
+        (0, _) => "of unknown age".into(),
+        (_, false) => format!("as of {age_s} s ago"),
+        (_, true) => format!(
+            "as of {age_s} s ago, when its oldest shard was last written. Whether that has been idle since is unknown"
+        ),
+    };
+    let mut text = format!("{} {verdict}: {mib} MiB, {age}.", dir.display());
     text += &format!(" It covers {entries} log entries. Its era is {era}.");
     if !shards_behind.is_empty() {
-        text += &format!(" Shards {shards_behind:?} had no leader then, and may be older.");
+        text += &match may_be_later {
+            true => format!(" Shards {shards_behind:?} are older than the others."),
+            false => format!(" Shards {shards_behind:?} had no leader then, and may be older."),
+        };
     }
     if let Some(behind_s) = files_behind_s {
         text += &format!(" Files of its last {} s may be missing.", behind_s + 1);

@@ -19,6 +19,9 @@ pub struct RestoreOptions {
     /// Go on although pieces of files are damaged or missing in the backup
     #[arg(long)]
     pub give_up_files: bool,
+    /// Go on although the backup lacks messages that it was given, and restore the earlier state
+    #[arg(long)]
+    pub give_up_messages: bool,
     /// Old nodes that are off for good. Needed for each whose address no new node takes
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub off: Vec<String>,
@@ -57,7 +60,7 @@ impl Operator {
         &self,
         backup: &Path,
         sites: &[Site],
-        RestoreOptions { give_up_files, off, without_ledger, missed }: &RestoreOptions,
+        RestoreOptions { give_up_files, give_up_messages, off, without_ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
         let backup = BackupPlace::find(backup, &self.dir)?.open()?;
         backup.check_authority(&self.credentials.authority)?;
@@ -83,6 +86,9 @@ impl Operator {
              two messages one `seq`"
         );
         backup.check()?;
+        if !give_up_messages && let Err(error) = backup.check_is_latest() {
+            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-messages");
+        }
         ledger.iter().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
         if !give_up_files && let Err(error) = backup.check_pieces() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");

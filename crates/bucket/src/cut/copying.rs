@@ -36,6 +36,7 @@ impl Cut {
 
     /// Reads every byte that a restore would, and the indexes too.
     pub fn verify(&self, objects: &dyn Objects) -> Result<Findings, Error> {
+        self.check_is_latest()?;
         let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
         let mut found = Findings::default();
         self.for_each_shard(objects, |shard, contents| {

@@ -1,10 +1,10 @@
 //! One state of the whole cluster: a head of each shard, and the ledger's records that came after.
 
+mod choosing;
 mod copying;
 mod importing;
 mod restoring;
 
-use futures_executor::block_on;
 use lanternpost_backup::{Chain, History, LedgerId, Place, Reading};
 use lanternpost_cbor as cbor;
 use lanternpost_identity::sabotage::{self, Rule};
@@ -16,9 +16,12 @@ use minicbor::{Decode, Encode};
 pub use self::copying::Findings;
 pub use self::importing::Import;
 pub use self::restoring::Share;
-use crate::format::{self, CUTS, Files, Head};
-use crate::objects::{Span, all, ask, first, get, hash, put};
-use crate::{Error, Objects, heads};
+use crate::format::{Files, Head};
+use crate::objects::{Span, all, ask, get, hash};
+use crate::{Error, Objects};
+
+/// Busy shards that keep up are written within this time of each other.
+const QUIET_MS: u64 = 2_000;
 
 /// What a restore loads. It names each byte of that by a hash, so every node gets the same.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -38,6 +41,9 @@ pub struct Cut {
     /// A shard whose part of the ledger lacks records that it has applied, or is damaged.
     #[n(4)]
     pub damaged_ledger: Option<ShardId>,
+    /// Why it lacks messages that its store was given. A copy keeps this.
+    #[n(5)]
+    shortfall: Option<String>,
 }
 
 /// A record of a ledger, of which the rows from `tier` on count.
@@ -60,27 +66,9 @@ struct Cause {
 }
 
 impl Cut {
-    /// The latest that `objects` hold, whether nodes have written it or it was copied there.
-    pub fn latest(objects: &dyn Objects) -> Result<Self, Error> {
-        block_on(Self::find(objects))
-    }
-
-    /// The same, without blocking.
-    pub async fn find(objects: &dyn Objects) -> Result<Self, Error> {
-        let copied: Option<Self> = match first(objects, CUTS).await? {
-            Some(name) => Some(format::unseal(&name, get(objects, &name).await?)?),
-            None => None,
-        };
-        match (Self::of_nodes(objects).await, copied) {
-            (Ok(live), Some(copied)) if copied.taken_at_ms() > live.taken_at_ms() => Ok(copied),
-            (Err(Error::Unfinished(_)), Some(copied)) => Ok(copied),
-            (live, _) => live,
-        }
-    }
-
-    /// Reads messages, then groups, then accounts and then names, so that nothing lacks what it rests on.
-    async fn of_nodes(objects: &dyn Objects) -> Result<Self, Error> {
-        let mut cut = Self::of_heads(objects).await?;
+    /// After the messages of `heads` it reads groups, then accounts and then names, so that nothing lacks what it rests on.
+    async fn of_nodes(objects: &dyn Objects, heads: Vec<Head>) -> Result<Self, Error> {
+        let mut cut = Self::of(heads);
         let Some(ledger) = cut.heads.iter().filter_map(|it| Some(it.stamp.ledger?.0)).max() else {
             return Ok(cut);
         };
@@ -98,24 +86,21 @@ impl Cut {
             cut.later.extend(later.unwrap_or_default());
         }
         if sabotage::broken(Rule::L13) {
-            cut.heads = Self::of_heads(objects).await?.heads;
+            cut.heads =
+                choosing::live_heads(objects, None).await?.found.into_iter().flatten().collect();
         }
         Ok(cut)
     }
 
-    async fn of_heads(objects: &dyn Objects) -> Result<Self, Error> {
-        let first = heads::find(objects, 0).await?.ok_or(Error::Unfinished(0))?;
-        let others = (1..first.stamp.shards).map(|shard| heads::find(objects, shard));
-        let others = all(Vec::from_iter(others)).await?.into_iter().flatten();
-        let cut = Self::of(Vec::from_iter([first].into_iter().chain(others)));
-        match cut.heads.len() {
-            count if count == usize::from(cut.heads[0].stamp.shards) => Ok(cut),
-            count => Err(Error::Unfinished(count)),
-        }
-    }
-
     fn of(heads: Vec<Head>) -> Self {
-        Self { heads, later: Vec::new(), causes: Vec::new(), authority: None, damaged_ledger: None }
+        Self {
+            heads,
+            later: Vec::new(),
+            causes: Vec::new(),
+            authority: None,
+            damaged_ledger: None,
+            shortfall: None,
+        }
     }
 
     /// The first record of `chain` that its shard has not applied, if it follows that ledger.
@@ -158,12 +143,6 @@ impl Cut {
         Ok(Some(later))
     }
 
-    /// Makes it the latest that was copied to `objects`, which must have all that it names.
-    async fn save(&self, objects: &dyn Objects) -> Result<(), Error> {
-        let name = format!("{CUTS}{:016x}-{:.16}", !self.taken_at_ms(), self.id());
-        put(objects, &name, format::seal(&name, self)).await
-    }
-
     fn head(&self, shard: ShardId) -> &Head {
         &self.heads[usize::from(shard)]
     }
@@ -188,9 +167,21 @@ impl Cut {
         hash(&self.encode()).to_string()
     }
 
-    /// The Unix time of the last change that it has of any shard.
+    /// A Unix time until which it has all of every shard, or 0 if none is known. An idle shard writes
+    /// nothing, so it looks like one that is behind.
     pub fn taken_at_ms(&self) -> u64 {
-        self.heads.iter().map(|it| it.stamp.at_ms).max().unwrap_or(0)
+        self.heads.iter().map(|it| it.stamp.at_ms).min().unwrap_or(0)
+    }
+
+    /// Whether nodes have written its heads, each at a time of its own.
+    pub fn is_of_nodes(&self) -> bool {
+        self.heads.iter().any(|it| it.lead.term > 0)
+    }
+
+    /// The shards that were last written well before some other.
+    pub fn quiet_shards(&self) -> Vec<ShardId> {
+        let last_ms = self.heads.iter().map(|it| it.stamp.at_ms).max().unwrap_or(0);
+        self.shards().filter(|it| last_ms - self.head(*it).stamp.at_ms > QUIET_MS).collect()
     }
 
     /// The version that a program must speak to restore it, if it says.

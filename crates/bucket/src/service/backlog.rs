@@ -46,6 +46,8 @@ pub(super) struct Backlog {
     pub unpointed: Option<Head>,
     /// When the last look was whose writes a restore would have.
     saved_ms: Option<u64>,
+    /// The Unix time of the last look at which the shard had no later writes anywhere, or 0.
+    current_unix_ms: u64,
 }
 
 #[derive(Clone)]
@@ -121,9 +123,14 @@ impl Backlog {
             self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
 
-    fn take(&mut self, Look { writes, leading, opening, is_current, .. }: Look, now_ms: u64) {
+    fn take(&mut self, Look { writes, mut leading, opening, is_current, .. }: Look, now_ms: u64) {
         if self.until.replace(writes.until) != Some(writes.since) {
             (self.reach, self.batches) = (writes.since, VecDeque::new());
+        }
+        match &mut leading {
+            Some(it) if is_current => self.current_unix_ms = it.stamp.at_ms,
+            Some(it) => it.stamp.at_ms = self.current_unix_ms,
+            None => {}
         }
         (self.leading, self.opening) = (leading, opening);
         let (stamp, lead) = (leading.map(|it| it.stamp), self.lead());

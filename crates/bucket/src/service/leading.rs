@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::pending;
+use futures_util::future::{join, pending};
+use lanternpost_backup::Mark;
 use lanternpost_replica::{DiskError, Pages, ShardId, Writes};
 use tokio::sync::oneshot;
 
@@ -14,7 +15,7 @@ use super::site::Target;
 use crate::bases::BaseWriter;
 use crate::contents::{self, Contents, Loader};
 use crate::format::{BaseLink, Head, Lead, Pointer, Segment};
-use crate::{Error, heads};
+use crate::{Error, Objects, heads};
 
 /// Rows are copied again once the folds have more of them than the last copy, and at least this much.
 const LEAST_ROW_BYTES: u64 = 16 << 20;
@@ -34,7 +35,9 @@ impl BucketService {
     pub(super) async fn lead(&self, target: &Target, shard: ShardId, lead: Lead) {
         let mut leader =
             Leader { service: self, line: Line(self, target), shard, lead, base: None };
-        let mut track = leader.take_over().await;
+        // It comes before any pointer, and stops disks that are too old to know of the backup.
+        let (line, mark) = (leader.line, Mark::BackedUp { era: lead.claim.era(), shard });
+        let (_, mut track) = join(line.run(mark.put(target.ledger)), leader.take_over()).await;
         loop {
             let outcome = match track {
                 Some(id) => leader.keep_up(id).await,
@@ -75,7 +78,7 @@ impl Leader<'_> {
     async fn take_over(&mut self) -> Option<u64> {
         let (service, shard) = (self.service, self.shard);
         let found = heads::find(&self.line, shard).await;
-        let head = found.inspect_err(|error| service.note_trouble(error.to_string())).ok()??;
+        let head = found.inspect_err(|error| service.note_trouble(error.to_string())).ok()?.found?;
         if head.lead > self.lead {
             service.note_trouble(format!("a later leader has backed up shard {shard}"));
             return pending().await;

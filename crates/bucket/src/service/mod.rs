@@ -6,7 +6,7 @@
 //! | `site` | What it asks of its node and its runtime |
 //! | `backlog` | Each replica's latest writes, and how far the bucket has them |
 //! | `line` | Requests that are repeated until they are answered |
-//! | `packing` | One PUT a second, with the latest writes of all those shards |
+//! | `packing` | One pack a second, with the latest writes of all those shards |
 //! | `leading` | Taking a shard over, folding its layers, and copying it |
 //! | `witness` | Stopping a shard that lacks what the bucket has |
 //! | `files` | Copying the pieces of its files |

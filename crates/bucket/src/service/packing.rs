@@ -1,4 +1,4 @@
-//! One PUT a second, with the latest writes of all the shards that the node leads.
+//! One pack a second, with the latest writes of all the shards that the node leads.
 //!
 //! A pack that has failed is not repeated. The next has its writes too, under a name that outranks it.
 
@@ -16,6 +16,7 @@ use super::line::Line;
 use super::site::Target;
 use crate::format::{self, Head, Layer, Stamp};
 use crate::objects::Span;
+use crate::receipts::put_receipt;
 
 /// What a pack does for one shard.
 struct Step {
@@ -139,7 +140,10 @@ impl BucketService {
                 steps.iter_mut().for_each(|step| step.write(&name, &mut layers));
                 let bytes = format::end_pack(&name, layers, &self.state().pack_heads(&steps));
                 let put = Op::Put { name: name.clone(), bytes: bytes.clone() };
-                if Line(self, target).try_once(put, failures).await.is_some() {
+                let line = Line(self, target);
+                if line.try_once(put, failures).await.is_some()
+                    && line.try_once(put_receipt(&name), failures).await.is_some()
+                {
                     self.change(|state| state.note_pack(steps, (name, bytes), pace.cache_bytes));
                     failures = 0;
                 } else {

@@ -111,7 +111,7 @@ impl BucketService {
                     let (gate, state) = (machine.gate(), machine.ledger());
                     let is_open = gate.closed.is_none() && !state.is_replaying;
                     let next = machine.holding().filter(|_| is_open)?.next;
-                    let own = gate.ledger().filter(|it| *it == ledger)?;
+                    let own = gate.choice.as_ref()?.backup().filter(|it| *it == ledger)?;
                     let (moment, file_log_end) = (machine.moment(), machine.files().log_end);
                     let files = match file_log_end {
                         0 => Files::None,

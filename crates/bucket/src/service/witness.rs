@@ -25,7 +25,7 @@ impl BucketService {
 
     /// A head that is damaged shows nothing. One of a later era is for the ledger to refuse.
     async fn compare(&self, target: &Target, shard: ShardId, Opening { round, era }: Opening) {
-        let head = heads::find(&Line(self, target), shard).await.ok().flatten();
+        let head = heads::find(&Line(self, target), shard).await.ok().and_then(|it| it.found);
         if let Some(head) = head.filter(|it| it.lead.claim.era() == era)
             && !self.has_passed(shard, head.stamp.moment).await
         {

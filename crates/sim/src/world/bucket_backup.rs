@@ -101,6 +101,12 @@ impl World {
         assert!(self.await_bucket_backup(60_000), "the bucket has {:?}", self.bucket_ages_ms());
     }
 
+    /// Puts back each node's note of the ledger, which lies beside its data, to before the backup began.
+    pub fn forget_bucket_backup(&mut self) {
+        let notes = self.nodes.values_mut().flat_map(|it| &mut it.ledger_note);
+        notes.for_each(|it| it.has_backup = false);
+    }
+
     /// Runs until the nodes say that the bucket has all that was saved before the call.
     pub fn await_bucket_backup(&mut self, limit_ms: u64) -> bool {
         let began_ms = self.now_ms;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_backup::Halt;
-use lanternpost_bucket::{Error, Pace};
+use lanternpost_bucket::{CUTS, Cut, Error, Pace};
 use lanternpost_node::LedgerStage;
 use lanternpost_sim::{BUCKET, BucketCopy, Setup, Who, World};
 use lanternpost_wire::{Failure, Outage};
@@ -44,7 +44,7 @@ fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) ->
 }
 
 #[test]
-fn a_node_makes_one_put_a_second_however_many_of_its_shards_are_busy_and_none_while_they_are_idle()
+fn a_node_makes_one_pack_a_second_however_many_of_its_shards_are_busy_and_none_while_they_are_idle()
 {
     let (mut world, [ada, _]) = chatting(1, 16, Pace::default());
     let groups = Vec::from_iter((0..24).map(|n| format!("g{n}")));
@@ -228,9 +228,10 @@ fn any_object_of_a_copy_that_is_changed_or_missing_is_found() {
         world.run_for(1_000);
     }
     let BucketCopy { objects, .. } = caught_up(&mut world).copied().unwrap();
-    let verify = || lanternpost_bucket::Cut::latest(&*objects).and_then(|it| it.verify(&*objects));
+    let verify = || Cut::latest(&*objects).and_then(|it| it.verify(&*objects));
     let all = objects.lock().unwrap().0.clone();
-    for (name, bytes) in all {
+    // A receipt is empty, and a restore needs none.
+    for (name, bytes) in all.into_iter().filter(|it| !it.0.starts_with("receipts/")) {
         let flipped = Vec::from_iter(bytes.iter().map(|byte| byte ^ 1));
         objects.lock().unwrap().0.insert(name.clone(), flipped.into());
         assert_eq!(verify(), Err(Error::Damaged(name.clone())));
@@ -250,4 +251,112 @@ fn a_leader_that_finds_its_history_damaged_copies_the_shard_anew() {
     world.run_for(10_000);
     let copy = caught_up(&mut world);
     assert_eq!(restored_texts(&mut world, &copy, people), ["first", "second"]);
+}
+
+/// Removes the object that sorts first in `folder`, and returns its name.
+fn lose_newest(copy: &BucketCopy, folder: &str) -> String {
+    let mut objects = copy.objects.lock().expect("nothing has panicked");
+    let name = objects.0.keys().find(|it| it.starts_with(folder)).expect("one is there").clone();
+    objects.0.remove(&name);
+    name
+}
+
+fn verified(copy: &BucketCopy) -> Result<(), String> {
+    let found = Cut::latest(&*copy.objects).and_then(|it| it.verify(&*copy.objects));
+    found.map(drop).map_err(|it| it.to_string())
+}
+
+/// Two states of a bucket. The nodes' clocks are set back by an hour between them.
+fn early_and_late(shards: u16) -> (BucketCopy, BucketCopy) {
+    let (mut world, [ada, _]) = chatting(9, shards, Pace::default());
+    let early = caught_up(&mut world);
+    world.node_ids().into_iter().for_each(|id| world.skew_clock(id, -3_600_000));
+    for title in (0..12).map(|n| format!("g{n}")) {
+        world.create_group(ada, &title, &["bob"]);
+    }
+    (early, caught_up(&mut world))
+}
+
+#[test]
+fn no_clock_decides_which_cut_is_the_latest() {
+    let (early, late) = early_and_late(1);
+    let copies = early.copied().unwrap();
+    for (from, to) in [(&early, &late), (&late, &copies), (&late, &early)] {
+        from.cut.copy(&*from.objects, &*to.objects).unwrap();
+        assert_eq!(Cut::latest(&*to.objects).unwrap().commands(), late.cut.commands());
+        assert_eq!(verified(to), Ok(()));
+    }
+}
+
+#[test]
+fn a_copied_cut_does_not_silently_stand_in_for_an_unfinished_backup() {
+    for uncopied in ["heads/00000/", "heads/00001/"] {
+        let (early, late) = early_and_late(2);
+        early.cut.copy(&*early.objects, &*late.objects).unwrap();
+        late.objects.lock().unwrap().0.retain(|name, _| !name.contains(uncopied));
+        assert!(verified(&late).unwrap_err().contains("later messages"));
+        assert_eq!(Cut::latest(&*late.objects).unwrap().commands(), early.cut.commands());
+    }
+}
+
+#[test]
+fn the_loss_of_a_newest_pointer_pack_or_cut_is_found() {
+    let (mut world, [ada, _]) = chatting(10, 1, Pace::default());
+    let (early, leader) = (caught_up(&mut world), world.leader(0).unwrap());
+    world.kill_node(leader);
+    world.run_for(5_000);
+    let before = world.ledger_store(BUCKET).0.clone();
+    world.say(ada, "@bob", "second");
+    let late = caught_up(&mut world);
+    let is_new_pack = |it: &&String| it.starts_with("backup/packs/") && !before.contains_key(*it);
+    let pack = world.ledger_store(BUCKET).0.keys().find(is_new_pack).unwrap().clone();
+    let copies = early.copied().unwrap();
+    late.cut.copy(&*late.objects, &*copies.objects).unwrap();
+    let places = [(late, "backup/heads/"), (world.bucket_now().unwrap(), &pack), (copies, CUTS)];
+    let is_found = places.map(|(copy, folder)| {
+        assert_eq!(verified(&copy), Ok(()));
+        let name = lose_newest(&copy, folder);
+        verified(&copy).is_err_and(|it| it.contains(&name))
+    });
+    assert_eq!(is_found, [true; 3]);
+}
+
+#[test]
+fn a_backup_is_as_old_as_its_oldest_shard() {
+    let (mut world, [ada, _]) = chatting(11, 4, Pace::default());
+    let groups = Vec::from_iter((0..16).map(|n| format!("g{n}")));
+    groups.iter().for_each(|title| _ = world.create_group(ada, title, &["bob"]));
+    caught_up(&mut world);
+    let leader = world.leader(0).unwrap();
+    world.set_cut_from_ledger(leader, true);
+    let cut_ms = world.node(leader).unwrap().time().unix_ms;
+    world.run_for(5_000);
+    groups.iter().for_each(|title| _ = world.say(ada, title, "late"));
+    world.run_for(3_000);
+    let taken_at_ms = world.bucket_now().unwrap().cut.taken_at_ms();
+    assert!((cut_ms - 10_000..=cut_ms).contains(&taken_at_ms), "{taken_at_ms}, {cut_ms}");
+}
+
+#[test]
+fn disks_from_before_the_backup_began_never_serve_until_they_are_trusted() {
+    let mut world = World::with(12, Setup { shards: 1, ..Setup::default() });
+    let people @ [ada, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "first");
+    world.use_bucket_ledger();
+    let disks = world.copy_disks();
+    world.back_up_to_bucket(Pace::default());
+    world.say(ada, "@bob", "only in the bucket");
+    caught_up(&mut world);
+    people.into_iter().for_each(|who| world.crash(who));
+    world.forget_bucket_backup();
+    world.boot_on(disks);
+    assert!(world.run_until(10_000, |world| {
+        assert!(world.shard_ledgers().values().all(|it| !it.serves));
+        world.is_ledger(LedgerStage::Halted(Halt::Forked))
+    }));
+    world.trust_disks(&[]);
+    world.await_whole_ledger();
+    let disks = world.copy_disks();
+    world.boot_on(disks);
+    world.await_whole_ledger();
 }

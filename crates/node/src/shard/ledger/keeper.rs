@@ -369,6 +369,7 @@ fn intent(cx: &mut Context, duty: &Duty, it: &Standing) -> Intent {
         nonce: cx.host.draw(),
         last_claim: it.gate.claim,
         holding: it.holding,
+        knows_backup: it.gate.choice.as_ref().and_then(Choice::backup).is_some(),
         is_recovery: it.is_recovery(),
         unfounded: duty.unfounded.to_vec(),
     }
