@@ -84,6 +84,22 @@ Seed 102253 of `disasters` looked like the same bug, and was worse. A device add
 shard already knew its signer to be out. So the device was in no list of writers, no chain end was asked for, and the removal was confirmed with the group stopped for good. A record now names the author of its facts.
 We don't take the signer from the fact, because a fact that members gave back may be a thief's, which a chain end must not vouch for.
 
+## A device set from before the replay
+
+Seeds 89 and, with three lanes, 300023 of `disasters` left readers holding an account's messages for good. We first suspected the endings, and then the vouchers that a record carries. Neither was at fault.
+
+The trusted disks had a removal prepared. The opening dropped it and lifted its bar at once, which is a change of bars, so the account's shard published its device set. That had the old disks' members and the new era's index,
+which outranks every voucher. A group's shard that had already opened took each device that had been linked since for removed. The right device set came a few commands later, but a writer stays barred. Its account was asked for a chain end, and
+wrote one. Readers take no chain end for a member, so they waited at that entry for a removal that never came.
+
+| Option | Verdict |
+|---|---|
+| Let a later device set free a barred writer. | A rollback that loses a removal would then free the thief. |
+| Have a closed shard tell no one. | The stale device set would still wait in its outbox, since a replayed link alone publishes nothing. |
+| **Lift the bars when the replay is settled, or when the shard opens with no ledger.** | Chosen. An account is settled once, with all its rows, and a barred device is never free in between. |
+
+One way is left, which we found by reading and no seed has shown. A shard that is in the middle of a replay when it learns of another ledger settles what it has before it replays that one.
+
 ## Deletions before the first copy
 
 A copy had only the rows that existed. Replayed on an older backup, it left those that had been deleted in between, such as a released name. Tombstones would have had to be kept for ever, in case a ledger began one

@@ -139,7 +139,9 @@ impl Machine for Shard {
             }
             Command::Gate { step, .. } => {
                 self.take_gate_step(step, kv);
-                Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), self.unseat_closed(kv)))
+                let mut changes = self.settle_without_ledger(kv);
+                changes.extend(self.unseat_closed(kv));
+                Ok((Work::Ready(Ok(Outcome::Answer(Answer::Done))), Change::all(changes)))
             }
             Command::Close { closures, era, .. } if self.is_closed() => {
                 let closed = Vec::from_iter(closures.iter().filter_map(|it| it.apply(kv)));

@@ -28,7 +28,7 @@ impl Shard {
                 if Some(claim) > self.queue.claim && self.is_up_to_date(claim) {
                     self.queue.take_up(claim, kv);
                 } else if Some(claim) > self.queue.claim {
-                    changes = self.take_up(claim, kv);
+                    self.take_up(claim, kv);
                 }
                 claim
             }
@@ -49,7 +49,7 @@ impl Shard {
                     Served::note_whole_era(date.era, kv);
                 }
                 self.queue.phase = Phase::Settling;
-                if self.settle_replay(date, &mut changes, kv).is_break() {
+                if self.settle_replay(date.era, &mut changes, kv).is_break() {
                     self.queue.phase = Phase::Recording;
                     changes.extend(self.lift_all_bars(kv));
                     if copies {
@@ -71,9 +71,10 @@ impl Shard {
                 }
             }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
-                changes = self.take_up(claim, kv);
+                self.take_up(claim, kv);
                 changes.extend(self.lift_all_bars(kv));
                 self.queue.phase = Phase::Off;
+                changes.extend(self.settle_without_ledger(kv));
             }
             (LedgerStep::End { .. }, Phase::Recording | Phase::Ending) => {
                 (self.queue.phase, self.queue.is_down) = (Phase::Ending, false);
@@ -97,16 +98,26 @@ impl Shard {
             && self.gate.closed.is_some_and(|it| !it.is_recovery && it.holding.is_some())
     }
 
-    /// Drops what is prepared, since the base of `claim` says whether the ledger has it. Members stay
-    /// barred until the replay has shown whether they are out.
-    fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) -> Vec<Change> {
+    /// Drops what is prepared, since the base of `claim` says whether the ledger has it. Members and devices
+    /// stay barred until the replay has shown whether they are out. Lifting a bar now would also publish a
+    /// device set that is newer than every voucher, and yet lacks the links that are to be replayed.
+    fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);
         for (_, sequel) in dropped.iter().filter_map(Prepared::group) {
             sequel.going.iter().for_each(|it| self.unseat_later(*it, sequel.date.era, kv));
         }
         let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
-        barring.filter_map(|account| self.renew_early_bars(&account, kv)).collect()
+        barring.for_each(|account| self.settle_later(account, kv));
+    }
+
+    /// Lifts the bars of what was dropped, if the shard serves with no ledger, so that no replay will.
+    pub(super) fn settle_without_ledger(&mut self, kv: &mut Kv) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if self.queue.phase == Phase::Off && self.gate.closed.is_none() {
+            while self.settle_replay(0, &mut changes, kv).is_continue() {}
+        }
+        changes
     }
 
     fn apply_record(

@@ -309,7 +309,7 @@ impl Shard {
     }
 
     /// Puts the bars of the account's prepared changes in force, and no others.
-    pub(super) fn renew_early_bars(&mut self, account: &AccountId, kv: &mut Kv) -> Option<Change> {
+    fn renew_early_bars(&mut self, account: &AccountId, kv: &mut Kv) -> Option<Change> {
         let before = self.accounts.before(account, kv);
         self.save_early_bars(account, kv);
         self.accounts.settle(account, before, None, self.account_index(), kv).map(Change::Account)

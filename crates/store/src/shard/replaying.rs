@@ -59,7 +59,7 @@ impl Shard {
         put_rows(rows, kv);
     }
 
-    fn settle_later(&mut self, account: AccountId, kv: &mut Kv) {
+    pub(super) fn settle_later(&mut self, account: AccountId, kv: &mut Kv) {
         let key = Space::Replayed.of(account);
         if kv.get(key.bytes()).is_none() {
             let before = self.accounts.before(&account, kv);
@@ -86,7 +86,7 @@ impl Shard {
     /// Derives what follows for some of the accounts that were replayed, and breaks once none is left.
     pub(super) fn settle_replay(
         &mut self,
-        date: OpeningDate,
+        era: u64,
         changes: &mut Vec<Change>,
         kv: &mut Kv,
     ) -> ControlFlow<()> {
@@ -94,10 +94,11 @@ impl Shard {
         let is_last = page.len() < PAGE_ACCOUNTS;
         // A restore replays before the index is of its era, and another shard may have been cut later,
         // with a device set that is older than the ledger's, but has a higher index than this shard has.
-        let index = self.account_index().max(date.era >> ERA_SHIFT << INDEX_ERA_SHIFT);
+        let index = self.account_index().max(era >> ERA_SHIFT << INDEX_ERA_SHIFT);
         for (mut rest, row) in page {
             let (account, Tagged::<Before>(before)) = (AccountId(rest.take()), decode(&row));
             Space::Replayed.of(account).delete(kv);
+            self.save_early_bars(&account, kv);
             // Whether a new device has signed in may have been lost, as with a fact that is given back.
             let arrival = Some((
                 Origin::Lost,
@@ -107,7 +108,7 @@ impl Shard {
                 self.follow(&change, None, 0, kv);
                 changes.push(Change::Account(change));
             }
-            self.unseat_later(account, date.era, kv);
+            self.unseat_later(account, era, kv);
         }
         if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }

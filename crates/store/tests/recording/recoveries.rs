@@ -3,7 +3,8 @@
 use lanternpost_group::Change::{Add, Remove};
 use lanternpost_group::{Fact, Group};
 use lanternpost_identity::Change;
-use lanternpost_store::ledger::LedgerStep;
+use lanternpost_replica::ShardId;
+use lanternpost_store::ledger::{GateStep, LedgerStep, OpeningDate};
 use lanternpost_store::{Claim, Command, Outcome, Placed, Query, Restriction, Times};
 use lanternpost_wire::{
     Answer, Ballot, Body, Cast, Denial, Members, Role, StaleReason, chain_hash,
@@ -276,6 +277,74 @@ fn a_new_claim_drops_what_was_prepared_and_lifts_its_bars() {
     assert_eq!((ann.role(w, 1), members(w, a).len()), (Ok(Role::Member), 3));
     assert!(w.readable(id(b), b.chat).contains(&said));
     saved(b.say(w));
+}
+
+/// Old disks have a removal prepared, and an index that is past every voucher in the ledger.
+fn bar_on_old_disks(w: &mut World) -> (Person, Pen) {
+    let ([ann, ..], own) = story(w, 1);
+    w.cut_ledger();
+    let removal = ann.by(w, 0, Change::remove([ann.device(1)]));
+    w.admit(&removal).unwrap();
+    w.tell();
+    (0..100).for_each(|_| w.cut_ledger());
+    assert_ne!(ann.role(w, 1), Ok(Role::Member));
+    (ann, own)
+}
+
+#[test]
+fn dropping_a_prepared_removal_bars_no_device_whose_link_is_yet_to_be_replayed() {
+    let has_two_shards = |seed: &u64| {
+        let ([ann, ..], own) = story(&mut World::new(*seed), 0);
+        ann.id.shard(SHARDS) != own.chat.shard(SHARDS)
+    };
+    let seed = (0..).find(has_two_shards).unwrap();
+    let live = &mut World::new(seed);
+    let ([mut ann, bob, ..], own) = story(live, 1);
+    // The link comes after the index at which the old disks have their bar.
+    (0..10).for_each(|_| live.mend_ledger());
+    ann.add(live);
+    let mut linked = ann.pen(live, 3, own.chat);
+    saved(change(live, &mut linked, Add(vec![bob.id])));
+    for ends_first in [false, true] {
+        let w = &mut World::new(seed);
+        let (_, own) = bar_on_old_disks(w);
+        close(w);
+        if ends_first {
+            w.step_all(|claim| LedgerStep::End { claim, drops: true });
+        } else {
+            w.ledger.claim = Some(lanternpost_backup::Claim::above(w.ledger.claim, 0, 0, 0));
+            let date = OpeningDate { era: 0, at_ms: w.now_ms };
+            w.step_all(|claim| LedgerStep::Replay { claim, parts: Default::default(), date });
+        }
+        // The group's shard opens first, and is told all that the account's has to tell by then.
+        serve(w, own.chat.shard(SHARDS));
+        w.pending().into_iter().for_each(|it| drop(w.apply(it.tell).unwrap()));
+        w.recover(&live.ledger);
+        assert_eq!([1, 3].map(|it| ann.role(w, it)), [Ok(Role::Member), Ok(Role::Member)]);
+        assert_eq!(own.missing_chain_ends(w), []);
+    }
+}
+
+#[test]
+fn a_shard_that_opens_with_no_ledger_lifts_the_bars_of_what_it_has_dropped() {
+    let w = &mut World::new(11);
+    let (ann, _) = bar_on_old_disks(w);
+    close(w);
+    w.step_all(|claim| LedgerStep::End { claim, drops: true });
+    (0..SHARDS).for_each(|shard| serve(w, shard));
+    assert_eq!(ann.role(w, 1), Ok(Role::Member));
+}
+
+fn close(w: &mut World) {
+    for shard in 0..SHARDS {
+        w.apply(Command::Gate { shard, step: GateStep::Close { is_recovery: true } }).unwrap();
+    }
+}
+
+fn serve(w: &mut World, shard: ShardId) {
+    let round = w.replica(shard).0.gate().round;
+    let step = GateStep::Serve { round, era: 0, has_shard: true, is_whole: true };
+    w.apply(Command::Gate { shard, step }).unwrap();
 }
 
 #[test]
