@@ -437,7 +437,7 @@ impl Device {
             Err(error) => self.cx.db.fail(error),
         }
         self.cx.load_sender_sessions();
-        self.chats = Chats::open(&mut self.cx);
+        self.chats = Chats::reopen(&mut self.cx);
         let events = [
             Event::Offline,
             Event::State(SyncState::Offline),

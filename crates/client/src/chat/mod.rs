@@ -214,7 +214,15 @@ impl Chats {
         self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
     }
 
+    /// What they held has been lost in a commit that failed.
+    pub(crate) fn reopen(cx: &mut Ctx) -> Self {
+        Self { early: EarlyQuestion::Withheld, ..Self::open(cx) }
+    }
+
     pub(crate) fn on_signing_in(&mut self, cx: &mut Ctx, is_member: bool) {
+        if matches!(self.early, EarlyQuestion::Withheld) {
+            return;
+        }
         if let EarlyQuestion::Answered(resets, _) = std::mem::take(&mut self.early) {
             self.heads.on_changes(cx, &mut self.scheduler, resets, Err(Lost::Link));
         }
@@ -229,7 +237,7 @@ impl Chats {
         (self.online_ms, self.scheduler.shared.progress_ms) = (cx.now_ms, cx.now_ms);
         let early = std::mem::take(&mut self.early);
         match early {
-            EarlyQuestion::None => self.refresh(cx),
+            EarlyQuestion::None | EarlyQuestion::Withheld => self.refresh(cx),
             _ => self.on_interruption(cx),
         }
         self.heads.note_era(cx, &mut self.scheduler);

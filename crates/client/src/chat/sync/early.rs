@@ -11,6 +11,9 @@ pub enum EarlyQuestion {
     /// None speaks for the present sign-in.
     #[default]
     None,
+    /// The next sign-in goes alone. A backlog that can't be stored fails every open command, so those that
+    /// need only the account must end before it comes.
+    Withheld,
     Asked,
     /// With the count of resets at which it was asked.
     Answered(u64, Box<Answer>),
