@@ -27,7 +27,7 @@ So no further change to one part can gain a tenth. Fetching facts is part of the
 With 3,182 devices online, the heap had about 18 KiB for each link and 10 for the rest of a device. A link's parts are 4 KiB of WebSocket buffer, 3 of TLS buffer, 3 of task, 3 of keys and other TLS state, and 3 of channels and locks.
 All are the real client's. An idle device takes about 9 µs a second, which is one ping in 13 s.
 
-We chose not to write a device with TLS and framing of its own. It might halve the memory, but 250,000 devices fit as they are, and the session is what the benchmarks are meant to measure.
+We chose not to write a device with TLS and framing of its own. It might halve the memory, but 250,000 devices [have been online](crowds-measured.md#the-two-large-runs) as they are, and the session is what the benchmarks are meant to measure.
 While we worked, three changes to that session were under way, and light devices got each of them for nothing.
 
 ## Setup was the real cost

@@ -24,3 +24,54 @@ At `6058d785`, the whole peak with no fault had a p50 of 79 and a p99 of 556, wi
 **Our first try at 250,000 devices through fronts collapsed in setup,** at `2c95c4c4`. Three nodes, 40 fronts and 39 generators shared all cores, and the lab connected devices as fast as they became current.
 The machine stayed full for 350 s, the nodes logged 48 times that a peer had gone silent, and the devices never all became current. We then gave the nodes cores of their own, and limited setup to 3,000 arrivals a second.
 That hides a real fault: a crowd that starves its nodes can keep them starved.
+
+## Against 0.5.0
+
+The programs of `311860d9` and `7a24d5f3` took turns, 0.5.0 first, three times each. Both were driven by the lab of `7a24d5f3`, so the devices were the new ones in all runs. No run was left out or repeated.
+Each turn played the row `death`, and then `half-peak-calm`. The first had 38,247 devices online and 105,594 shows in every run, and the second 4,018 and about 1.76 million.
+
+| Each run, in order | 0.5.0 | `7a24d5f3` |
+|---|---|---|
+| The vCPUs' wait for the host in that turn, s | 2; 102; 13 | 108; 108; 2 |
+| **6,400 on each node** | | |
+| Calm: p50 | 1.8; 2.1; 2.1 | 1.9; 2.3; 2.2 |
+| Calm: p99 | 5.4; 4.8; 6.3 | 6.1; 6.0; 5.6 |
+| Calm: the nodes' cores | 1.66; 1.63; 1.71 | 1.84; 1.82; 1.79 |
+| Calm: the nodes' GiB | 4.2; 3.6; 3.8 | 4.4; 4.1; 4.2 |
+| A death: worst p99 | 927; 1,415; 1,370 | 209; 260; 191 |
+| A death: worst p99.9 | 1,474; 1,878; 1,890 | 315; 419; 301 |
+| That phase: p50 | 1.8; 2.2; 2.2 | 2.7; 3.5; 2.5 |
+| That phase: the nodes' cores | 1.87; 2.02; 2.15 | 2.80; 3.28; 2.68 |
+| That phase: a return's p50 | 3.5; 4.7; 4.6 | 11.5; 13.5; 11.4 |
+| That phase: a return's p99 | 828; 1,279; 1,214 | 217; 335; 183 |
+| **Half the peak, healthy** | | |
+| CPU for a send, µs | 1,313; 1,684; 1,538 | 1,751; 1,716; 1,536 |
+| p50 | 10.3; 13.3; 11.7 | 10.6; 9.9; 9.2 |
+| p99 | 30.5; 48.4; 37.5 | 27.4; 25.4; 23.3 |
+| A return's p50 | 37; 45; 40 | 28; 27; 26 |
+| A return's p99 | 266; 352; 299 | 269; 252; 230 |
+| The nodes' cores in the warm-up, which has a third of the sends and all the returns | 4.79; 6.32; 5.25 | 6.62; 6.77; 6.17 |
+
+**A death costs a sixth of what it did, and four times the goal.** One run of `2c95c4c4` had 115, so what came after it may have cost something. We did not separate those changes.
+
+**The CPU for a send did not fall, and may have risen.** The host disturbed three turns, and the ranges overlap. The least disturbed turn of each had 1,313 and 1,536 µs, which is 17% more, and 29% more in the warm-up.
+That points at returns and not at sends. A standby now signs in, which every visit of a second or more pays for. That is a guess, since we have no profile of it.
+
+The lab's generators took 4.2 cores beside the first run of 0.5.0. They had taken 4.5 before the last changes, on another machine, which is too close to call a gain.
+
+## The two large runs
+
+Each was played once, on `7a24d5f3`, and neither gives a valid figure.
+
+**The whole peak was void, with no violation in 14.3 million shows.** The nodes took 16 to 17 cores, and two generators 9.
+
+| Phase | p50 | p99 | Worst p99 | The generators' lag |
+|---|---|---|---|---|
+| Healthy | 20 | 148 | 178 | 5.9 |
+| A node dies | 106 | 1,469 | 2,035 | 10.3 |
+| A zone is cut off; 1,086 offers were refused | 1,193 | 15,187 | 17,262 | 13.0 |
+
+**250,000 devices came online, but the run gave no report.** Three nodes had four cores and two lanes each, 36 fronts shared nine cores, and the generators had eleven. All devices were current after 177 s of setup, of which connecting took 115.
+The death and the freeze were injected. Our own limit of 350 s stopped the run about 50 s after its last phase was due to end, before any report, so **nothing of it was judged or timed**. It needs a limit of ten minutes.
+
+The rolling restarts, the fronts' faults, growing storms and old cursors were not run.
