@@ -52,6 +52,8 @@ pub(super) struct Link {
     pub write_at: Option<Instant>,
     /// The peer hears another process under this node's name.
     pub is_refused: bool,
+    /// It was opened while the peer heard this process on another, so a refusal of it shows no twin.
+    pub was_rival: bool,
 }
 
 impl Link {
@@ -69,6 +71,7 @@ impl Link {
             urgent: false,
             write_at: None,
             is_refused: false,
+            was_rival: false,
         }
     }
 
@@ -109,7 +112,7 @@ impl Link {
             self.heard = now;
             let read = self.live.read(scratch);
             take_frames(&mut self.live, |kind, frame| {
-                self.is_refused |= kind == TWIN;
+                self.is_refused |= kind == TWIN && !self.was_rival;
                 take(channel_of(kind)?, Bytes::copy_from_slice(frame));
                 self.received += 1;
                 Ok(true)

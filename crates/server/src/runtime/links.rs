@@ -153,6 +153,7 @@ impl Links {
     /// Takes on a new connection, in place of any older one that has gone quiet.
     pub fn adopt(&mut self, node: &mut Node, registry: &Registry, peer: NodeId, mut link: Link) {
         if self.is_heard(peer, Instant::now()) {
+            link.was_rival = true;
             self.rivals.insert(peer, Rival { link, rounds: 0 });
             return;
         }
