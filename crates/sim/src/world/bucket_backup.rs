@@ -122,7 +122,7 @@ impl World {
         let (mut ages_ms, mut uncopied) = (BTreeMap::new(), Vec::new());
         let running = self.nodes.values().flat_map(|it| &it.process);
         for process in running.filter(|it| it.frozen.is_none()) {
-            let now_ms = process.lanes[0].time().steady_ms;
+            let now_ms = self.now_ms.saturating_add_signed(process.steady_skew_ms);
             let status =
                 process.files.bucket.as_ref().map(|it| it.status(now_ms)).unwrap_or_default();
             for (shard, age_ms) in status.ages_ms {

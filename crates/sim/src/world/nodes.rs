@@ -59,7 +59,7 @@ pub(super) struct Process {
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
     /// How far its steady clock is ahead of the world's.
-    steady_skew_ms: i64,
+    pub(super) steady_skew_ms: i64,
 }
 
 impl Process {
