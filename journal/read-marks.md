@@ -32,6 +32,11 @@ Beyond eight held devices, the whole mark moves back.
 
 A mark goes into the vault first, and counts on that device at once. The page's process, or any later sync, saves it. `read` exits 4 until then.
 
+## After a thief
+
+A device saves no mark for what another has marked, so undoing a thief's mark also undid what the owner had read afterwards. Saving such marks anyway would double the writes of everyone who reads on two devices.
+Instead the cache notes what was in sight, and the device marks that once a theft has taken marks away. What a send would have marked is marked by the next send.
+
 ## The tests
 
 They are `a_send_from_the_command_line_marks_only_what_its_home_has_printed`, `a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_still_marks`, `a_read_mark_stops_short_of_a_message_behind_a_gap`,

@@ -4,6 +4,7 @@
 //! first, and counts on this device from then on. It leaves once the cluster has it.
 
 mod covering;
+mod sighted;
 mod unsaved;
 
 use std::collections::BTreeMap;
@@ -100,7 +101,12 @@ impl Tail {
 
     /// For the messages that were in sight at `seqs`.
     async fn mark_span(&self, app: &App, seqs: RangeInclusive<u64>) -> Result<(), Error> {
-        self.mark(app, *seqs.end(), |it| seqs.contains(&it.shown_at) && !it.is_blocked).await
+        let is_shown = |it: &Post| seqs.contains(&it.shown_at) && !it.is_blocked;
+        // A mark that this makes takes in the earlier ones.
+        if !self.unread().any(is_shown) {
+            self.note_sighted(app, seqs.clone()).await?;
+        }
+        self.mark(app, *seqs.end(), is_shown).await
     }
 }
 
@@ -208,6 +214,7 @@ impl App {
 
     /// Saves the marks that wait, if their shard answers.
     pub(crate) async fn offer_marks(&self) -> Result<(), Error> {
+        Box::pin(self.mark_sighted()).await?;
         if UnsavedMarks::load(&self.device).await?.is_empty() {
             return Ok(());
         }

@@ -107,6 +107,16 @@ impl Settings {
         self.unfiltered.as_deref().unwrap_or(self)
     }
 
+    /// Whether a thief's marks have covered more of `chat` than those that count.
+    pub(crate) fn has_skipped_marks(&self, chat: ChatId) -> bool {
+        let [counted, all] = [self, self.unfiltered()].map(|it| {
+            let stretches = it.stretches.range((chat, DeviceId::default(), 0)..);
+            let stretches = Vec::from_iter(stretches.take_while(|(start, _)| start.0 == chat));
+            (it.read.get(&chat).map(|read| &read.joined), stretches)
+        });
+        counted != all
+    }
+
     /// When the latest block of `account` ended, or `None` if it has not or nothing tells of it.
     pub(crate) fn block_ended_ms(&self, account: &AccountId) -> Option<u64> {
         let person = self.unfiltered().people.get(account).filter(|_| !self.blocks(account))?;

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::stage::Stage;
 
-async fn unread(stage: &mut Stage, app: &App) -> u64 {
+pub async fn unread(stage: &mut Stage, app: &App) -> u64 {
     stage.run(app, json!({"sync": {}})).await;
     let chats = stage.run(app, json!("chats")).await;
     chats.iter().filter_map(|it| it["unread"].as_u64()).sum()

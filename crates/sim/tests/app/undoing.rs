@@ -4,6 +4,7 @@ use lanternpost_client::{ChatCommand, Command, Person};
 use lanternpost_sim::{BUCKET, World};
 use serde_json::json;
 
+use crate::read_marks::unread;
 use crate::stage::{Stage, start};
 
 #[tokio::test(start_paused = true)]
@@ -35,4 +36,25 @@ async fn a_removal_that_waits_for_the_ledger_is_not_taken_for_called_off() {
     stage.say(bob, "club", "secret").await;
     stage.world.sync(mal);
     assert!(!stage.world.shown(mal).iter().any(|it| it == "secret"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_the_owner_has_read_after_the_thief_stays_read() {
+    let mut world = World::new(2, 3);
+    let [phone, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    world.create_group(phone, "club", &["bob"]);
+    ["one", "two", "three"].into_iter().for_each(|text| drop(world.say(bob, "club", text)));
+    let second = world.history(bob, "club")[1].seq;
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let [owner, thief] = [phone, tablet].map(|who| stage.open(who));
+    assert_eq!(unread(&mut stage, &thief).await, 3);
+    stage.run(&thief, json!({"read": {"chat": "club"}})).await;
+    assert_eq!(unread(&mut stage, &owner).await, 0);
+    stage.run(&owner, json!({"read": {"chat": "club", "seq": second}})).await;
+
+    stage.run(&owner, json!({"device": {"remove": {"devices": [stolen], "undo_hours": 1}}})).await;
+    stage.run_for(2_000).await;
+    assert_eq!(unread(&mut stage, &owner).await, 1);
 }
