@@ -76,3 +76,9 @@ message, which it must show. So nothing that a removal, or any later entry, coul
 
 A model review looked for an honest message that the rule would hide, and found none. In the simulator, a message waited for another chat while its author left or was removed, with and without a new key, a restart and a return
 (`a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile`). Split histories, rewinds and repaired keys were only read.
+
+## A chain end for a member
+
+A device signed whatever chain end the store asked for. One for a member has readers hold back all that this member writes afterwards, and it outlasts the lie. A device now signs none for a device that its facts call a member.
+It still signs one for a device that it has never heard of, since an honest store asks for that after a link was lost. So a store that also hides a link can still get one.
+The test is `no_device_ends_the_chain_of_a_member_because_the_store_asks`.

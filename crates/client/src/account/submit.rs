@@ -8,6 +8,7 @@ use super::flow::{Env, Flow, call, done, sleep, synced, synced_if_possible, try_
 use super::give_back::after_resubmitting;
 use super::losses::whole_key;
 use super::own::Removals;
+use crate::ctx::Kept;
 use crate::signal::Signal;
 use crate::{ChangeStatus, Error, Reply};
 
@@ -121,7 +122,7 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         return then(env, ChangeStatus::Removing);
     }
     call(Request::Removal, move |env, answer| {
-        let Answer::Removal(removal) = answer else { return Err(unexpected()) };
+        let Answer::Removal(mut removal) = answer else { return Err(unexpected()) };
         let journal = env.journal()?;
         // After a restore, the cluster can have more facts than this device, and yet lack a removal.
         let (held, is_same) = (journal.len() as u64, removal.out == journal.out_digest());
@@ -134,6 +135,18 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
                 false => then(env, status),
             };
         }
+        // A member's chain end would have readers hold back all that it writes afterwards.
+        let members =
+            Vec::from_iter(removal.cuts.extract_if(.., |it| journal.is_member(it.device)));
+        let next_ms = (pause_ms * 3 / 2).min(LAST_POLL_MS);
+        // It warns once, when the answer can no longer be one that a removal has overtaken.
+        let is_last_rise = pause_ms < LAST_POLL_MS && next_ms == LAST_POLL_MS;
+        if let Some(cut) = members.first().filter(|_| is_same && is_last_rise) {
+            env.cx.warn(Kept::Refused(format!(
+                "the cluster treats device {:.8} as removed, although it is not; no removal is confirmed until you remove that device too",
+                cut.device
+            )));
+        }
         env.own.removals = Removals::Unconfirmed;
         if removal.unsettled || !is_same || removal.facts > held {
             env.own.want_sync_pass();
@@ -142,7 +155,7 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         if !removal.cuts.is_empty() && removal.facts <= held {
             env.cx.signals.push_back(Signal::ChainEnds(removal.cuts));
         }
-        sleep(pause_ms, move |env| poll_removal(env, (pause_ms * 3 / 2).min(LAST_POLL_MS), then))
+        sleep(pause_ms, move |env| poll_removal(env, next_ms, then))
     })
 }
 

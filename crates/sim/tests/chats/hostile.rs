@@ -574,3 +574,36 @@ fn limit_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block() {
     let lanternpost_client::ChatReply::OwnChat(read) = read else { panic!("no own chat") };
     assert!(!read.is_current && !read.is_held, "its reader goes on without a saved setting");
 }
+
+#[test]
+fn no_device_ends_the_chain_of_a_member_because_the_store_asks() {
+    let (mut world, [phone, bob], chat) = club(62);
+    let laptop = world.link(&[phone]);
+    let old = world.link(&[phone, laptop]);
+    [laptop, old].into_iter().for_each(|who| drop(world.say(who, "club", "hello")));
+    let member = world.keys(laptop).1.id();
+    let (mut lies, signed) = (5, std::rc::Rc::new(std::cell::Cell::new(false)));
+    let has_signed = signed.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Removal(it)), .. }, _) => {
+                if let Some(&cut) = it.cuts.first().filter(|_| lies > 0) {
+                    lies -= 1;
+                    it.cuts.push(lanternpost_wire::MissingChainEnd { device: member, ..cut });
+                }
+            }
+            Frame::Up(lanternpost_wire::Call { request: Request::Append(it), .. }) => {
+                if matches!(it.entry.body, Body::ChainEnd { device, .. } if device == member) {
+                    signed.set(true);
+                }
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    world.remove(&[phone, laptop], old);
+    world.run_for(1_000);
+    assert!(!has_signed.get());
+    let ends = log(&mut world, bob, chat).into_iter();
+    assert_eq!(ends.filter(|it| matches!(it.entry.body, Body::ChainEnd { .. })).count(), 1);
+}
