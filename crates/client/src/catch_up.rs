@@ -96,6 +96,17 @@ impl CatchUp {
         self.suspension == Suspension::InForce
     }
 
+    /// Why the cluster gives this account nothing to read, although it answers.
+    pub(crate) fn obstacle(&self) -> Option<crate::Error> {
+        match self.quarantine {
+            _ if self.is_suspended() => {
+                Some(crate::Error::refused(lanternpost_wire::Limit::Suspended))
+            }
+            Quarantine::Met => Some(crate::Error::Quarantined),
+            Quarantine::None | Quarantine::Announced => None,
+        }
+    }
+
     pub(crate) fn on_chats(&mut self, progress: Progress) {
         if self.chats == Progress::Reading
             && progress > Progress::Reading

@@ -160,6 +160,11 @@ impl Ctx {
             .or(self.session_state.lost.clone())
     }
 
+    /// Why something that a command had to read has not come in time.
+    pub(crate) fn why_unanswered(&self) -> Error {
+        self.catch_up.obstacle().filter(|_| self.online()).unwrap_or(Error::Unreachable)
+    }
+
     /// Rises when the cluster is restored from a backup, or is found to have lost facts.
     pub(crate) fn era(&self) -> u64 {
         self.session_state.era

@@ -640,3 +640,25 @@ fn a_device_whose_link_is_given_back_is_awaited_since_only_it_may_know_of_a_remo
     world.restart(phone);
     assert!(has_read(&mut world, phone, "secret") && !has_read(&mut world, stolen, "secret"));
 }
+
+#[test]
+fn a_device_without_its_cache_blames_the_quarantine_and_not_the_cluster() {
+    let (mut world, [phone, laptop], _) = ada_with(1);
+    let bob = world.sign_up("bob").0;
+    world.create_group(bob, "club", &["ada"]);
+    ["@bob", "club"].into_iter().for_each(|chat| drop(world.say(phone, chat, "before")));
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    [laptop, phone].into_iter().for_each(|who| world.sync(who));
+    world.say(phone, "@bob", "between");
+    world.crash(laptop);
+    let backup = world.back_up();
+    // It has to read this conversation before it sends anywhere, and the quarantine withholds that.
+    world.say(phone, "@bob", "lost");
+    restore(&mut world, &backup);
+    ["@ada", "club"].into_iter().for_each(|chat| drop(world.say(bob, chat, "after")));
+    world.rebuild(phone);
+    let causes = ["@bob", "club"].map(|chat| world.send(phone, chat, "reply").cause);
+    let is_true = |it: &Error| it.to_string() == Error::Quarantined.to_string();
+    assert!(causes.iter().all(|it| it.as_ref().is_some_and(is_true)), "{causes:?}");
+}

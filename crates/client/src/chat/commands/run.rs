@@ -39,7 +39,7 @@ impl Runner<'_> {
         let why = if cx.removed() {
             Error::Removed { by: Vec::new() }
         } else {
-            cx.shut_out().unwrap_or(Error::Unreachable)
+            cx.shut_out().unwrap_or_else(|| cx.why_unanswered())
         };
         let id = match command {
             // Without its conversation, the device can't tell whether an earlier call has saved it.

@@ -54,7 +54,7 @@ impl Search {
                 return true;
             }
             Some(_) => Err(Error::NotCurrent),
-            None => Err(Error::Unreachable),
+            None => Err(cx.why_unanswered()),
         };
         cx.reply(self.id, reply);
         false

@@ -19,7 +19,7 @@ mod pump;
 pub mod settle;
 pub mod unwritten;
 
-use lanternpost_wire::{ChatId, Limit};
+use lanternpost_wire::ChatId;
 
 use self::additions::Additions;
 pub use self::answer::SavedJob;
@@ -28,6 +28,7 @@ use self::outbox::Outbox;
 use self::own_ids::IdSearch;
 use self::settle::Unsettled;
 use self::unwritten::Unwritten;
+use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::timing::Alarm;
 use crate::chat::common::tracked::Tracked;
@@ -38,7 +39,6 @@ use crate::chat::receiving::fetch::Fetch;
 use crate::chat::receiving::holds::Holds;
 use crate::chat::repair::Repair;
 use crate::chat::shared::Shared;
-use crate::{Ctx, Error};
 
 /// The parts of a conversation that sending works on.
 pub struct Sender<'a> {
@@ -65,10 +65,8 @@ impl Sender<'_> {
     /// Ends the jobs whose time is up, and sends what can be sent.
     pub fn step(&mut self, cx: &mut Ctx) {
         if cx.online() && self.outbox.has_messages() && !self.shared.may_send {
-            self.outbox.obstacle = match cx.catch_up.is_suspended() {
-                true => Error::refused(Limit::Suspended),
-                false => cx.sender_sessions.obstacle(),
-            };
+            self.outbox.obstacle =
+                cx.catch_up.obstacle().unwrap_or_else(|| cx.sender_sessions.obstacle());
         }
         self.expire(cx);
         self.settle_from_chain(cx);
