@@ -55,6 +55,19 @@ We first let a removed device's notice delete, and a test objected that such a d
 together with a removed device, could so hide that account's texts from a returned member, which the old tests had rightly forbidden. Such a notice is now ignored. The price is that a deleted text stays if its author
 has since replaced her phone and no member who saw the deletion is left.
 
+## While a departure waits for the ledger
+
+A barred member is given nothing, but keeps her seat, and no one else sees a change. So authors sent no notice, members kept no disclosure, and she herself took those places for ones that she could read.
+
+| Option | Outcome |
+|---|---|
+| Every edit carries a notice. | The store would learn the target of every edit, for the sake of a rare outage. |
+| Members keep every amendment until the next key. | A group can keep one key for years, and a return would bring all its reactions again. |
+| The store marks each entry of that time. | Every member could then pass it on, but it changes the stored record and every page. |
+| **The store turns a quiet message down until its sender knows who is barred.** | Chosen. It costs one round trip for each device and bar, and tells the store nothing while no one is barred. |
+
+Only devices that wrote a quiet message then can pass the new text on. Without them the notice hides the old one. The test is `a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger`.
+
 ## What is left
 
 A removed device's deletion [needs the same proof](bug-0.4-thiefs-passed-on-deletion.md), so its text stays in a returned member's sight until the removal is finished.

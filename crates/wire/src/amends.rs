@@ -3,7 +3,7 @@
 //! They can never have the key of that entry. So when they return, they are told only that one of the
 //! messages that they hold has been changed, on its author's signature.
 
-use lanternpost_crypto::{Signature, SigningKey};
+use lanternpost_crypto::{Hash, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,18 @@ use crate::{ChatId, Entry, MessageId, Version, to_bytes};
 /// From this version on, a message may say what it amends.
 pub const AMENDS_VERSION: Version = 6;
 const CONTEXT: &str = "lanternpost 1 amends";
+
+/// What goes beside a group's quiet message, which may be an edit, a deletion or a reaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Amending {
+    /// For an edit or a deletion that a member may miss.
+    #[n(0)]
+    pub notice: Option<Amends>,
+    /// Stands for the members that the sender knows to be barred. While others are, the store answers
+    /// [`StaleReason::Barred`](crate::StaleReason::Barred).
+    #[n(1)]
+    barred: Option<Hash>,
+}
 
 /// The earlier message that a message edits or deletes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -62,6 +74,22 @@ pub struct AmendmentNotices {
     /// Where the next page begins, unless this is the last.
     #[n(1)]
     pub next: Option<(u64, AccountId)>,
+}
+
+impl Amending {
+    /// By a sender to whom the store last named these members as `barred`.
+    pub fn new(notice: Option<Amends>, barred: &[AccountId]) -> Self {
+        Self { notice, barred: (!barred.is_empty()).then(|| digest(barred)) }
+    }
+
+    /// Whether its sender knows that the `barred` will miss it.
+    pub fn heeds(&self, barred: &[AccountId]) -> bool {
+        barred.is_empty() || self.barred == Some(digest(barred))
+    }
+}
+
+fn digest(barred: &[AccountId]) -> Hash {
+    Hash::of("lanternpost 1 barred members", &[&to_bytes(&barred)])
 }
 
 impl Amends {

@@ -487,6 +487,9 @@ pub enum StaleReason {
     /// A key record or a change is not on the group's present heads.
     #[n(9)]
     Heads,
+    /// These members are barred, and would miss the message. See [`Amending`](crate::Amending).
+    #[n(10)]
+    Barred(#[n(0)] Vec<AccountId>),
 }
 
 /// A conversation as one device needs to see it.

@@ -514,10 +514,10 @@ pub struct Append {
     #[n(7)]
     #[serde(skip)]
     pub file: Option<crate::FileId>,
-    /// Beside an edit or a deletion in a group whose members have changed since the message that it amends.
+    /// Beside a quiet message in a group. `None` is not checked.
     #[n(9)]
     #[serde(skip)]
-    pub amends: Option<Box<crate::Amends>>,
+    pub amends: Option<Box<crate::Amending>>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

@@ -553,3 +553,39 @@ fn an_updated_home_is_current_only_once_it_has_read_a_group_again_even_if_it_is_
     world.restart(cyd);
     world.sync(cyd);
 }
+
+#[test]
+fn a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger() {
+    use lanternpost_client::Command;
+    for (has_left, is_author_gone) in [(false, false), (false, true), (true, false)] {
+        let (mut world, [ada, bob, cyd], chat) = club(61);
+        world.use_bucket_ledger();
+        world.say(bob, "club", "at 5");
+        world.sync(cyd);
+        world.set_ledger_up(lanternpost_sim::BUCKET, false);
+        world.run_for(6_000);
+        let (who, departure) = match has_left {
+            true => (cyd, ChatCommand::LeaveGroup(chat.into())),
+            false => (ada, remove(chat, "cyd")),
+        };
+        assert!(world.call(who, Command::Chat(departure)).is_err());
+        world.say(bob, "club", "not for cyd");
+        let changes = [edit(&mut world, bob, chat, "at 6"), mark(&mut world, bob, chat, 1, "+")];
+        world.stop(bob);
+        world.set_ledger_up(lanternpost_sim::BUCKET, true);
+        world.run_for(20_000);
+        assert_eq!(held(&mut world, cyd, chat), ["at 5".into()]);
+
+        world.chat(ada, add(chat, "cyd"));
+        world.sync(cyd);
+        assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
+        if !is_author_gone {
+            world.restart(bob);
+            world.run_for(20_000);
+            assert_eq!(held(&mut world, cyd, chat), [&["at 5".into()], &changes[..]].concat());
+            let before = log(&mut world, bob, chat).len();
+            world.run_for(150_000);
+            assert_eq!(log(&mut world, bob, chat).len(), before, "it is passed on once");
+        }
+    }
+}

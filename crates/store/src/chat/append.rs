@@ -99,6 +99,15 @@ impl Chats {
         };
         let reason = match scene.admit(&mut proposed.append) {
             Ok(_) if is_hidden => return Err(Denial::NotInChat),
+            Ok(_)
+                if proposed
+                    .append
+                    .amends
+                    .as_ref()
+                    .is_some_and(|it| !it.heeds(&proposed.expelled)) =>
+            {
+                Err(StaleReason::Barred(proposed.expelled.clone()))
+            }
             Ok(effect) => match &proposed.stage {
                 Stage::Judging { objection: Some(reason) } => Err(reason.clone()),
                 _ => Ok(effect),
@@ -233,8 +242,8 @@ impl Chats {
         };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
-        if let Some(amends) = amends.filter(|_| rules.lists_amendments()) {
-            super::group::note_amendment(&saved, *amends, kv);
+        if let Some(amends) = amends.and_then(|it| it.notice).filter(|_| rules.lists_amendments()) {
+            super::group::note_amendment(&saved, amends, kv);
         }
         file.into_iter().for_each(|file| file.send(seq, kv));
         if let Some(step) = step {

@@ -135,6 +135,8 @@ pub enum Table {
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's chain end.
     Unproved = 221,
+    /// By chat and generation: the members that the store has said to be barred under it.
+    BarredMembers = 222,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
     /// By chat: the changes to a group that have been undone, until the user is warned of them.

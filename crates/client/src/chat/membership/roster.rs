@@ -441,6 +441,11 @@ impl Roster {
         stays.any(|&(joined, left)| left != u64::MAX && (joined..left).contains(&seq))
     }
 
+    /// Whether the store may have kept the entry at `seq` from this account, `me`.
+    pub fn may_have_missed(&self, me: &AccountId, seq: u64) -> bool {
+        !self.could_read(me, seq) || self.may_have_been_barred(seq)
+    }
+
     /// The `seq` of this account's last joining at or before `seq`.
     pub fn joined_by(&self, seq: u64) -> Option<u64> {
         self.stays().map(|stay| stay.0).filter(|&joined| joined <= seq).last()

@@ -143,7 +143,7 @@ impl Receiver<'_> {
     /// signed, so no false place can put an edit after one that was made since the return.
     fn was_out_at(&self, cx: &Ctx, seq: u64, generation: u64) -> bool {
         let (chat, roster) = (self.chat, &self.members.roster);
-        !roster.could_read(&cx.me().account, seq)
+        roster.may_have_missed(&cx.me().account, seq)
             && (1..=generation).contains(&roster.generation_at(&cx.db, Position { chat, seq }))
             && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
     }
@@ -153,6 +153,12 @@ impl Receiver<'_> {
         let roster = &*self.members.roster;
         for notice in self.repair.notices.on_answer(cx, roster, self.log, answer) {
             let AmendmentNotice { amends, seq, at_ms, account, device, epoch, n, id } = notice;
+            // A time of being barred has no known beginning, so the place may be that of a message.
+            if roster.could_read(&cx.me().account, seq)
+                && history::after(cx, self.chat, seq - 1, 1).pop().is_some_and(|it| it.seq == seq)
+            {
+                continue;
+            }
             let entry =
                 Entry { account, device, epoch, n, id, ..Entry::marker(self.chat, Vec::new()) };
             let (prev_seq, hash, hints, seal, uptime) = Default::default();
@@ -188,6 +194,7 @@ impl Receiver<'_> {
             let at = Position { chat: self.chat, seq: stored.seq };
             if !self.shared.history.supply(cx, at, envelope.into(), arrival)
                 && arrival == Arrival::Late
+                && !self.members.roster.could_read(&cx.me().account, at.seq)
             {
                 self.shared.history.announce(cx, at, amendment.on);
             }

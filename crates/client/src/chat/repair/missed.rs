@@ -1,8 +1,10 @@
 //! Edits, deletions and reactions that a member has missed while it was out of a group (D12).
 //!
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
-//! Every member keeps such an entry until it has seen that done.
+//! Every member keeps such an entry until it has seen that done. A member that is barred keeps its seat,
+//! so only those who write an amendment meanwhile know of that absence.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +19,7 @@ use crate::Ctx;
 use crate::api::content::{Amendment, DISCLOSURE};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Alarm;
+use crate::chat::keys::cipher::Channel;
 use crate::chat::keys::generation::Generation;
 use crate::chat::log::Log;
 use crate::chat::membership::MemberState;
@@ -71,6 +74,8 @@ pub struct Missed {
     compared: u64,
     /// The verified generation when unjudged amendments were last looked for.
     judged: u64,
+    /// Whether the store had said of anyone that it is barred, when the generation last changed.
+    has_bars: bool,
     /// While a member lacks something: the earliest time for this device's next try.
     next_try_ms: Option<u64>,
 }
@@ -87,11 +92,15 @@ impl Disclosure {
 
 impl Missed {
     pub fn new(chat: ChatId) -> Self {
-        Self { chat, compared: 0, judged: 0, next_try_ms: None }
+        Self { chat, compared: 0, judged: 0, has_bars: false, next_try_ms: None }
     }
 
     pub fn is_idle(&self) -> bool {
         self.next_try_ms.is_none()
+    }
+
+    fn channel(&self, generation: u64) -> Channel {
+        Channel { chat: self.chat, generation }
     }
 
     fn key(&self, amendment: Amendment, author: &AccountId) -> Key {
@@ -111,7 +120,10 @@ impl Missed {
         let roster = &members.roster;
         let is_verified = generation <= roster.of(generation).generation;
         let may_be_missed = |it: &Amendment| {
-            roster.cohort > roster.first || !is_verified || roster.joined_by(it.on).is_none()
+            roster.cohort > roster.first
+                || !is_verified
+                || roster.joined_by(it.on).is_none()
+                || !barred(db, self.channel(generation)).is_empty()
         };
         let Some(amendment) = Amendment::of(envelope).filter(may_be_missed) else { return };
         let (Stored { seq, at_ms, entry, .. }, secret) = (stored.clone(), message_key());
@@ -144,16 +156,17 @@ impl Missed {
         if db.get(&key).is_some_and(is_later) {
             return;
         }
-        let mut absent: Vec<_> = match members.before_joining(db, on) {
-            Some(all) => {
-                all.into_iter().filter(|it| !members.roster.had_seat(it, generation)).collect()
+        let mut absent = match members.before_joining(db, on).map(Vec::from_iter) {
+            Some(mut all) => {
+                drop_readers(db, &members.roster, self.channel(generation), &mut all);
+                all
             }
             None => {
                 absentees(db, &members.roster, Position { chat: self.chat, seq: on }, generation)
             }
         };
         for (_, passed_in) in db.scan(&self.passed_key(&disclosure), &[], usize::MAX) {
-            absent.retain(|account| !members.roster.had_seat(account, passed_in));
+            drop_readers(db, &members.roster, self.channel(passed_in), &mut absent);
         }
         if absent.is_empty() {
             return db.delete(key);
@@ -179,7 +192,7 @@ impl Missed {
         if let Some(Tagged::<Row>(mut row)) = db.get(&key)
             && (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry)
         {
-            row.absent.retain(|account| !members.roster.had_seat(account, generation));
+            drop_readers(db, &members.roster, self.channel(generation), &mut row.absent);
             if row.absent.is_empty() {
                 db.delete(key)
             } else {
@@ -219,9 +232,13 @@ impl Missed {
         let generation = members.roster.generation;
         if std::mem::replace(&mut self.judged, generation) != generation {
             self.judge_verified(&mut cx.db, members);
+            // Someone who has left while barred can be back with no change of seats.
+            self.has_bars =
+                !cx.db.scan::<()>(&Table::BarredMembers.of(self.chat), &[], 1).is_empty();
+            self.compared = if self.has_bars { 0 } else { self.compared };
         }
         let roster = &*members.roster;
-        if roster.cohort > roster.first && self.compared != roster.cohort {
+        if (roster.cohort > roster.first || self.has_bars) && self.compared != roster.cohort {
             self.compare(cx, roster, log, is_starting);
         }
         let is_due = |at_ms| has_read_all && alarm.is_due(cx, at_ms);
@@ -265,15 +282,39 @@ impl Missed {
 
     fn owed(&self, db: &Db, roster: &Roster) -> impl Iterator<Item = Row> {
         let rows = Table::Missed.all_of(db, self.chat).into_iter().map(|Tagged::<Row>(row)| row);
-        rows.filter(|row| row.absent.iter().any(|account| roster.is_member(account)))
+        let barred = barred(db, self.channel(roster.generation));
+        rows.filter(move |row| {
+            row.absent.iter().any(|it| roster.is_member(it) && !barred.contains(it))
+        })
     }
 }
 
-/// Who could read the message at `on`, and has no seat in `generation`.
+/// Who could read the message at `on`, and may not read all of `generation`.
 pub fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec<AccountId> {
     // Whoever was in when this account joined may have read an earlier message.
     let read_in = Some(roster.generation_at(db, on)).filter(|it| *it > 0).unwrap_or(roster.first);
     let mut absent = roster.readers(read_in).to_vec();
-    absent.retain(|account| !roster.had_seat(account, generation));
+    drop_readers(db, roster, Channel { chat: on.chat, generation }, &mut absent);
     absent
+}
+
+/// Notes that the store gives these members nothing more of a generation, for now.
+pub fn note_bars(db: &mut Db, channel: Channel, accounts: &[AccountId]) {
+    let mut all = barred(db, channel);
+    all.extend(accounts);
+    db.put(bars_key(channel), &all);
+}
+
+fn barred(db: &Db, channel: Channel) -> BTreeSet<AccountId> {
+    db.get(&bars_key(channel)).unwrap_or_default()
+}
+
+fn bars_key(Channel { chat, generation }: Channel) -> Key {
+    Table::BarredMembers.of(chat).u64(generation)
+}
+
+/// Drops those who get every message of a generation.
+fn drop_readers(db: &Db, roster: &Roster, channel: Channel, accounts: &mut Vec<AccountId>) {
+    let barred = barred(db, channel);
+    accounts.retain(|it| !roster.had_seat(it, channel.generation) || barred.contains(it));
 }

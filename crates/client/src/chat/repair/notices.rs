@@ -94,7 +94,7 @@ impl Notices {
         let (me, mut lacks_facts) = (cx.me().account, false);
         for it in page.notices {
             let is_missed = roster.could_read(&me, it.amends.seq)
-                && !roster.could_read(&me, it.seq)
+                && roster.may_have_missed(&me, it.seq)
                 && (it.amends.seq..fetch.returned).contains(&it.seq);
             if !is_missed || !it.is_signed(log.chat) {
                 continue;

@@ -15,6 +15,8 @@ use crate::chat::chains::signed::Signed;
 use crate::chat::common::timing::Retry;
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::OwnText;
+use crate::chat::keys::cipher::Channel;
+use crate::chat::repair::missed;
 use crate::error::refusal;
 use crate::{Ctx, Error, Lost};
 
@@ -206,6 +208,11 @@ impl Sender<'_> {
             }
             _ if stale.generation != store.generation => {}
             StaleReason::Attempt | StaleReason::Generation | StaleReason::SenderSession { .. } => {}
+            StaleReason::Barred(accounts) => {
+                let channel = Channel { chat: self.chat, generation: stale.generation };
+                missed::note_bars(&mut cx.db, channel, &accounts);
+                store.barred = accounts;
+            }
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
             StaleReason::TooSoon { retry_ms } => {
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);

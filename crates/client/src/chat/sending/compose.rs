@@ -7,8 +7,8 @@ use lanternpost_crypto::{Seal, Secret, Signature};
 use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    AMENDS_VERSION, Amends, Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read,
-    Request, RosterEntry, Tip,
+    AMENDS_VERSION, Amending, Amends, Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash,
+    Read, Request, RosterEntry, Tip,
 };
 
 use super::Sender;
@@ -106,6 +106,8 @@ impl Sender<'_> {
                     draft.append.hints =
                         self.shared.last_sent.hints(cx, &self.members.roster, chat);
                     draft.append.run = run;
+                    let task = &self.outbox.jobs[index].task;
+                    draft.append.amends = self.amends(cx, task, &draft.append.entry);
                     if self.log.understood.is_some() {
                         draft.append.key_record = self.landmark(cx, generation);
                     }
@@ -165,7 +167,7 @@ impl Sender<'_> {
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
         let task = &self.outbox.jobs[index].task;
         let is_quiet = self.quietness(task);
-        let amends = self.amends(cx, task, &entry).map(Box::new);
+        let amends = self.amends(cx, task, &entry);
         let (attempt, entry, file) = (0, Arc::new(entry), task.file());
         let append = Append {
             attempt,
@@ -183,14 +185,21 @@ impl Sender<'_> {
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }
 
-    /// See [`Append::amends`]. The store learns nothing of an edit that no one can have missed.
-    fn amends(&self, cx: &Ctx, task: &Task, entry: &Entry) -> Option<Amends> {
+    /// See [`Append::amends`]. The store learns nothing of an edit that no one can miss.
+    fn amends(&self, cx: &Ctx, task: &Task, entry: &Entry) -> Option<Box<Amending>> {
         let Task::Message { envelope, .. } = task else { return None };
-        let it = Amendment::of(envelope).filter(|it| !it.is_reaction)?;
+        if !is_quiet(envelope) || cx.session.versions.agreed() < AMENDS_VERSION {
+            return None;
+        }
         let changed_seq = self.members.roster.facts()?.listing.changed_seq;
-        let is_due = it.on < changed_seq && cx.session.versions.agreed() >= AMENDS_VERSION;
-        let target = (it.on, Amendment::target_id(envelope)?);
-        is_due.then(|| Amends::sign(entry, target, it.is_deletion, &cx.me().signing))
+        let barred = &self.outbox.store.barred;
+        let is_due =
+            |it: &Amendment| !it.is_reaction && (it.on < changed_seq || !barred.is_empty());
+        let notice = Amendment::of(envelope).filter(is_due).and_then(|it| {
+            let target = (it.on, Amendment::target_id(envelope)?);
+            Some(Amends::sign(entry, target, it.is_deletion, &cx.me().signing))
+        });
+        Some(Amending::new(notice, barred).into())
     }
 
     /// See [`Append::is_quiet`]. With only one reader, to say that there is a mention would say of whom.

@@ -67,6 +67,8 @@ pub struct StoreView {
     pub asked_of_version: BTreeSet<AccountId>,
     /// Whether facts have been fetched for the sake of the present key's seats.
     pub asked_of_seats: bool,
+    /// The members that the store last named as barred.
+    pub barred: Vec<AccountId>,
 }
 
 impl StoreView {
