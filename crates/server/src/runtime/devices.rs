@@ -23,6 +23,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Shared;
 use super::bad_link::BadLink;
+use super::bulk::BulkWrites;
 use super::pings::Pings;
 use super::room::Place;
 use super::stream::{Scratch, Stream};
@@ -39,7 +40,6 @@ const READ_BYTES: usize = 256;
 const EVENTS: usize = 1024;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
-const BULK_WRITES: usize = 2;
 /// What a connection that is past its rate is told.
 const RATE_LIMITED: Failure = Failure::Unavailable { why: Outage::RateLimited, retry_ms: 1_000 };
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -211,8 +211,7 @@ pub(super) struct Sockets {
     /// Each with when it became readable.
     to_read: VecDeque<(usize, Instant)>,
     to_write: VecDeque<usize>,
-    /// Those with pages or key records waiting, which take turns between rounds of messages.
-    bulk: VecDeque<usize>,
+    bulk: BulkWrites,
     load_shedder: LoadShedder,
     /// When this round began.
     now: Instant,
@@ -244,7 +243,7 @@ impl Sockets {
             serial: 0,
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
-            bulk: VecDeque::new(),
+            bulk: BulkWrites::default(),
             load_shedder: LoadShedder::default(),
             now: Instant::now(),
             batch: Batch::default(),
@@ -537,7 +536,7 @@ impl Sockets {
             let Some(slot) = self.to_write.pop_front() else { break };
             match self.devices.get(slot) {
                 Some(device) if device.stream.unsent_bytes() > BULK_BYTES => {
-                    self.bulk.push_back(slot)
+                    self.bulk.push(slot, self.now)
                 }
                 _ => self.flush(slot),
             }
@@ -545,8 +544,9 @@ impl Sockets {
     }
 
     fn write_bulk(&mut self) {
-        for _ in 0..BULK_WRITES {
-            self.bulk.pop_front().into_iter().for_each(|slot| self.flush(slot));
+        for written in 0.. {
+            let Some(slot) = self.bulk.next(written, self.now) else { break };
+            self.flush(slot);
         }
     }
 

@@ -18,6 +18,7 @@ mod acceptor;
 mod backup;
 mod bad_link;
 mod behind;
+mod bulk;
 mod clock;
 mod crew;
 mod devices;
