@@ -15,7 +15,7 @@ pub use backup_place::{BackupPlace, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus,
-    FollowerStatus, InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus, Operator,
-    RestoreOptions, Restoring, Risk, Site,
+    FollowerStatus, InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus,
+    OldHistoryState, OldHistoryStatus, Operator, RestoreOptions, Restoring, Risk, Site,
 };
 pub use restore::restore;

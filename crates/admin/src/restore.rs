@@ -5,12 +5,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use lanternpost_backup::{LEDGER_VERSION, Op};
 use lanternpost_node::backup::LedgerReplay;
-use lanternpost_replica::DiskError;
+use lanternpost_replica::{DiskError, Restore};
 use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
 use lanternpost_server::token::Token;
+use lanternpost_store::{Command, HistoryStep, OldHistory, Shard};
 
 use crate::archive::{Backup, LedgerFolder, Pieces};
 use crate::ledger_store::LedgerStore;
@@ -35,7 +36,7 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         }
         let config = host_config(settings, 1);
         let share = backup.share(&config.founding_shards(restore.era))?;
-        let mut loaded = lanternpost_replica::Restore::begin(
+        let mut loaded = Restore::begin(
             disk,
             &config,
             &store_config(settings, settings.cluster.shards),
@@ -60,6 +61,7 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         });
         let later =
             share.load(&mut loaded, replay.as_ref().is_some_and(|it| it.sealed.is_whole))?;
+        backup.access().iter().try_for_each(|it| relocate(&mut loaded, &it.place().text()))?;
         later.finish(loaded, (&restore.closures, restore.era), replay)
     });
     if let Some(Err(error)) = backup.folder().map(Backup::check_file_lists) {
@@ -73,6 +75,18 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         );
     }
     restored.with_context(|| format!("can't restore into {}", data.display()))
+}
+
+/// A bucket that has a copy of a backup has its old history too, and the first bucket may be lost.
+fn relocate(loaded: &mut Restore<Shard>, place: &str) -> Result<(), DiskError> {
+    for shard in Vec::from_iter(loaded.shards()) {
+        let policy = loaded.kv(shard).and_then(|kv| OldHistory::load(kv).policy);
+        if policy.is_some_and(|it| it.place != place) {
+            let step = HistoryStep::Relocate(place.into());
+            loaded.apply_new(shard, Command::OldHistory { shard, step }.encode())?;
+        }
+    }
+    Ok(())
 }
 
 /// The ledger that the restore has sealed, or the copy of it in `backup`.

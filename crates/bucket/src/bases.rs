@@ -11,14 +11,14 @@ use crate::{Error, Objects};
 
 /// The size of a copy's objects, and about the most of a pack.
 pub(crate) const PART_BYTES: usize = 8 << 20;
-/// A run takes no further record once it has this much, so that a page of history costs one short read.
-const RUN_BYTES: usize = 32 << 10;
 
 pub(crate) struct BaseWriter<'a> {
     objects: &'a dyn Objects,
     owner: (ShardId, Claim),
     moment: Moment,
     base: Base,
+    /// For a copy: see [`BaseLink::moved_bytes`].
+    pub moved_bytes: u64,
 }
 
 impl<'a> BaseWriter<'a> {
@@ -29,7 +29,7 @@ impl<'a> BaseWriter<'a> {
         moment: Moment,
         history: Vec<Segment>,
     ) -> Self {
-        Self { objects, owner, moment, base: Base { history, ..Base::default() } }
+        Self { objects, owner, moment, base: Base { history, ..Base::default() }, moved_bytes: 0 }
     }
 
     /// Stores the next writes, and returns their size.
@@ -64,9 +64,20 @@ impl<'a> BaseWriter<'a> {
             Some(it) => (it.folds + 1, (it.row_bytes.0, it.row_bytes.1 + own)),
             None => (0, (own, 0)),
         };
+        let (earlier, moved_bytes) =
+            parent.map_or((0, self.moved_bytes), |it| (it.history_bytes, it.moved_bytes));
+        let history_bytes = self.base.history.iter().fold(earlier, |sum, it| sum + it.runs.bytes);
         self.base.parent = parent.map(|it| it.span.clone());
         let span = self.store("bases", cbor::to_vec(&self.base)).await?;
-        Ok(BaseLink { span, until: self.moment.commands, at_ms, folds, row_bytes })
+        Ok(BaseLink {
+            span,
+            until: self.moment.commands,
+            at_ms,
+            folds,
+            row_bytes,
+            history_bytes,
+            moved_bytes,
+        })
     }
 
     async fn store(&self, kind: &str, content: Vec<u8>) -> Result<Span, Error> {
@@ -77,20 +88,11 @@ impl<'a> BaseWriter<'a> {
 
 /// The records of `writes` in their usual encoding, and where each run of them is.
 fn runs(writes: &Writes) -> (Vec<u8>, Vec<Run>) {
-    let (mut object, mut index) = (Vec::new(), Vec::new());
-    let mut records = writes.records.iter().peekable();
-    while let Some(&(&(log, first), _)) = records.peek() {
-        let (start, mut last) = (object.len(), first);
-        while object.len() - start < RUN_BYTES
-            && let Some((at, record)) = records.next_if(|(at, _)| at.0 == log)
-        {
-            Writes::encode_record(&mut object, *at, record);
-            last = at.1;
-        }
-        let (run, sum) = (&object[start..], hash(&object[start..]));
-        let check = std::array::from_fn(|at| sum.0[at]);
-        index.push(Run { log, first, last, bytes: run.len() as u64, check });
-    }
+    let (object, places) = writes.encode_runs();
+    let index = Vec::from_iter(places.into_iter().map(|(log, (first, last), span)| {
+        let (bytes, sum) = (span.len() as u64, hash(&object[span]));
+        Run { log, first, last, bytes, check: std::array::from_fn(|at| sum.0[at]) }
+    }));
     (object, index)
 }
 

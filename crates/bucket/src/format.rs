@@ -120,6 +120,12 @@ pub(crate) struct BaseLink {
     /// The size of the rows in that copy, and in those folds.
     #[n(4)]
     pub row_bytes: (u64, u64),
+    /// The size of the segments that it leads to.
+    #[n(5)]
+    pub history_bytes: u64,
+    /// How much of the shard had moved off the disks before the first of those. They have none of that.
+    #[n(6)]
+    pub moved_bytes: u64,
 }
 
 /// An object of records, in the order of their logs and positions.

@@ -39,6 +39,8 @@ pub enum Rule {
     L1,
     /// A restore without a ledger takes accounts and names from no later moment than messages.
     L13,
+    /// History leaves the disks as soon as the bucket has it.
+    H1,
 }
 
 #[cfg(feature = "sabotage")]

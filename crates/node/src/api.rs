@@ -66,6 +66,8 @@ pub struct Limits {
     pub account_file_bytes: u64,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
+    /// How much memory keeps the old history that was last read from the bucket.
+    pub old_history_bytes: usize,
     /// The bytes of memory in which a node keeps what it has been fed for the accounts whose home it is.
     /// A device that has missed more than that, and than the inboxes' files hold, is answered by the shards.
     #[serde(rename = "summary_bytes")]
@@ -86,6 +88,7 @@ impl Limits {
         Self {
             open_reads: self.open_reads.div_ceil(lanes),
             ring_bytes: self.ring_bytes / lanes,
+            old_history_bytes: self.old_history_bytes / lanes,
             receipt_bytes: self.receipt_bytes / lanes,
             ..self
         }
@@ -107,6 +110,7 @@ impl Default for Limits {
             moves_per_s: 500,
             account_file_bytes: 20 << 30,
             ring_bytes: 32 << 20,
+            old_history_bytes: 64 << 20,
             inbox_bytes: 256 << 20,
             period_ms: 4_000,
             receipt_bytes: 1 << 30,

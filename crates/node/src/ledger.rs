@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct LedgerRequest {
     /// For [`crate::Node::ledger_done`].
     pub ticket: LedgerTicket,
-    /// The ledger.
+    /// The ledger, or 0 for a read of old history.
     pub ledger: LedgerId,
     /// Where it is, as in its [`Choice`].
     pub place: String,
@@ -32,6 +32,7 @@ pub(crate) enum Asker {
     Shard(ShardId),
     Naming,
     Removals,
+    OldHistory,
 }
 
 /// The answer, or the cause of a failure in words for an operator.

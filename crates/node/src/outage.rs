@@ -13,6 +13,7 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
         | Outage::Bucket
         | Outage::BucketSizeLimit
         | Outage::LedgerDown
+        | Outage::OldHistory
         | Outage::BackupBehind => 1000,
     };
     Failure::Unavailable { why, retry_ms }

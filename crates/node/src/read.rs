@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use lanternpost_replica::{Fate, Load, Loaded, ShardId};
+use lanternpost_replica::{Fate, Fetched, Load, Loaded, ShardId};
 use lanternpost_store::{self as store, Outcome, Query, Reply};
 use lanternpost_wire::{ChatId, FromNode, encode};
 
@@ -36,7 +36,7 @@ pub struct ReadDone {
 
 #[derive(Debug)]
 pub(crate) enum Read {
-    History(store::ReadJob),
+    History(Box<HistoryRead>),
     /// What a query has missed.
     State(Box<Waiting>, Load),
     /// What tells whether a conversation's queued entries are under a stale key.
@@ -46,8 +46,18 @@ pub(crate) enum Read {
 #[derive(Debug)]
 pub(crate) enum Done {
     Ended(Ended),
+    /// It wants runs from the bucket, and is then to be read again.
+    Cold(Box<HistoryRead>),
     Loaded(Box<Waiting>, Loaded),
     Keys((ShardId, ChatId), Loaded),
+}
+
+#[derive(Debug)]
+pub(crate) struct HistoryRead {
+    pub shard: ShardId,
+    pub job: store::ReadJob,
+    pub urgency: Urgency,
+    pub fetched: Fetched,
 }
 
 /// A query that is to be tried again.
@@ -79,14 +89,15 @@ impl ReadJob {
         let result = match *self.read {
             Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
             Read::Keys(queue, load) => Done::Keys(queue, load.run()),
-            Read::History(read) => Done::Ended(match isolate(|| read.run()) {
-                Err(panicked) => panicked.into(),
-                Ok(Ok(reply)) => self.recipient.ended(reply),
+            Read::History(mut read) => match read.fetched.lend(|| isolate(|| read.job.run())) {
+                Err(panicked) => Done::Ended(panicked.into()),
+                _ if !read.fetched.wanted.is_empty() => Done::Cold(read),
+                Ok(Ok(reply)) => Done::Ended(self.recipient.ended(reply)),
                 Ok(Err(error)) => {
                     tracing::warn!(%error, "history could not be read");
-                    self.recipient.failed()
+                    Done::Ended(self.recipient.failed())
                 }
-            }),
+            },
         };
         ReadDone { recipient: self.recipient, result }
     }
@@ -115,6 +126,11 @@ impl Recipient {
             }
             (_, reply) => Ended::Reply(reply),
         }
+    }
+
+    /// No one may take a command that has had its effect for refused.
+    pub fn unless_committed(&self, refusal: Ended) -> Ended {
+        if self.committed { self.failed() } else { refusal }
     }
 
     fn failed(&self) -> Ended {

@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Keys, LogOp, LogStore, Slot, StateWrite};
+use crate::disk::{Keys, LogOp, LogStore, Slot, Snapshot, StateWrite};
 use crate::frame::Restored;
 use crate::kv::{Pinned, Tapped};
 use crate::legacy::v2_map;
@@ -32,13 +32,15 @@ pub const INDEX_ERA_SHIFT: u32 = 48;
 pub struct Export {
     /// The last entry of the log that it reflects.
     pub at: Position,
+    /// The size of the records that have [moved](Kv::move_out), and that it therefore lacks.
+    pub moved_bytes: u64,
     commands: u64,
     state: Pinned,
 }
 
 impl Export {
-    pub(crate) fn new(checkpoint: &Checkpoint, state: Pinned) -> Self {
-        Self { at: checkpoint.at, commands: checkpoint.commands, state }
+    pub(crate) fn new(checkpoint: &Checkpoint, state: Pinned, moved_bytes: u64) -> Self {
+        Self { at: checkpoint.at, moved_bytes, commands: checkpoint.commands, state }
     }
 
     /// The chunk that a [`Restore`] needs first. The full copy follows it, and then each increment.
@@ -54,6 +56,22 @@ impl Export {
     /// All its keys, and the records after the last position that `ends` has of each log.
     pub fn pages(self, ends: BTreeMap<u64, u64>, page_bytes: usize) -> Pages {
         Pages::new(Box::new(self.state), ends, page_bytes)
+    }
+
+    /// The first log from `from` on, with the positions from its floor up to its last record.
+    pub fn next_log(&self, from: u64) -> Result<Option<(u64, Range<u64>)>, DiskError> {
+        let Some(log) = self.state.next_log(from)? else { return Ok(None) };
+        Ok(Some((log, self.state.floor(log)?..self.state.last(log)?.unwrap_or(0))))
+    }
+
+    /// Visits the records within `positions` that have not moved, while `visit` wants more.
+    pub fn records(
+        &self,
+        log: u64,
+        positions: Range<u64>,
+        mut visit: impl FnMut(u64, Bytes) -> bool,
+    ) -> Result<(), DiskError> {
+        self.state.records(log, positions, &mut visit)
     }
 
     /// Answers an [`Inventory`](crate::Inventory), with about a mebibyte of what it lacks.
@@ -351,14 +369,23 @@ impl<M: Machine> Restore<M> {
         if self.unflushed_bytes > 0 {
             self.flush()?;
         }
-        let export =
-            |it: &Replica<M>| Export { at: ORIGIN, commands: it.commands, state: it.kv.pin() };
+        let export = |it: &Replica<M>| Export {
+            at: ORIGIN,
+            moved_bytes: it.kv.moved_bytes(),
+            commands: it.commands,
+            state: it.kv.pin(),
+        };
         Ok(self.replicas.get(&shard).map(export))
     }
 
     /// The shard as it stands, if this founder is to hold it.
     pub fn machine(&self, shard: ShardId) -> Option<&M> {
         self.replicas.get(&shard).map(|replica| &replica.machine)
+    }
+
+    /// Its keys and records.
+    pub fn kv(&self, shard: ShardId) -> Option<&Kv> {
+        self.replicas.get(&shard).map(|replica| &replica.kv)
     }
 
     /// Raises the version that later commands are stamped with, and that the new cluster begins with.

@@ -199,8 +199,12 @@ impl Job {
             Work::Repair { shard, slot, damage, records } => {
                 // An old snapshot may have come upon damage that has been dealt with since.
                 let Damage { log, positions } = damage.clone();
-                let result = match state.snapshot(slot).records(log, positions, &mut |_, _| true) {
+                let held = state.snapshot(slot);
+                // No peer replica has what has moved since. Any later damage is found anew.
+                let has_moved = held.floor(log).is_ok_and(|floor| floor > positions.start);
+                let result = match held.records(log, positions, &mut |_, _| true) {
                     Ok(()) => Ok(true),
+                    Err(_) if has_moved => Ok(true),
                     Err(_) => state.repair(slot, log, &records),
                 };
                 Outcome::Repair(shard, damage, result)

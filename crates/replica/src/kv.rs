@@ -2,6 +2,7 @@
 
 mod attempt;
 mod lent;
+mod moving;
 mod pinned;
 mod rows;
 mod tail;
@@ -79,6 +80,8 @@ struct Shared {
     watch: ReadWatch,
     tail: Mutex<Tail>,
     lost: AtomicBool,
+    /// False only if no record has moved, which spares each read a look at the floor.
+    has_moved: AtomicBool,
     /// Why it was lost, unless that was for damage.
     failure: OnceLock<DiskError>,
     damage: Mutex<Option<Damage>>,
@@ -248,7 +251,8 @@ impl Kv {
     pub(crate) fn new(disk: &Disk, slot: Slot) -> Self {
         let (store, watch) = (disk.state.clone(), disk.reads.clone());
         let (tail, lost, failure, damage) = Default::default();
-        let shared = Shared { slot, store, watch, tail, lost, failure, damage };
+        let has_moved = (store.get(slot, crate::moved::TOTAL_KEY) != Ok(None)).into();
+        let shared = Shared { slot, store, watch, tail, lost, has_moved, failure, damage };
         Self {
             rows: RefCell::new(Rows::new()),
             fresh: Keys::new(),
@@ -476,7 +480,7 @@ impl History {
     }
 
     /// A log's records within `positions`, in order, up to and including the one that reaches
-    /// `max_bytes`.
+    /// `max_bytes`. Those that have moved must have been [fetched](crate::Fetched).
     pub fn records(
         &self,
         log: u64,
@@ -495,12 +499,9 @@ impl History {
             if attempt::is_on() {
                 attempt::records(&**store, (*slot, log), flushed, &mut page)
                     .map_err(|Miss| HistoryError)?;
-            } else if let Err(error) =
-                watch.time(|| store.records(*slot, log, flushed, &mut |pos, it| page.push(pos, it)))
-            {
-                self.0.note_failure(&error);
-                FAILED_READS.set(FAILED_READS.get() + 1);
-                return Err(HistoryError);
+            } else {
+                let read = watch.time(|| self.0.read_flushed(log, &flushed, max_bytes));
+                page = self.0.noted(read)?.ok_or(HistoryError)?;
             }
         }
         recent.into_iter().all(|(pos, record)| page.push(pos, record));
@@ -529,6 +530,14 @@ impl Shared {
                 self.failure.get_or_init(|| error.clone());
             }
             self.lose(&error);
+            HistoryError
+        })
+    }
+
+    fn noted<T>(&self, outcome: Result<T, DiskError>) -> Result<T, HistoryError> {
+        outcome.map_err(|error| {
+            self.note_failure(&error);
+            FAILED_READS.set(FAILED_READS.get() + 1);
             HistoryError
         })
     }

@@ -12,7 +12,7 @@
 //! | `error`, `placement`, `read_watch`, `speed`, `legacy::v1_extents`, `legacy::v2_map` | What needs only those |
 //! | `map` | The nodes, and where each shard lives |
 //! | `legacy::v1_logs` | Which old logs can be opened |
-//! | `stored` | The records that are kept |
+//! | `stored`, `moved` | The records that are kept, and those that have left the disks |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
 //! | `followers`, `lane` | The backups that shards wait for; what a node's lanes share |
 //! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `legacy::v1_disks` | What reads them |
@@ -47,6 +47,7 @@ mod legacy;
 mod links;
 mod log_writer;
 mod map;
+mod moved;
 mod old_entries;
 mod outside;
 mod patience;
@@ -87,6 +88,7 @@ pub use job::{Done, Job, JobQueue};
 pub use kv::{History, HistoryError, Kv, Load, Loaded, Tapped};
 pub use lane::{LANES_VERSION, Lane};
 pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState};
+pub use moved::{Fetched, MOVED_KEYS, ObjectId, Run, RunRecords};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
 pub use rafts::{Confirmed, LeadChange, Terms};

@@ -4,9 +4,11 @@
 //! last record of each log. The sender answers with what differs, up to some later place. A log is
 //! only ever added to, and [a record depends on those before it](crate::Kv::append), so if the sender
 //! has the receiver's last record, it has all the earlier ones too. It makes no difference whether
-//! they come from an old replica, from a copy that was broken off, or are none.
+//! they come from an old replica, from a copy that was broken off, or are none. Records that have
+//! [moved](crate::moved) are neither compared nor sent.
 
 mod inventory;
+mod runs;
 mod writes;
 
 use std::collections::HashMap;
@@ -21,8 +23,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::inventory::answer;
 pub use self::inventory::{Chunks, Inventory};
 pub use self::writes::{Pages, Writes};
-use crate::DiskError;
 use crate::disk::{Keys, Records, Slot, Snapshot, StateWrite};
+use crate::{DiskError, moved};
 
 /// How much of a shard travels at once.
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
@@ -219,9 +221,11 @@ impl Summary {
             && is_covered(&Cursor::Record(log, 0))
         {
             let mut end = ends.next_if(|(held, ..)| *held <= log);
+            let floor = state.floor(log)?;
+            end.take_if(|&mut &(held, last, _)| held == log && last < floor);
             let start = end.map_or(if log == from_log { from_pos } else { 0 }, |end| end.1);
             let mut stop = None;
-            state.records(log, start..u64::MAX, &mut |pos, record| {
+            state.records(log, start.max(floor)..u64::MAX, &mut |pos, record| {
                 if end.is_some() {
                     return end.take_if(|end| **end == (log, pos, digest(&[], &record))).is_some();
                 }
@@ -254,7 +258,8 @@ impl Part {
         Ok(Summary::empty(from).answer(state)?.expect("an empty receiver has no records"))
     }
 
-    /// What must be written to `state`, which the summary was made of.
+    /// What must be written to `state`, which the summary was made of. That counts as damaged if a floor would
+    /// sink, as after `trust-disk`, since it may have given up the records in between.
     pub(crate) fn changes(
         &self,
         slot: Slot,
@@ -264,9 +269,13 @@ impl Part {
         if let Cursor::Key(first) = &self.from {
             let keys = Arc::make_mut(&mut write.keys);
             for (pair, is_kept) in state.keys(first).zip(&self.kept) {
-                let (name, _) = pair?;
+                let (name, old) = pair?;
                 if !is_kept && self.next.as_ref().is_none_or(|it| Cursor::Key(name.clone()) < *it) {
-                    keys.entry(name).or_insert(None);
+                    let is_floor = moved::is_floor_key(&name);
+                    let new = keys.entry(name).or_insert(None);
+                    if is_floor && moved::number(new.clone())? < moved::number(Some(old))? {
+                        return Err(DiskError::Damaged("it has moved more than the sender".into()));
+                    }
                 }
             }
         }

@@ -128,6 +128,9 @@ pub struct Report {
     /// How the shards that it leads stand with a backup in a bucket.
     #[serde(default)]
     pub bucket_backup: lanternpost_bucket::BucketStatus,
+    /// How far the shards that it leads have moved their history to a bucket.
+    #[serde(default)]
+    pub old_history: lanternpost_node::OldHistoryReport,
     /// The newest version that every running backup speaks, if any runs.
     pub backup_version: Option<Version>,
     /// The followers that it would wait for after a reboot, each with whether it has spoken lately.

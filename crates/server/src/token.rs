@@ -119,7 +119,9 @@ impl Token {
             .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
         self.credentials.save(dir)?;
         self.invitation_key.save(dir)?;
-        self.ledger.access.iter().try_for_each(|access| access.save(dir))?;
+        // A backup's bucket may have old history, which the node reads from there.
+        let of_backup = self.ledger.cut.iter().flat_map(|(_, access)| access);
+        of_backup.chain(&self.ledger.access).try_for_each(|access| access.save(dir))?;
         self.ledger.choice.iter().try_for_each(|word| note::write(dir, word))?;
         settings.save(dir)
     }

@@ -25,5 +25,5 @@ pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
 pub use world::{
     BUCKET, Backup, BucketCopy, BucketState, Counts, Drag, Frame, HeapReading, LedgerWeather,
-    Setup, SharedBucket, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
+    Setup, SharedBucket, Straggler, Ticket, Upload, Verdict, Weather, Who, World, with_old_history,
 };

@@ -46,7 +46,7 @@ struct Args {
 #[cfg(feature = "sabotage")]
 fn rule(name: &str) -> Result<lanternpost_identity::sabotage::Rule, &'static str> {
     use lanternpost_identity::sabotage::Rule::*;
-    let named = [J3, J4, K1, S2, S4, S7, S8, D2, D7, D8, D9, D10, D11, T1, L1, L13]
+    let named = [J3, J4, K1, S2, S4, S7, S8, D2, D7, D8, D9, D10, D11, T1, L1, L13, H1]
         .into_iter()
         .find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
     named.ok_or("expected J3, J4, K1, S2, S4, S7, S8, D2, D7, D8, D9, D10, D11, T1, L1 or L13")

@@ -12,6 +12,7 @@ mod files;
 mod follows;
 mod groups;
 mod liar;
+mod old_history;
 mod people;
 mod record;
 mod restores;
@@ -85,6 +86,9 @@ pub enum Mode {
     /// The same as `cluster`, on nodes with several lanes. Their number changes, and one lane alone
     /// stalls, loses a link, or loses its folder.
     Lanes,
+    /// The same as `ledger` or `bucket`, while history moves to the bucket, which is down at times, and loses
+    /// what it has not synced.
+    History,
 }
 
 impl Mode {
@@ -94,7 +98,7 @@ impl Mode {
     }
 
     fn has_ledger(self) -> bool {
-        matches!(self, Self::Ledger | Self::Outages)
+        matches!(self, Self::Ledger | Self::Outages | Self::History)
     }
 }
 
@@ -126,7 +130,8 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
         Mode::Takeovers => takeovers::play(seed),
         Mode::Disasters => disasters::play(seed),
         Mode::Follows => follows::play(seed),
-        Mode::Bucket => follows::play_bucket(seed),
+        Mode::Bucket => follows::play_bucket(seed, false),
+        Mode::History if seed % 3 == 2 => follows::play_bucket(seed, true),
         Mode::Cold => follows::play_cold(seed),
         _ => Run::new(mode, seed).play(),
     };
@@ -189,6 +194,10 @@ impl Run {
             setup.tuning.replace_after_ms = 1_500;
             setup.limits.ring_bytes = 4096;
         }
+        if mode == Mode::History {
+            setup.tuning.flush_every_ms = 200;
+            setup.limits.old_history_bytes = [0, 4_000, 1 << 20][rng.random_range(0..3)];
+        }
         if rng.random_bool(0.1) {
             (setup.limits.open_calls, setup.limits.open_reads) = (24, 3);
             (setup.limits.account_calls_per_s, setup.limits.burst_s) = (100, 1);
@@ -236,16 +245,22 @@ impl Run {
             self.world.restore(&backup);
             self.world.run_for(3_000);
         }
+        if self.mode == Mode::History {
+            self.begin_moving_history();
+        }
         let lies_throughout = self.mode == Mode::Liar && self.world.chance(0.5);
         if lies_throughout {
             self.start_lying();
         }
         let map = self.world.node(1).and_then(|node| node.host().map().cloned());
         self.start_faults();
+        if self.mode == Mode::History {
+            self.bound_stray_puts();
+        }
         let (steps, mut gap_ms) =
             (self.world.rng.random_range(15..60), self.pick_of(&[5, 30, 30, 200, 600]));
-        if self.mode == Mode::Slow {
-            // A verdict takes about a second.
+        if matches!(self.mode, Mode::Slow | Mode::History) {
+            // A verdict takes about a second, and so does a move.
             gap_ms = gap_ms.max(200);
         }
         for _ in 0..steps {
@@ -263,6 +278,9 @@ impl Run {
             }
             if self.mode == Mode::Outages && self.world.chance(0.2) {
                 self.switch_ledger();
+            }
+            if self.mode == Mode::History && self.world.chance(0.15) {
+                self.bucket_fault();
             }
             if self.mode == Mode::Upgrades {
                 self.upgrade_step();
@@ -300,6 +318,9 @@ impl Run {
             }
         }
         self.check_receipts()?;
+        if self.mode == Mode::History {
+            old_history::count(&mut self.world, &mut self.marks);
+        }
         self.marks.insert("a device said \"current\", and was", self.world.current_claims());
         files.iter().try_for_each(|files| self.check_files(files))?;
         Ok(Passed { digest: self.world.digest(), marks: self.marks, agreed_ms })

@@ -132,6 +132,23 @@ fn a_bucket_that_the_nodes_write_to_restores_whole() {
 }
 
 #[test]
+fn history_moves_to_the_bucket_through_faults_and_none_is_lost() {
+    let reached = [
+        "a segment left the disks",
+        "a segment was stored in vain",
+        "the bucket was down",
+        "a node's disk was rolled back",
+        "a copy was restored",
+    ];
+    all_pass(Mode::History, 40, &reached);
+}
+
+#[test]
+fn dropping_history_before_its_wait_is_noticed() {
+    is_noticed(Rule::H1, Mode::History, &["P1", "P4"]);
+}
+
+#[test]
 fn reading_a_buckets_ledger_before_its_messages_is_noticed() {
     is_noticed(Rule::L13, Mode::Bucket, &["P12"]);
 }

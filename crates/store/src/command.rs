@@ -530,6 +530,14 @@ pub enum Command {
         #[n(1)]
         step: crate::ledger::GateStep,
     },
+    /// A step by which history moves to a bucket. Answered `Done`, or `Overtaken` if it does not fit.
+    #[n(230)]
+    OldHistory {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        step: crate::HistoryStep,
+    },
 }
 
 impl Command {
@@ -570,6 +578,7 @@ impl Command {
             Self::Ledger { .. } | Self::Gate { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
             Self::Renew { .. } => 6,
+            Self::OldHistory { .. } => crate::OLD_HISTORY_VERSION,
             Self::WithdrawResignation { .. } => {
                 lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION
             }
@@ -611,6 +620,7 @@ impl Placed for Command {
             | Self::CheckIn { shard, .. }
             | Self::Ledger { shard, .. }
             | Self::Gate { shard, .. }
+            | Self::OldHistory { shard, .. }
             | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }

@@ -209,7 +209,19 @@ spaces! {
     WholeEra = 209, No;
     /// Nothing: which ledger the shard follows, and whether it serves.
     Gate = 220, No;
+    /// Nothing: how far its history has moved to a bucket.
+    OldHistory = 230, No;
+    /// A number: that segment of old history.
+    OldSegment = 231, No;
+    /// Shelf, place: the author that the record there names, once that has moved.
+    MovedAuthor = 232, No;
+    /// Shelf, device: the ids of its latest messages that have moved.
+    MovedMessages = 233, No;
+    /// The host's own index of the records that have moved.
+    MovedRuns = 0xf0, No;
 }
+
+const _: () = assert!(Space::MovedRuns as u8 == lanternpost_replica::MOVED_KEYS);
 
 /// A key, or a prefix of keys.
 #[derive(Clone)]

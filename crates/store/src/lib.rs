@@ -25,6 +25,7 @@ mod legacy;
 mod log_hash;
 mod mend;
 mod offers;
+mod old_history;
 mod outcome;
 mod placement;
 mod query;
@@ -45,6 +46,7 @@ pub use account::wakeups::WakeupQuery;
 pub use caller::{Caller, Origin, Resigner, Say, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NEEDS_SECOND_DEVICE, NewFacts, Offered, RESIGNATIONS_VERSION};
+pub use chat::{MovedNotes, SegmentSizes, pick_old_records};
 pub use closure::Closure;
 pub use command::{Command, ROLL_CALL_VERSION};
 pub use device_set::AccountChange;
@@ -54,6 +56,10 @@ pub use file_quota::{FileCharge, FileQuota};
 pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
+pub use old_history::{
+    Dropping, HistoryPolicy, HistoryStep, Holdup, OLD_HISTORY_VERSION, OldHistory, OldRecords,
+    OldSegment, OldSegments, old_object_name,
+};
 pub use outcome::{
     Applied, Change, Held, Listeners, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
     Telling, Work, Written,

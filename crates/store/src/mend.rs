@@ -55,6 +55,7 @@ impl Mend {
             Command::Append { .. }
             | Command::Wakeups(..)
             | Command::Echo { .. }
+            | Command::OldHistory { .. }
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }
             | Command::CancelAttempts { .. }

@@ -132,6 +132,12 @@ pub enum Outcome {
     /// Who added an account to a group that it has not answered.
     #[n(121)]
     AddedBy(#[n(0)] Option<lanternpost_identity::AccountId>),
+    /// An entry has the id of one that has moved to the bucket. The shard itself goes on to read that.
+    #[n(230)]
+    MovedCopy(#[n(0)] Box<MovedCopy>),
+    /// The answer needs old history, which can't be read now.
+    #[n(231)]
+    OutOfReach,
     /// Facts of a group.
     #[n(80)]
     GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),
@@ -299,16 +305,33 @@ pub struct Written {
     pub replies: Vec<(u64, Reply)>,
 }
 
+/// Where the earlier copy of an entry may be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct MovedCopy {
+    #[n(0)]
+    pub(crate) chat: ChatId,
+    #[n(1)]
+    pub(crate) account: AccountId,
+    #[n(2)]
+    pub(crate) id: lanternpost_wire::MessageId,
+    #[n(3)]
+    pub(crate) places: Vec<u64>,
+}
+
 /// Reads history that the caller has been found entitled to.
-pub struct ReadJob(Box<dyn FnOnce() -> Result<Reply, HistoryError> + Send>);
+#[derive(Clone)]
+pub struct ReadJob(Arc<dyn Fn() -> Result<Reply, HistoryError> + Send + Sync>);
 
 impl ReadJob {
-    pub(crate) fn new(read: impl FnOnce() -> Result<Reply, HistoryError> + Send + 'static) -> Self {
-        Self(Box::new(read))
+    pub(crate) fn new(
+        read: impl FnOnce() -> Result<Reply, HistoryError> + Clone + Send + Sync + 'static,
+    ) -> Self {
+        Self(Arc::new(move || read.clone()()))
     }
 
-    /// Does the reading. After an error, another replica can answer.
-    pub fn run(self) -> Result<Reply, HistoryError> {
+    /// Does the reading. After an error, another replica can answer. It begins anew each time, so it can be
+    /// repeated once the runs that it wants have been [fetched](lanternpost_replica::Fetched).
+    pub fn run(&self) -> Result<Reply, HistoryError> {
         (self.0)()
     }
 }

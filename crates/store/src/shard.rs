@@ -167,6 +167,10 @@ impl Machine for Shard {
             self.keep(kv);
         }
         let (work, change) = result.unwrap_or_else(|denial| (Work::Ready(Err(denial)), None));
+        let work = match work {
+            Work::Ready(Ok(Outcome::MovedCopy(copy))) => Work::Job(self.chats.find_copy(*copy, kv)),
+            work => work,
+        };
         Applied { work, change, written, hash: self.log_hash }
     }
 
@@ -684,6 +688,10 @@ impl Shard {
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
             }
+            Command::OldHistory { step, .. } => match crate::OldHistory::take_step(step, kv) {
+                true => (Answer::Done, None),
+                false => return Ok((Work::Ready(Ok(Outcome::Overtaken)), None)),
+            },
             Command::Echo { number, .. } => (Answer::Turn(number), None),
             Command::StanceTurn { .. } => (Answer::Turn(account_index), None),
             Command::SetStance { account, mut taken, by } => {

@@ -128,6 +128,12 @@ pub enum Outage {
     )]
     #[n(200)]
     LedgerDown,
+    /// The bucket that has the cluster's old history is down, slow or damaged.
+    #[error(
+        "older messages are out of reach for now; try again later, or tell the cluster's operator"
+    )]
+    #[n(230)]
+    OldHistory,
 }
 
 /// Why the store will not do what was asked.

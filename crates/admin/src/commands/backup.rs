@@ -82,7 +82,7 @@ fn keep_following(
     result
 }
 
-fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
+pub(super) fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
     let mut tenths = 0;
     move |event| match event {
         BackupEvent::Copied { shards, of } => {

@@ -131,6 +131,11 @@ enum Command {
         after_help = "Example:\n  lanternpost cluster ledger https://s3.example.com/chat --region eu-1 --credentials s3.key"
     )]
     Ledger(ledger::Naming),
+    /// Have old history move from the nodes' disks to a bucket, or to another bucket
+    #[command(
+        after_help = "Example:\n  lanternpost cluster history https://s3.example.com/chat --region eu-1 --credentials s3.key"
+    )]
+    History(super::history::Moving),
     /// Give up a stopped follower or a lost ledger for good, so that nothing waits for it
     RetireBackup {
         /// Its folder or bucket, as `cluster status` names it
@@ -250,6 +255,7 @@ impl ClusterArgs {
                         .bucket_backup
                         .as_ref()
                         .is_none_or(|it| it.state != BackupState::Stopped)
+                    && status.old_history.iter().all(|it| it.cause.is_none())
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()
@@ -307,6 +313,7 @@ impl ClusterArgs {
                 backup::take(&open()?, (dir, key.access(dir, &self.operator)?), *follow, json)?
             }
             Command::Ledger(naming) => naming.run(&self.operator, json)?,
+            Command::History(moving) => moving.run(&self.operator, json)?,
             Command::RetireBackup { dir } => {
                 let operator = open()?;
                 let status = operator.status()?;

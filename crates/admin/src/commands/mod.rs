@@ -5,6 +5,7 @@ mod accounts;
 mod backup;
 mod cluster;
 mod front;
+mod history;
 mod join;
 mod ledger;
 mod node;

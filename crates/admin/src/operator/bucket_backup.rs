@@ -67,7 +67,10 @@ impl Operator {
     }
 
     /// Waits until the bucket has all that was saved before the call, and a ledger that is on its way.
-    fn await_bucket_backup(&self, tell: &mut dyn FnMut(BackupEvent) -> Result<()>) -> Result<()> {
+    pub(super) fn await_bucket_backup(
+        &self,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<()> {
         let (began, mut moved, mut least) = (Instant::now(), Instant::now(), usize::MAX);
         loop {
             let waited_ms = began.elapsed().as_millis() as u64;

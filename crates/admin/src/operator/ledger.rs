@@ -22,6 +22,12 @@ const PROBE: &str = "probe";
 impl Operator {
     /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.
     pub fn keep_ledger_in(&self, access: &Access) -> Result<()> {
+        self.ensure_history_stays(&access.place().text())?;
+        self.name_ledger_in(access)
+    }
+
+    /// The same, wherever old history is.
+    pub(super) fn name_ledger_in(&self, access: &Access) -> Result<()> {
         let place = access.place();
         let store = self.open_ledger(access)?;
         let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
@@ -57,6 +63,7 @@ impl Operator {
     /// Has the follower that runs on `dir` keep the ledger.
     pub fn keep_ledger_with(&self, dir: &Path) -> Result<()> {
         let status = self.status_for_naming()?;
+        self.ensure_history_stays("")?;
         let path = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
         self.move_ledger(&status, LedgerOrder::NameFollower(path.to_string_lossy().into()))
     }

@@ -37,6 +37,8 @@ pub struct ClusterStatus {
     pub backup: Option<super::BackupStatus>,
     /// The backup that the nodes write to a bucket, if they do.
     pub bucket_backup: Option<super::BucketBackupStatus>,
+    /// The old history in a bucket, if the cluster keeps it there.
+    pub old_history: Option<super::OldHistoryStatus>,
     /// The followers that shards wait for after a reboot.
     pub followers: Vec<super::FollowerStatus>,
     /// The ledger, or that there is none.
@@ -290,6 +292,10 @@ impl ClusterStatus {
                 .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
                 .max(),
             bucket_backup: super::BucketBackupStatus::of(
+                shards,
+                nodes.values().flat_map(|it| &it.report),
+            ),
+            old_history: super::OldHistoryStatus::of(
                 shards,
                 nodes.values().flat_map(|it| &it.report),
             ),
@@ -566,6 +572,7 @@ impl fmt::Display for ClusterStatus {
         write!(f, "\n{}", self.ledger)?;
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.bucket_backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
+        self.old_history.iter().try_for_each(|history| write!(f, "\n{history}"))?;
         self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         self.unlike_lanes().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;

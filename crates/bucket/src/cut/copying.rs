@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures_executor::block_on;
 use lanternpost_files::PieceName;
+use lanternpost_store::OldSegment;
 
 use super::Cut;
 use crate::contents::Contents;
@@ -15,7 +17,7 @@ use crate::{Error, Objects};
 /// What a check has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
-    /// The size of all that a restore reads.
+    /// The size of all that a restored cluster needs.
     pub bytes: u64,
     /// How many pieces of files it lacks because the cluster had lost them.
     pub lost_pieces: usize,
@@ -34,7 +36,7 @@ impl Cut {
         Ok(bytes)
     }
 
-    /// Reads every byte that a restore would, and the indexes too.
+    /// Reads every byte that a restore would, and the indexes and the old history too.
     pub fn verify(&self, objects: &dyn Objects) -> Result<Findings, Error> {
         self.check_is_latest()?;
         let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
@@ -42,6 +44,9 @@ impl Cut {
         self.for_each_shard(objects, |shard, contents| {
             let sizes = block_on(all(self.spans(shard, contents).cloned().map(size)))?;
             found.bytes += sizes.iter().sum::<u64>();
+            let old = contents.old_segments(objects)?;
+            let check = |it| async move { read_old(objects, shard, it).await.map(|_| it.bytes) };
+            found.bytes += block_on(all(old.iter().map(check)))?.iter().sum::<u64>();
             let names = self.piece_names(objects, (shard, contents))?;
             if self.head(shard).stamp.files == Files::LeftOut {
                 found.pieces_left_out += names.len();
@@ -75,6 +80,7 @@ impl Cut {
             let names =
                 BTreeSet::from_iter(self.spans(shard, contents).map(|it| it.object.clone()));
             block_on(all(names.into_iter().map(copy)))?;
+            copy_old(shard, contents.old_segments(from)?, from, to)?;
             if self.head(shard).stamp.files != Files::LeftOut {
                 let pieces = self.piece_names(from, (shard, contents))?;
                 block_on(all(pieces.into_iter().map(copy_piece)))?;
@@ -84,10 +90,35 @@ impl Cut {
         block_on(self.save(to))
     }
 
+    /// Gives its own store, `to`, the old history that is still elsewhere.
+    pub fn gather_old_history(&self, from: &dyn Objects, to: &dyn Objects) -> Result<(), Error> {
+        self.for_each_shard(to, |shard, it| copy_old(shard, it.old_segments(to)?, from, to))
+    }
+
     fn spans<'a>(&'a self, shard: u16, contents: &'a Contents) -> impl Iterator<Item = &'a Span> {
         let later = self.later.iter().filter(move |it| it.shard == shard).map(|it| &it.content);
         contents.spans().chain(later)
     }
+}
+
+fn copy_old(
+    shard: u16,
+    segments: Vec<OldSegment>,
+    from: &dyn Objects,
+    to: &dyn Objects,
+) -> Result<(), Error> {
+    let copy = |segment: OldSegment| async move {
+        match has(to, &segment.name(shard)).await? {
+            true => Ok(()),
+            false => put(to, &segment.name(shard), read_old(from, shard, &segment).await?).await,
+        }
+    };
+    block_on(all(segments.into_iter().map(copy))).map(drop)
+}
+
+async fn read_old(objects: &dyn Objects, shard: u16, segment: &OldSegment) -> Result<Bytes, Error> {
+    let name = segment.name(shard);
+    get(objects, &name).await?.filter(|it| segment.is_content(it)).ok_or(Error::Damaged(name))
 }
 
 /// `None` if the cluster had lost it.

@@ -8,7 +8,7 @@ use futures_executor::block_on;
 use lanternpost_files::PieceName;
 use lanternpost_node::backup::Later;
 use lanternpost_replica::{Chunks, DiskError, Export, ShardId};
-use lanternpost_store::SentFiles;
+use lanternpost_store::{OldSegment, OldSegments, SentFiles};
 
 use super::Cut;
 use crate::contents::{Contents, Loader};
@@ -61,17 +61,35 @@ impl Cut {
     pub(super) fn piece_names(
         &self,
         objects: &dyn Objects,
-        (shard, Contents { rows, tail, .. }): (ShardId, &Contents),
+        (shard, contents): (ShardId, &Contents),
     ) -> Result<Vec<PieceName>, Error> {
         if self.head(shard).stamp.files == Files::None {
             return Ok(Vec::new());
         }
-        let mut loader = Loader::new([&rows[..], tail].concat(), BATCH_BYTES);
         let mut files = SentFiles::default();
-        while let Some(writes) = block_on(loader.next(objects))? {
-            writes.keys.iter().for_each(|(key, value)| files.see_row(key, value.as_deref()));
-        }
+        contents.visit_rows(objects, |key, value| files.see_row(key, value))?;
         Ok(files.whole_before(u64::MAX).flat_map(|it| PieceName::all(shard, it)).collect())
+    }
+}
+
+impl Contents {
+    /// The segments of the shard's old history that have left its disks.
+    pub(super) fn old_segments(&self, objects: &dyn Objects) -> Result<Vec<OldSegment>, Error> {
+        let mut segments = OldSegments::default();
+        self.visit_rows(objects, |key, value| segments.see_row(key, value))?;
+        Ok(segments.dropped().copied().collect())
+    }
+
+    fn visit_rows(
+        &self,
+        objects: &dyn Objects,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>),
+    ) -> Result<(), Error> {
+        let mut loader = Loader::new([&self.rows[..], &self.tail].concat(), BATCH_BYTES);
+        while let Some(writes) = block_on(loader.next(objects))? {
+            writes.keys.iter().for_each(|(key, value)| visit(key, value.as_deref()));
+        }
+        Ok(())
     }
 }
 

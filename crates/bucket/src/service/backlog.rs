@@ -26,8 +26,8 @@ pub(super) struct State {
     pub cache: VecDeque<(String, Bytes)>,
     /// The size of all packs so far.
     pub packed_bytes: u64,
-    /// How many tracks have been begun.
-    tracks: u64,
+    /// How many tracks and segments have been begun.
+    begun: u64,
     pub trouble: Option<String>,
 }
 
@@ -42,6 +42,8 @@ pub(super) struct Backlog {
     pub leading: Option<Leading>,
     pub opening: Option<Opening>,
     pub track: Option<Track>,
+    /// Whether further history is about to leave the disks.
+    pub is_dropping: bool,
     /// The latest head that a pack has, until a pointer has it too.
     pub unpointed: Option<Head>,
     /// When the last look was whose writes a restore would have.
@@ -113,8 +115,14 @@ impl Backlog {
         self.note_saved();
     }
 
+    /// Whether a third of the history that `base` leads to has moved off the disks, which a restore need not read.
+    pub fn has_shed(&self, base: &BaseLink) -> bool {
+        let moved_bytes = self.leading.map_or(0, |it| it.moved_bytes);
+        !self.is_dropping && moved_bytes.saturating_sub(base.moved_bytes) > base.history_bytes / 3
+    }
+
     pub fn forget_progress(&mut self) {
-        (self.track, self.saved_ms) = (None, None);
+        (self.track, self.saved_ms, self.is_dropping) = (None, None, false);
     }
 
     fn note_saved(&mut self) {
@@ -170,6 +178,11 @@ impl State {
         self.shards.entry(shard).or_default()
     }
 
+    pub fn next_number(&mut self) -> u64 {
+        self.begun += 1;
+        self.begun
+    }
+
     /// Takes a look at all the node's replicas.
     pub fn take(&mut self, time: Time, looks: Vec<Look>, pace: &Pace) {
         self.time = time;
@@ -195,8 +208,7 @@ impl State {
 
     /// Begins a shard's layers at `head`, if the backlog reaches that far back, or else at the last look.
     pub fn begin_track(&mut self, shard: ShardId, head: Option<&Head>) -> Option<u64> {
-        self.tracks += 1;
-        let (id, folded_at_bytes) = (self.tracks, self.packed_bytes);
+        let (id, folded_at_bytes) = (self.next_number(), self.packed_bytes);
         let backlog = self.shard(shard);
         let Leading { lead, stamp: now, .. } = backlog.leading?;
         let stamp = head.map_or(now, |it| it.stamp);

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use futures_util::future::{join, pending};
 use lanternpost_backup::Mark;
 use lanternpost_replica::{DiskError, Pages, ShardId, Writes};
-use tokio::sync::oneshot;
 
 use super::BucketService;
 use super::backlog::State;
@@ -110,12 +109,16 @@ impl Leader<'_> {
         let is_due = |state: &mut State, head: &Head| {
             let folded_at_bytes = state.shard(shard).track(id).map_or(0, |it| it.folded_at_bytes);
             head.stamp.moment.commands > head.base.until
-                && (state.time.unix_ms.abs_diff(head.base.at_ms) >= pace.fold_ms
+                && (state.shard(shard).has_shed(&head.base)
+                    || state.time.unix_ms.abs_diff(head.base.at_ms) >= pace.fold_ms
                     || state.packed_bytes - folded_at_bytes > pace.cache_bytes as u64 / 2)
         };
         let Some(head) = self.head_once(id, is_due).await else { return Ok(None) };
         let (copied, folded) = head.base.row_bytes;
-        if head.base.folds >= pace.folds_per_copy || folded > copied.max(LEAST_ROW_BYTES) {
+        if service.state().shard(shard).has_shed(&head.base)
+            || head.base.folds >= pace.folds_per_copy
+            || folded > copied.max(LEAST_ROW_BYTES)
+        {
             return self.copy(Some(id)).await.map(Some);
         }
         self.fold(id, &head).await.map(|()| Some(id))
@@ -150,8 +153,11 @@ impl Leader<'_> {
         let gone = || Error::Failed("its replica has stopped".into());
         let id = track.or_else(|| service.change(|state| state.begin_track(shard, None)));
         let (id, (moment, export)) = id.zip(service.export(shard).await).ok_or_else(gone)?;
+        let kept = self.base.as_ref().filter(|_| !history.is_empty());
+        let moved_bytes = kept.map_or(export.moved_bytes, |it| it.moved_bytes);
         let mut pages = export.pages(ends, service.config.pace.part_bytes);
         let mut writer = BaseWriter::new(&line, (shard, self.lead.claim), moment, history);
+        writer.moved_bytes = moved_bytes;
         while let Some((writes, rest)) = self.next_page(pages).await? {
             pages = rest;
             let bytes = writer.add(writes).await?;
@@ -161,9 +167,10 @@ impl Leader<'_> {
     }
 
     /// The stored segments that are of this shard's own history, and where each log ends in them.
-    /// A recovery may have given up the last ones.
+    /// A recovery may have given up the last ones. None is kept if much of them has moved off the disks.
     async fn shared_history(&self) -> Result<(Vec<Segment>, BTreeMap<u64, u64>), Error> {
-        let Some(base) = &self.base else { return Ok(Default::default()) };
+        let is_kept = |it: &&BaseLink| !self.service.state().shard(self.shard).has_shed(it);
+        let Some(base) = self.base.as_ref().filter(is_kept) else { return Ok(Default::default()) };
         let mut history = Contents::of_base(&self.line, &base.span).await?.history;
         let (mut shared, mut most) = (0, history.len());
         while shared < most {
@@ -178,11 +185,7 @@ impl Leader<'_> {
     }
 
     async fn next_page(&self, mut pages: Pages) -> Result<Option<(Writes, Pages)>, DiskError> {
-        let (done, result) = oneshot::channel();
-        let read = move || drop(done.send((pages.next(), pages)));
-        self.service.config.runtime.offload(Box::new(read));
-        let (page, pages) = result.await.map_err(|it| DiskError::Failed(it.to_string()))?;
-        Ok(page.transpose()?.map(|writes| (writes, pages)))
+        self.service.offload(move || Ok(pages.next().transpose()?.map(|it| (it, pages)))).await
     }
 
     async fn finish(

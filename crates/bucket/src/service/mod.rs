@@ -8,6 +8,7 @@
 //! | `line` | Requests that are repeated until they are answered |
 //! | `packing` | One pack a second, with the latest writes of all those shards |
 //! | `leading` | Taking a shard over, folding its layers, and copying it |
+//! | `moving` | Moving its old history off the disks |
 //! | `witness` | Stopping a shard that lacks what the bucket has |
 //! | `files` | Copying the pieces of its files |
 
@@ -15,6 +16,7 @@ mod backlog;
 mod files;
 mod leading;
 mod line;
+mod moving;
 mod packing;
 mod site;
 mod witness;
@@ -25,9 +27,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_util::future::{Either, join, join_all, select};
 use lanternpost_files::{FileService, Runtime};
-use lanternpost_replica::ShardId;
+use lanternpost_replica::{DiskError, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use self::backlog::State;
 pub use self::site::Site;
@@ -64,6 +66,8 @@ pub struct Pace {
     pub backlog_bytes: usize,
     /// How much may hold the latest packs, which spares the folds their reads.
     pub cache_bytes: usize,
+    /// How much of a conversation must be able to move off the disks before any does.
+    pub least_log_bytes: usize,
 }
 
 impl Default for Pace {
@@ -75,6 +79,7 @@ impl Default for Pace {
             part_bytes: PART_BYTES,
             backlog_bytes: 128 << 20,
             cache_bytes: 64 << 20,
+            least_log_bytes: 8 << 10,
         }
     }
 }
@@ -98,13 +103,15 @@ pub struct BucketService {
     /// One shard is copied at a time.
     copy_turn: Semaphore,
     piece_turns: Semaphore,
+    segment_turns: Semaphore,
 }
 
 impl BucketService {
     /// It does nothing until it is [run](Self::run).
     pub fn new(config: Config) -> Arc<Self> {
         let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Semaphore::new(1));
-        Arc::new(Self { config, state, changed, copy_turn, piece_turns: Semaphore::new(AT_ONCE) })
+        let [piece_turns, segment_turns] = [AT_ONCE, moving::SEGMENTS_AT_ONCE].map(Semaphore::new);
+        Arc::new(Self { config, state, changed, copy_turn, piece_turns, segment_turns })
     }
 
     /// Writes to whichever bucket the cluster names, for good.
@@ -131,6 +138,7 @@ impl BucketService {
         loop {
             let lead = self.until(|state| state.shard(shard).lead()).await;
             let work = join(self.lead(target, shard, lead), self.copy_files(target, shard));
+            let work = join(work, self.move_history(target, shard));
             let end = self.until(|state| (state.shard(shard).lead() != Some(lead)).then_some(()));
             select(pin!(end), pin!(work)).await;
             self.hand_over(target, shard).await;
@@ -166,6 +174,16 @@ impl BucketService {
             Either::Left((result, _)) => Some(result),
             Either::Right(_) => None,
         }
+    }
+
+    /// Runs `work` on a thread that may wait for the disk.
+    async fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
+    ) -> Result<T, DiskError> {
+        let (done, result) = oneshot::channel();
+        self.config.runtime.offload(Box::new(move || drop(done.send(work()))));
+        result.await.map_err(|it| DiskError::Failed(it.to_string()))?
     }
 
     fn note_trouble(&self, trouble: String) {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::BoxFuture;
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
 use lanternpost_node::{Inquiry, Node, Time};
 use lanternpost_replica::{Export, Kv, ShardId, Tapped};
 use lanternpost_store::ledger::{Gate, GateStep};
-use lanternpost_store::{Command, Copier, Moment, Shard};
+use lanternpost_store::{Command, Copier, HistoryStep, Moment, OldHistory, Outcome, Shard, Times};
 use tokio::sync::{mpsc, oneshot};
 
 use super::BucketService;
@@ -55,6 +55,10 @@ pub(super) struct Leading {
     pub lead: Lead,
     pub stamp: Stamp,
     pub file_log_end: u64,
+    /// How long its disks keep what the target has, if its history is to move there.
+    pub history_wait_ms: Option<u64>,
+    /// How much has left them.
+    pub moved_bytes: u64,
     /// Its gate's.
     pub round: u64,
 }
@@ -78,7 +82,7 @@ impl BucketService {
         all
     }
 
-    async fn read<R: Send + 'static>(
+    pub(super) async fn read<R: Send + 'static>(
         &self,
         shard: ShardId,
         look: impl Fn(&mut Shard, &Kv) -> R + Send + Sync + 'static,
@@ -99,7 +103,7 @@ impl BucketService {
 
     /// `None` once the cluster has left the target.
     pub(super) async fn look(&self, target: &Target) -> Option<(Time, Vec<Look>)> {
-        let (ledger, shards) = (target.ledger, target.shards);
+        let (ledger, shards, place) = (target.ledger, target.shards, target.place.clone());
         let copies_files = self.config.files.is_some();
         let look_at_lane = move |node: &mut Node| {
             node.ledger_choice().filter(|it| it.backup() == Some(ledger))?;
@@ -121,7 +125,10 @@ impl BucketService {
                     };
                     let (ledger, at_ms) = (Some((own, next)), time.unix_ms);
                     let stamp = Stamp { moment, ledger, version, era, shards, at_ms, files };
+                    let policy = OldHistory::load(kv).policy.filter(|it| it.place == place);
                     Some(Leading {
+                        history_wait_ms: policy.map(|it| it.wait_ms),
+                        moved_bytes: kv.moved_bytes(),
                         lead: Lead { claim: next.claim, term },
                         stamp,
                         file_log_end,
@@ -205,12 +212,29 @@ impl BucketService {
 
     /// Tells it that, and says whether it has taken note.
     pub(super) async fn tell_copied(&self, shard: ShardId, copier: Copier) -> bool {
-        let tell = move |node: &mut Node, copier| {
-            let (done, result) = oneshot::channel();
-            node.inquire(Inquiry::FilesCopied(shard, copier), |it| _ = done.send(it.is_ok()));
-            result
+        self.inquire(Inquiry::FilesCopied(shard, copier)).await.is_some()
+    }
+
+    /// Has the shard take a step, and says whether it is known to have.
+    pub(super) async fn take_step(&self, shard: ShardId, step: HistoryStep) -> bool {
+        matches!(self.inquire(Inquiry::OldHistory(shard, step)).await, Some(Outcome::Answer(_)))
+    }
+
+    /// The cluster's running time, if this node leads the shard and so knows it.
+    pub(super) async fn running_times(&self, shard: ShardId) -> Option<Times> {
+        self.visit(move |node| node.running_times().filter(|_| node.host().leads(shard)))
+            .await
+            .pop()
+    }
+
+    async fn inquire(&self, inquiry: Inquiry) -> Option<Outcome> {
+        let ask = move |node: &mut Node| {
+            (node.lane() == 0).then(|| {
+                let (done, result) = oneshot::channel();
+                node.inquire(inquiry.clone(), |it| _ = done.send(it.ok()));
+                result
+            })
         };
-        let asked = self.visit(move |node| (node.lane() == 0).then(|| tell(node, copier))).await;
-        join_all(asked).await == [Ok(true)]
+        self.visit(ask).await.pop()?.await.ok()?
     }
 }

@@ -4,7 +4,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{
-    Claim, Closure, Command, Copier, FileCommand, Outcome, Query, Restriction,
+    Claim, Closure, Command, Copier, FileCommand, HistoryStep, Outcome, Query, Restriction,
 };
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub enum Inquiry {
     FilesBackedUp(ShardId, u64, bool),
     /// From version 5, says that of one follower.
     FilesCopied(ShardId, Copier),
+    /// A step of a shard's old history. Answered `Done`, or `Overtaken` if it does not fit.
+    OldHistory(ShardId, HistoryStep),
 }
 
 /// Takes the result of an [`Inquiry`].
@@ -60,6 +62,7 @@ impl Inquiry {
             Inquiry::FilesCopied(shard, copier) => {
                 Step::Do(Command::File(FileCommand::Copied { shard, copier }))
             }
+            Inquiry::OldHistory(shard, step) => Step::Do(Command::OldHistory { shard, step }),
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {
                 Step::Do(Command::Restrict { account, restriction, seen })

@@ -166,6 +166,7 @@ impl<W> Router<W> {
             Ended::Reply(Ok(Outcome::Quarantined(why))) => Err(unavailable(why)),
             Ended::Reply(Ok(Outcome::Lull)) => Err(unavailable(Outage::RateLimited)),
             Ended::Reply(Ok(Outcome::LedgerDown)) => Err(unavailable(Outage::LedgerDown)),
+            Ended::Reply(Ok(Outcome::OutOfReach)) => Err(unavailable(Outage::OldHistory)),
             Ended::Reply(Ok(Outcome::Unwritten(barred))) => Err(Failure::Unwritten(barred)),
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
             Ended::Reply(Err(denial)) if current => Err(denial.into()),

@@ -7,7 +7,7 @@ use lanternpost_wire::NodeId;
 use super::Node;
 use crate::ledger::{Asker, LedgerResult, LedgerStatus, LedgerTicket};
 use crate::shard::{self, Naming};
-use crate::{Output, Time, gateway, message::PeerMessage};
+use crate::{OldHistoryReport, Output, ShardOldHistory, Time, gateway, message::PeerMessage};
 
 impl Node {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
@@ -56,6 +56,7 @@ impl Node {
         let LedgerTicket { asker, number } = ticket;
         match asker {
             Asker::Shard(shard) => self.shards(|it, cx| it.ledger_done(cx, shard, number, result)),
+            Asker::OldHistory => self.shards(|it, cx| it.run_fetched(cx, number, result)),
             Asker::Naming => self.naming.done(number, &result),
             Asker::Removals => {
                 let era = self.host.map().map_or(0, |map| map.era);
@@ -69,6 +70,21 @@ impl Node {
     /// ledger's bucket has. To be repeated while the gate [waits for that](lanternpost_store::ledger::Gate::awaits_witness).
     pub fn witness(&mut self, shard: lanternpost_replica::ShardId, round: u64) {
         self.shards(|it, cx| it.witness(cx, shard, round));
+    }
+
+    /// The cluster's running time, unless this node may have missed some of it.
+    pub fn running_times(&self) -> Option<lanternpost_store::Times> {
+        self.time.running.times(self.host.map()).ok()
+    }
+
+    /// How far the shards that it leads have moved their history, and whether that can be read.
+    pub fn old_history(&mut self) -> OldHistoryReport {
+        let (times, count) = (self.running_times(), self.host.map().map(|it| it.placement.len()));
+        let led = Vec::from_iter((0..count.unwrap_or(0) as u16).filter(|it| self.host.leads(*it)));
+        let read =
+            |shard| Some((shard, self.host.read(shard, |_, kv| ShardOldHistory::of(kv, times))??));
+        let shards = led.into_iter().filter_map(read).collect();
+        OldHistoryReport { shards, trouble: self.shards.old_history_trouble() }
     }
 
     /// The time of its last turn.

@@ -5,6 +5,7 @@
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
 
 mod backups;
+mod cold_reads;
 mod feed;
 mod files;
 mod held;
@@ -90,7 +91,7 @@ impl Shards {
         let presence = Arc::<Presence>::default();
         Self {
             limits,
-            server: Server::new(limits.open_reads, presence.clone()),
+            server: Server::new(&limits, presence.clone()),
             keepers: ledger::Keepers::new(common.lookout.clone()),
             feed: Feed::new(presence.clone()),
             presence,
@@ -153,6 +154,15 @@ impl Shards {
 
     pub fn read_done(&mut self, cx: &mut Context, done: ReadDone) {
         self.server.read_done(done, cx);
+    }
+
+    pub fn run_fetched(&mut self, cx: &mut Context, ticket: u64, result: LedgerResult) {
+        let verdicts = self.server.cold.answered(ticket, result, cx);
+        self.server.end_waits(verdicts, cx);
+    }
+
+    pub fn old_history_trouble(&self) -> Option<String> {
+        self.server.cold.trouble.clone()
     }
 
     pub fn advance_host(&mut self, cx: &mut Context) {
@@ -313,6 +323,8 @@ impl Shards {
     pub fn sweep(&mut self, cx: &mut Context) {
         self.server.lulls.sweep(cx.now_ms);
         self.server.held.sweep(cx.now_ms, cx.links);
+        let overdue = self.server.cold.sweep(cx.now_ms);
+        self.server.end_waits(overdue, cx);
         self.feed.sweep(cx, &self.limits);
         self.outbox.retry_failed();
         self.wakeups.sweep(cx);

@@ -8,15 +8,16 @@ use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, NodeId, Stale};
 
+use super::cold_reads::{ColdReads, Verdict};
 use super::held::HeldReplies;
 use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
 use super::{Context, presence::Presence};
 use crate::{
-    Output,
+    Limits, Output,
     links::Links,
     message::{Asker, Barrier, Ended, PeerMessage, Work},
-    read::{Done, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting, isolate},
+    read::{Done, HistoryRead, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting, isolate},
 };
 
 /// How many entries may wait for the disk before they are proposed.
@@ -42,14 +43,16 @@ pub(super) struct Server {
     presence: Arc<Presence>,
     open_reads: usize,
     most_reads: usize,
+    pub cold: ColdReads,
     pub lulls: Lulls,
     pub held: HeldReplies,
     pub signals: Signals,
 }
 
 impl Server {
-    pub fn new(most_reads: usize, presence: Arc<Presence>) -> Self {
-        Self { most_reads, presence, ..Self::default() }
+    pub fn new(limits: &Limits, presence: Arc<Presence>) -> Self {
+        let cold = ColdReads::new(limits.old_history_bytes);
+        Self { most_reads: limits.open_reads, presence, cold, ..Self::default() }
     }
 
     pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
@@ -187,7 +190,7 @@ impl Server {
             store::Work::Held(held) => self.held.hold(shard, asker, held, cx.now_ms),
             work => self.answer(
                 Recipient { asker, call: None, committed: true },
-                work,
+                (shard, work),
                 Urgency::Live,
                 cx,
             ),
@@ -222,6 +225,10 @@ impl Server {
         self.open_reads -= 1;
         match done.result {
             Done::Ended(ended) => cx.links.answer(done.recipient.asker, ended),
+            Done::Cold(read) => {
+                let verdict = self.cold.begin((read, done.recipient), cx);
+                self.end_waits(verdict, cx)
+            }
             Done::Keys(at, loaded) => {
                 let queue = self.queues.remove(&at).unwrap_or_default();
                 self.queued -= queue.len();
@@ -234,6 +241,21 @@ impl Server {
             Done::Loaded(waiting, loaded) => {
                 self.attempt(done.recipient, waiting.shard, waiting.query, loaded, cx)
             }
+        }
+    }
+
+    pub fn end_waits(&mut self, verdicts: impl IntoIterator<Item = Verdict>, cx: &mut Context) {
+        for verdict in verdicts {
+            let (recipient, refusal) = match verdict {
+                Verdict::Fetched((read, recipient)) => {
+                    let urgency = read.urgency;
+                    self.start(Read::History(read), recipient, urgency, cx);
+                    continue;
+                }
+                Verdict::OutOfReach(it) => (it, Ended::Reply(Ok(Outcome::OutOfReach))),
+                Verdict::Busy(it) => (it, Ended::Refused(Refusal::Busy)),
+            };
+            cx.links.answer(recipient.asker, recipient.unless_committed(refusal));
         }
     }
 
@@ -277,7 +299,7 @@ impl Server {
                 }
                 _ => unreachable!("no other query has listeners"),
             },
-            Some(Ok(Ok(work))) => self.answer(recipient, work, of_history, cx),
+            Some(Ok(Ok(work))) => self.answer(recipient, (shard, work), of_history, cx),
             Some(Ok(Err(panicked))) => cx.links.answer(recipient.asker, panicked.into()),
             Some(Err(load)) => {
                 let waiting = Waiting { shard, query, applied: cx.host.applied(shard) };
@@ -295,13 +317,16 @@ impl Server {
     fn answer(
         &mut self,
         recipient: Recipient,
-        work: store::Work,
+        (shard, work): (ShardId, store::Work),
         urgency: Urgency,
         cx: &mut Context,
     ) {
         match work {
             store::Work::Ready(reply) => cx.links.answer(recipient.asker, recipient.ended(reply)),
-            store::Work::Job(read) => self.start(Read::History(read), recipient, urgency, cx),
+            store::Work::Job(job) => {
+                let read = HistoryRead { shard, job, urgency, fetched: Default::default() };
+                self.start(Read::History(read.into()), recipient, urgency, cx)
+            }
             store::Work::Held(_) => unreachable!("only a command's reply is held"),
         }
     }

@@ -15,7 +15,7 @@ use super::recent::RecentExtents;
 use super::segments::{self, Extent, Segments};
 use super::tree::Version;
 use super::{DiskError, Pairs, Slot, Snapshot};
-use crate::stored;
+use crate::{moved, stored};
 
 pub(super) const END: (u64, u64) = (u64::MAX, u64::MAX);
 
@@ -125,11 +125,22 @@ impl Flushed {
                 let before =
                     extent.last.checked_sub(1).map(|until| self.last_until(extent.log, until));
                 let first = before.transpose()?.flatten().map_or(0, |before| before + 1);
-                let positions = first..extent.last.saturating_add(1);
+                let positions = first.max(self.floor(extent.log)?)..extent.last.saturating_add(1);
                 Err(DiskError::DamagedRecords { log: extent.log, positions, cause })
             }
             outcome => outcome,
         }
+    }
+
+    /// The size of all that has moved.
+    pub(super) fn moved_bytes(&self) -> Result<u64, DiskError> {
+        self.number(moved::TOTAL_KEY)
+    }
+
+    fn number(&self, name: &[u8]) -> Result<u64, DiskError> {
+        let key = key(self.slot, KEY, name);
+        self.gap.as_ref().map_or(Ok(()), |gap| gap.check(&key))?;
+        moved::number(self.version.get(&key)?)
     }
 
     /// Where the last extent of `log` ends that ends by `until`.
@@ -155,6 +166,10 @@ impl Snapshot for Flushed {
         let keys = (Bound::Included(from), Bound::Excluded(end));
         let pairs = Gap::guard(self.gap.as_ref(), &keys, pairs);
         Box::new(pairs.map(|pair| pair.map(|(key, value)| (key.slice(PREFIX_BYTES..), value))))
+    }
+
+    fn floor(&self, log: u64) -> Result<u64, DiskError> {
+        self.number(&moved::floor_key(log))
     }
 
     fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {

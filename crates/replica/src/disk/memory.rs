@@ -13,6 +13,7 @@ use super::{
     Disk, DiskError, LogOp, LogStore, Miss, Pairs, Records, Regrouped, Slot, Snapshot, Space,
     StateStore, StateWrite, Steps, Tiers,
 };
+use crate::moved;
 
 /// A disk in memory. Clones share it, and it outlives hosts.
 ///
@@ -245,6 +246,16 @@ impl MemoryDisk {
         all.max_by_key(|keys| keys.len()).cloned().unwrap_or_default()
     }
 
+    /// The size of the flushed records, in all lanes.
+    pub fn history_bytes(&self) -> u64 {
+        let mut bytes = 0;
+        self.in_each_lane(|it| {
+            let records = it.contents.states.values().flat_map(|state| state.records.values());
+            bytes += records.map(|record| record.len() as u64).sum::<u64>();
+        });
+        bytes
+    }
+
     /// Damages each replica's first record. This disk takes no peer replica's records in its place.
     pub fn damage_record(&self) {
         for state in self.lock().contents.states.values_mut() {
@@ -462,7 +473,16 @@ impl StateStore for MemoryDisk {
         Box::new(State { error: self.begin_read().err(), ..state })
     }
 
-    fn regroup(&self, _: &[Slot], _: Tiers, _: u64) -> Result<Regrouped, DiskError> {
+    /// It only gives up what has moved.
+    fn regroup(&self, slots: &[Slot], _: Tiers, _: u64) -> Result<Regrouped, DiskError> {
+        let mut inner = self.lock();
+        let states = inner.contents.states.iter_mut().filter(|(slot, _)| slots.contains(slot));
+        for (_, State { keys, records, .. }) in states {
+            if keys.contains_key(moved::TOTAL_KEY) {
+                let floor = |log| moved::number(keys.get(&moved::floor_key(log)[..]).cloned());
+                records.retain(|&(log, pos), _| !floor(log).is_ok_and(|floor| pos < floor));
+            }
+        }
         Ok(Regrouped::default())
     }
 
@@ -533,6 +553,11 @@ impl Snapshot for State {
         };
         let pairs: Vec<_> = pairs.map(read).collect();
         Box::new(self.check().err().map(Err).into_iter().chain(pairs))
+    }
+
+    fn floor(&self, log: u64) -> Result<u64, DiskError> {
+        self.check()?;
+        moved::number(self.keys.get(&moved::floor_key(log)[..]).cloned())
     }
 
     fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {

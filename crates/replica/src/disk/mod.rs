@@ -313,6 +313,8 @@ pub(crate) trait Snapshot: Send + Sync {
     fn bytes(&self) -> u64;
     /// The keys from `from` on.
     fn keys(&self, from: &[u8]) -> Pairs;
+    /// The first position of `log` that has not [moved](crate::moved).
+    fn floor(&self, log: u64) -> Result<u64, DiskError>;
     /// The first log from `from` on that has a record.
     fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError>;
     /// The position of a log's last record.

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use super::flushed::{END, Flushed};
 use super::index::Index;
-use super::layout::Layout;
+use super::layout::{Layout, TOP_TIER};
 use super::segments::{self, Batch, Segments};
 use super::state::{Pending, State, put_layout};
 use super::tree::Changes;
-use super::{DiskError, Regrouped, Slot, Tiers};
+use super::{DiskError, Regrouped, Slot, Snapshot, Tiers};
 
 /// A step holds up flushes, so it ends at the first of these bounds.
 const STEP_EXTENTS: usize = 50_000;
@@ -56,9 +56,10 @@ impl State {
         let (mut done, mut due) = (Regrouped::default(), Vec::new());
         for &slot in slots {
             let flushed = self.flushed(slot);
-            match flushed.layout().cloned() {
-                Ok(layout) => {
+            match flushed.layout().cloned().and_then(|it| Ok((it, flushed.moved_bytes()?))) {
+                Ok((mut layout, moved_bytes)) => {
                     self.delete_gone(&flushed, &layout);
+                    layout.sweep(moved_bytes);
                     due.extend(layout.due(tiers).map(|at| (flushed, layout, at)));
                 }
                 Err(error) => done.failures.push((slot, error)),
@@ -66,14 +67,14 @@ impl State {
         }
         // A move takes twice its size until it ends, so one is finished before the next is begun.
         due.sort_by_key(|(_, layout, at)| {
-            (layout.generations[*at].tier, layout.generations[*at].moved.is_none())
+            (layout.generations[*at].tier, !layout.generations[*at].is_half_moved())
         });
         let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).max(1);
         let mut budget = Budget { bytes, extents: STEP_EXTENTS, until: Instant::now() + STEP_TIME };
         let mut gone = Vec::new();
         for (flushed, mut layout, at) in due {
             let source = layout.generations[at].clone();
-            let needed_bytes = if source.moved.is_some() { bytes } else { u64::MAX };
+            let needed_bytes = if source.is_half_moved() { bytes } else { u64::MAX };
             let Some(left_bytes) = room_bytes.checked_sub(source.bytes.min(needed_bytes)) else {
                 continue;
             };
@@ -91,7 +92,7 @@ impl State {
             if !is_over && changes.len() == before {
                 continue;
             }
-            let to = layout.open_before(at, source.tier + 1);
+            let to = layout.open_before(at, TOP_TIER.min(source.tier + 1));
             pending.append(&flushed, &mut layout.generations[to], batch)?;
             if is_over {
                 layout.generations.remove(to + 1);
@@ -130,17 +131,24 @@ fn take_extents(
     let source = &mut layout.generations[at];
     let index = Index::of(flushed.slot, source.number);
     let mut segments = Segments::new(&flushed.dir, source.number);
+    let (has_moved, mut known) = (flushed.moved_bytes()? > 0, None);
     for (nth, extent) in flushed.extents(source, (0, 0), END).enumerate() {
         let extent = extent?;
         if nth > 0 && budget.is_spent() {
             return Ok(false);
         }
-        for (pos, record) in flushed.read(&mut segments, &extent)? {
-            batch.push(extent.log, pos, &record);
+        let floor = match known {
+            Some((log, floor)) if log == extent.log => floor,
+            _ if has_moved => known.insert((extent.log, flushed.floor(extent.log)?)).1,
+            _ => 0,
+        };
+        if extent.last >= floor {
+            let kept = flushed.read(&mut segments, &extent)?.into_iter().filter(|it| it.0 >= floor);
+            kept.for_each(|(pos, record)| batch.push(extent.log, pos, &record));
+            budget.bytes = budget.bytes.saturating_sub(extent.length as u64);
         }
         changes.push(index.delete(&extent));
         source.moved = Some((extent.log, extent.last.saturating_add(1)));
-        budget.bytes = budget.bytes.saturating_sub(extent.length as u64);
         budget.extents = budget.extents.saturating_sub(1);
     }
     Ok(true)

@@ -15,7 +15,7 @@ use super::index::{GAP, Index, KEY, LAYOUT, PREFIX_BYTES, SPARE_CHECKPOINT, key}
 use super::layout::{Generation, Layout};
 use super::pins::Pins;
 use super::recent::RecentExtents;
-use super::segments::{self, Appended, Batch, Segments};
+use super::segments::{self, Appended, Batch, Extent, Segments};
 use super::tree::{Change, Changes, Tree, Version};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
@@ -328,10 +328,16 @@ impl StateStore for State {
         }
         records.iter().for_each(|(pos, record)| batch.push(log, *pos, record));
         let (&[new], Ok(layout)) = (batch.close(), flushed.layout()) else { return Ok(false) };
-        // The same records make the same bytes, so any other length shows that some are missing.
+        // The same records make the same bytes, so any other length shows that some are missing,
+        // unless those have moved.
+        let floor = flushed.floor(log)?;
+        let is_same = |old: Extent| {
+            old.length == new.length
+                || floor > 0 && old.first < Some(floor) && old.length > new.length
+        };
         let has_it = |generation: &&Generation| {
             let old = flushed.extents(generation, (log, new.last), (log, new.last)).next();
-            old.is_some_and(|old| old.is_ok_and(|old| old.length == new.length))
+            old.is_some_and(|old| old.is_ok_and(is_same))
         };
         let Some(generation) = layout.generations.iter().find(has_it) else { return Ok(false) };
         self.transact(|pending| pending.append(&flushed, &mut generation.clone(), batch))

@@ -72,6 +72,9 @@ impl Kv {
     pub(crate) fn lend(&self, read: &KeyRead) -> Option<Lent> {
         let (mut pairs, mut is_all, mut records) = (Vec::new(), true, Vec::new());
         match read {
+            KeyRead::Records(log, positions, _) if positions.start < self.floor(*log) => {
+                return None;
+            }
             KeyRead::Records(log, positions, bytes) => {
                 let found = self.records(*log, positions.clone(), *bytes);
                 records.extend(found.into_iter().map(|(pos, record)| (pos, Blob(record))));

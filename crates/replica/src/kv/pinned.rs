@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 
 use super::Shared;
-use crate::DiskError;
 use crate::disk::{Keys, Pairs, Records, Snapshot};
+use crate::{DiskError, moved};
 
 /// Recent writes over a snapshot of the disk, which a flush under way may have given some of them.
-/// The replica hears of any damage that a read comes upon.
+/// It has no record that has moved. The replica hears of any damage that a read comes upon.
 #[derive(Clone)]
 pub(crate) struct Pinned(Arc<Layers>);
 
@@ -71,6 +71,16 @@ impl Snapshot for Pinned {
         }))
     }
 
+    fn floor(&self, log: u64) -> Result<u64, DiskError> {
+        if !self.0.replica.may_have_moved() {
+            return Ok(0);
+        }
+        match self.0.keys.get(&moved::floor_key(log)[..]) {
+            Some(recent) => moved::number(recent.clone()),
+            None => self.flushed(|it| it.floor(log)),
+        }
+    }
+
     fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {
         let recent = self.0.records.range((from, 0)..).next().map(|(at, _)| at.0);
         Ok(self.flushed(|it| it.next_log(from))?.into_iter().chain(recent).min())
@@ -87,6 +97,7 @@ impl Snapshot for Pinned {
         positions: Range<u64>,
         visit: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), DiskError> {
+        let positions = positions.start.max(self.floor(log)?)..positions.end;
         if positions.is_empty() {
             return Ok(());
         }

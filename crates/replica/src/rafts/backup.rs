@@ -10,9 +10,9 @@ use crate::{Commit, Export, LogRead, Machine, NodeId, ShardId, Tapped};
 
 impl<M: Machine> RaftHost<M> {
     pub fn export(&mut self, shard: ShardId) -> Option<Export> {
-        let (checkpoint, view) =
-            self.groups.get_mut(&shard).filter(|group| group.may_answer())?.pin();
-        Some(Export::new(&checkpoint, view))
+        let group = self.groups.get_mut(&shard).filter(|group| group.may_answer())?;
+        let (checkpoint, state) = group.pin();
+        Some(Export::new(&checkpoint, state, group.kv.moved_bytes()))
     }
 
     pub fn take_writes(&mut self, shard: ShardId) -> Option<Tapped> {

@@ -40,7 +40,7 @@ impl Writes {
     }
 
     /// Adds one record to a chunk.
-    pub fn encode_record(chunk: &mut Vec<u8>, (log, pos): (u64, u64), record: &Bytes) {
+    pub(super) fn encode_record(chunk: &mut Vec<u8>, (log, pos): (u64, u64), record: &Bytes) {
         Piece::Record(log, pos, record.clone()).write(chunk);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternpost_files::LogEnds;
-use lanternpost_node::{LedgerStatus, Node};
+use lanternpost_node::{LedgerStatus, Node, OldHistoryReport};
 use lanternpost_replica::{NodeState, ShardStatus, Status};
 
 use super::http::{OK, Response, UNAVAILABLE};
@@ -198,6 +198,10 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         bucket_backup: {
             let now = visit(shared, |node| node.time()).await?;
             shared.files.wait().bucket.status(now.steady_ms)
+        },
+        old_history: {
+            let lanes = visit_lanes(shared, Node::old_history).await?;
+            lanes.into_iter().reduce(OldHistoryReport::join).unwrap_or_default()
         },
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,

@@ -88,6 +88,7 @@ pub(super) fn node(
     limits.open_pieces = limits.open_pieces.min(share(16) >> 20);
     limits.account_file_bytes = settings.files.account_bytes;
     limits.ring_bytes = limits.ring_bytes.min(share(32));
+    limits.old_history_bytes = limits.old_history_bytes.min(share(64));
     limits.inbox_bytes = limits.inbox_bytes.min(share(16));
     limits.receipt_bytes = limits.receipt_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use lanternpost_node::{Inquiry, Node};
-use lanternpost_store::Closure;
+use lanternpost_store::{Closure, HistoryStep};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -145,7 +145,9 @@ pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<
 
 fn log_if_change(inquiry: &Inquiry) {
     match inquiry {
-        Inquiry::Restrict(..) | Inquiry::Revoke(_) => {
+        Inquiry::Restrict(..)
+        | Inquiry::Revoke(_)
+        | Inquiry::OldHistory(0, HistoryStep::Policy(_)) => {
             tracing::info!("an operator asks: {inquiry:?}")
         }
         Inquiry::Close(closures) => {

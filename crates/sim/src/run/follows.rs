@@ -32,7 +32,9 @@ enum Kind {
     /// The restore does without a ledger, at a version that has no markers.
     Cold,
     /// The nodes back up to a bucket, and there is no follower.
-    Bucket,
+    Bucket {
+        moves_history: bool,
+    },
 }
 
 struct User {
@@ -143,7 +145,7 @@ impl Story {
             if self.wait(pause_ms) && self.world.chance(0.2) {
                 break;
             }
-            if self.kind == Kind::Bucket {
+            if matches!(self.kind, Kind::Bucket { .. }) {
                 self.read_bucket();
             } else if self.kind == Kind::Cold && self.folder.is_none() {
                 let now = self.world.backup_so_far();
@@ -164,7 +166,7 @@ impl Story {
             setup.tuning.retain_log_bytes = 4096;
         }
         // Before there were ledgers, the replies to changes waited for the follower.
-        let has_ledger = seed % 8 < 4 || kind == Kind::Bucket;
+        let has_ledger = seed % 8 < 4 || matches!(kind, Kind::Bucket { .. });
         let version = if has_ledger || kind == Kind::Cold { lanternpost_wire::VERSION } else { 5 };
         let mut world = World::founded_by(version, rng.random(), setup);
         let mut devices = Vec::new();
@@ -177,8 +179,8 @@ impl Story {
         if rng.random() {
             world.limit_backup_logs(0);
         }
-        if kind == Kind::Bucket {
-            bucket::begin(&mut world, is_mild)
+        if let Kind::Bucket { moves_history } = kind {
+            bucket::begin(&mut world, is_mild, moves_history)
         } else if has_ledger {
             world.follow_with_ledger()
         } else {
@@ -279,7 +281,7 @@ impl Story {
                 self.world.after(lasts_ms, World::heal);
             }
             4 => [id, other].into_iter().for_each(|id| self.world.cut_power(id)),
-            _ if self.kind == Kind::Bucket => self.bucket_fault(id, lasts_ms),
+            _ if matches!(self.kind, Kind::Bucket { .. }) => self.bucket_fault(id, lasts_ms),
             5 => {
                 self.world.delay_backups(id, 3_000);
                 self.world.after(lasts_ms, move |world| world.delay_backups(id, 0));

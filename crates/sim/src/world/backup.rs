@@ -348,12 +348,9 @@ impl World {
     pub fn query(&mut self, query: &Query) -> Option<Reply> {
         let shard = lanternpost_store::Placed::shard(query, self.setup.shards);
         let leader = self.leader(shard)?;
-        self.slot(leader)
-            .process
-            .as_mut()?
-            .read(shard, |machine, kv| machine.query(query, kv))?
-            .finish()
-            .ok()
+        let process = self.slot(leader).process.as_mut()?;
+        let work = process.read(shard, |machine, kv| machine.query(query, kv))?;
+        self.finish_work(shard, work)
     }
 
     /// The members of a conversation, as its shard's leader has them.

@@ -23,6 +23,7 @@ mod lending;
 mod limits;
 mod link_order;
 mod moves;
+mod old_history;
 mod overload;
 mod peak;
 mod push_leases;

@@ -15,7 +15,8 @@ use super::authors::Authors;
 use super::device_set::{enrol, newcomer, seats, writer_key};
 use super::group::admission::{AdmissionContext, Effect, Objection};
 use super::group::{Newcomers, take_turn, with_admins};
-use super::reader::Reader;
+use super::moving::MovedMessages;
+use super::reader::{Reader, receipt};
 use super::record;
 use super::requests::keep_answer;
 use super::screen::Screen;
@@ -27,6 +28,7 @@ use super::{legacy, pace};
 use crate::cursor::Commit;
 use crate::files::File;
 use crate::keys::Space;
+use crate::outcome::MovedCopy;
 use crate::roll_call::RollCall;
 use crate::rules::Rules;
 use crate::{Asker, Caller, Change, Outcome, SavedEntry};
@@ -74,8 +76,8 @@ impl Chats {
         }
         // First, so that a saved entry is never refused, whatever has happened since.
         let print = fingerprint(&entry.id);
-        if let Some(saved) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
-            return Ok((Outcome::Answer(Answer::Saved(saved)), None));
+        if let Some(found) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
+            return Ok((found, None));
         }
         let asker = Asker::new(who.device, proposed.voucher);
         self.bars.check(&who.account, asker, proposed.index)?;
@@ -419,15 +421,20 @@ fn earlier_copy(
     log: &Log,
     authors: &Authors,
     kv: &Kv,
-) -> Result<Option<Saved>, Denial> {
-    let mut others = 0;
+) -> Result<Option<Outcome>, Denial> {
+    let (&Entry { chat, account, id, .. }, mut places) = (entry, Vec::new());
     for seq in writer.candidates(print) {
-        match Reader::new(kv, authors, entry.chat, log.shelf, entry.account).receipt(seq) {
-            Ok((id, saved)) if id == entry.id => return Ok(Some(saved)),
-            _ => others += 1,
+        let mut reader = Reader::new(kv, authors, chat, log.shelf, account);
+        match reader.entry_on_disks(seq, kv).map(receipt) {
+            Ok((it, saved)) if it == id => return Ok(Some(Outcome::Answer(Answer::Saved(saved)))),
+            _ => places.push(seq),
         }
     }
-    Denial::check_limit("the number of recent ids like this one", others, MAX_LIKE_IDS)?;
+    let has_moved = |seq: &u64| *seq < kv.floor(log.shelf.entries());
+    if places.iter().any(has_moved) && MovedMessages::load(log.shelf, &entry.device, kv).has(&id) {
+        return Ok(Some(Outcome::MovedCopy(MovedCopy { chat, account, id, places }.into())));
+    }
+    Denial::check_limit("the number of recent ids like this one", places.len(), MAX_LIKE_IDS)?;
     Ok(None)
 }
 

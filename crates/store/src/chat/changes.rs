@@ -175,6 +175,7 @@ impl Chats {
 }
 
 /// The entries of a conversation that a device lacks: all of `places`, or those after a time.
+#[derive(Clone)]
 struct Lack {
     places: RangeInclusive<u64>,
     after_ms: Option<u64>,

@@ -14,7 +14,8 @@ use crate::keys::{Space, decode};
 use crate::ledger::record::Ending;
 
 /// An ending bridges the loss of so many of a chain's entries, or of so long a time. Every replica reads
-/// them from history, which may be cold, before it goes on to the next command.
+/// them from history, which may be cold, before it goes on to the next command. It leaves out those
+/// that have moved to a bucket.
 const MAX_LINKS: usize = 256;
 const MAX_AGE_MS: u64 = 3 * 24 * 3_600_000;
 
@@ -55,7 +56,8 @@ impl Chats {
         let (mut places, mut digests) = (writer.recent().take(MAX_LINKS), Vec::new());
         loop {
             // All that miss are loaded together, so each round takes twice as many.
-            let round = places.by_ref().take(digests.len() + 1).map(|seq| reader.entry(seq));
+            let round =
+                places.by_ref().take(digests.len() + 1).map(|seq| reader.entry_on_disks(seq, kv));
             let (round, known) = (Vec::from_iter(round), digests.len());
             let round = round.into_iter().map_while(Result::ok);
             let young = round.take_while(|it| at_ms.saturating_sub(it.at_ms) <= MAX_AGE_MS);

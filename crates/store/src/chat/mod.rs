@@ -14,6 +14,7 @@ mod endings;
 mod group;
 mod legacy;
 mod listeners;
+mod moving;
 mod pace;
 mod query;
 mod reader;
@@ -42,6 +43,8 @@ pub(crate) use group::{
     LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts, withdraw_resignation,
 };
 pub use group::{NEEDS_SECOND_DEVICE, NewFacts, RESIGNATIONS_VERSION};
+pub(crate) use moving::keep_notes;
+pub use moving::{MovedNotes, SegmentSizes, pick_old_records};
 pub use redact::Offered;
 use skips::Skips;
 pub(crate) use state::expelled;

@@ -10,11 +10,13 @@ use lanternpost_wire::{
 };
 
 use super::device_set::seats;
+use super::moving::MovedMessages;
 use super::reader::Reader;
 use super::state::{Access, KeyState, Log, Status, Writer};
 use super::{Chats, group};
 use crate::keys::Space;
 use crate::ledger::record::Ending;
+use crate::outcome::MovedCopy;
 use crate::{Caller, Outcome, ReadJob};
 
 /// The most missing chain ends in one shard's answer.
@@ -83,17 +85,36 @@ impl Chats {
         let circle = stale.then(|| self.circles.peek(chat, kv)).flatten();
         let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
         let (head, tip, attempt) = (access.head(*chat, &log).1, writer.tip, writer.attempt);
-        let (places, skipped_at_ms) = (Vec::from_iter(writer.recent()), self.skips.at_ms);
+        // A send may wait for this answer, so it lists no more than the disks know.
+        let floor = kv.floor(log.shelf.entries());
+        let is_listed = |seq: &u64| *seq >= floor || *seq == writer.seq;
+        let mut places = Vec::from_iter(writer.recent().take_while(is_listed));
+        let moved = (writer.seq < floor).then(|| MovedMessages::load(log.shelf, &who.device, kv));
+        let last = moved.and_then(|it| it.receipt(&writer).filter(|_| places.pop().is_some()));
+        let skipped_at_ms = self.skips.at_ms;
         let mut reader = Reader::new(kv, &self.authors, *chat, log.shelf, who.account);
         ReadJob::new(move || {
             let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
-            let recent = recent.collect::<Result<_, _>>()?;
+            let recent = recent.chain(last.map(Ok)).collect::<Result<_, _>>()?;
             let may_read = access.is_member_since(log.generation_seq);
             let key = may_read.then(|| reader.entry(log.generation_seq)).transpose()?;
             let (head, head_hash) = (head.seq, head.hash);
             let state =
                 ChatState { head, head_hash, tip, attempt, recent, key, reseat, skipped_at_ms };
             Ok(answer(Answer::Chat(Box::new(state))))
+        })
+    }
+
+    /// Answers a repeated entry whose earlier copy has moved.
+    pub(crate) fn find_copy(&self, copy: MovedCopy, kv: &Kv) -> ReadJob {
+        let MovedCopy { chat, account, id, places } = copy;
+        let shelf = self.logs.peek(&chat, kv).map(|log| log.shelf).unwrap_or_default();
+        let mut reader = Reader::new(kv, &self.authors, chat, shelf, account);
+        ReadJob::new(move || {
+            let receipts = places.into_iter().map(|seq| reader.receipt(seq));
+            let found = receipts.collect::<Result<Vec<_>, _>>()?.into_iter().find(|it| it.0 == id);
+            let denied = || Err(Denial::Malformed("its id is too like an earlier one".into()));
+            Ok(found.map_or_else(denied, |(_, saved)| answer(Answer::Saved(saved))))
         })
     }
 

@@ -15,6 +15,7 @@ use lanternpost_wire::{
 };
 
 use super::authors::Authors;
+use super::moving::author_key;
 use super::record::{Added, Authorship, Control, Message, Record, seal_position};
 use super::shelf::{Author, Shelf};
 use super::succession::Succession;
@@ -27,6 +28,7 @@ const LEAST_ENTRY_BYTES: usize = 2 * ELIDED_BYTES;
 /// The most history that one page of a line of admins is picked from.
 const SUCCESSION_SCAN_BYTES: usize = 8 << 20;
 
+#[derive(Clone)]
 pub(super) struct Reader {
     history: History,
     chat: ChatId,
@@ -40,6 +42,11 @@ pub(super) struct Reader {
     read_bytes: usize,
     /// Without the disk, a record that memory lacks is an error.
     uses_disk: bool,
+}
+
+/// The id of an entry, and what its author was told.
+pub(super) fn receipt(Stored { seq, at_ms, hash, entry, .. }: Stored) -> (MessageId, Saved) {
+    (entry.id, Saved { seq, at_ms, hash, tip: Tip { n: entry.n, hash: entry.hash() } })
 }
 
 impl Reader {
@@ -70,18 +77,54 @@ impl Reader {
 
     /// The entry at a place that exists.
     pub fn entry(&mut self, seq: u64) -> Result<Stored, HistoryError> {
+        if let Some(control) = self.control_below(self.floor()?, seq)? {
+            return self.control(seq, control);
+        }
         let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
         self.parse(seq, &record, Filter::All)
     }
 
+    /// The same for a command, which gets no message that has moved, and no seal.
+    pub fn entry_on_disks(&mut self, seq: u64, kv: &Kv) -> Result<Stored, HistoryError> {
+        let floor = kv.floor(self.shelf.entries());
+        if seq >= floor {
+            let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
+            if let Record::Message(message) = decode(&record) {
+                let named_at = message.named_at(seq);
+                if named_at < floor {
+                    let author = author_key(self.shelf, named_at).get(kv);
+                    self.authors.insert(named_at, author.ok_or(HistoryError)?);
+                } else if named_at < seq && self.known_author(named_at).is_none() {
+                    self.named_author(named_at, 0)?;
+                }
+                return self.message(seq, message);
+            }
+        }
+        let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
+        Ok(self.unsealed(seq, decode(&control)))
+    }
+
+    /// Where the entries begin that the disk has. Memory has none that has moved.
+    fn floor(&self) -> Result<u64, HistoryError> {
+        if self.uses_disk { self.history.floor(self.shelf.entries()) } else { Ok(0) }
+    }
+
+    /// A control stays on the disk when the entries around it move.
+    fn control_below(&self, floor: u64, seq: u64) -> Result<Option<Control>, HistoryError> {
+        let record = (seq < floor).then(|| self.record(self.shelf.controls(), seq)).transpose()?;
+        Ok(record.flatten().map(|record| decode(&record)))
+    }
+
     /// The id of the entry at a place that exists, and what its author was told.
     pub fn receipt(&mut self, seq: u64) -> Result<(MessageId, Saved), HistoryError> {
-        let Stored { at_ms, hash, entry, .. } = self.entry(seq)?;
-        Ok((entry.id, Saved { seq, at_ms, hash, tip: Tip { n: entry.n, hash: entry.hash() } }))
+        self.entry(seq).map(receipt)
     }
 
     /// The running hash at `seq`, if the log has that place.
     pub fn hash(&self, seq: u64) -> Result<Option<LogHash>, HistoryError> {
+        if let Some(control) = self.control_below(self.floor()?, seq)? {
+            return Ok(Some(control.hash));
+        }
         Ok(match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
             None => None,
             Some(Record::Message(message)) => Some(message.added.hash),
@@ -119,7 +162,7 @@ impl Reader {
     }
 
     /// The entries at the end of `places` that were taken after `after_ms`, if any, and if they fit in
-    /// `room_bytes`. Whatever is read is taken off that.
+    /// `room_bytes`. Whatever is read is taken off that. Those that have moved are left out.
     pub fn latest(
         &mut self,
         places: RangeInclusive<u64>,
@@ -127,9 +170,9 @@ impl Reader {
         room_bytes: &mut usize,
     ) -> Result<Vec<Stored>, HistoryError> {
         let mut entries = Vec::new();
-        let (first, mut end) = (*places.start(), places.end().saturating_add(1));
+        let (first, mut end) = (self.floor()?.max(*places.start()), places.end().saturating_add(1));
         // Each look into history costs more than a record, so they take twice as many each time.
-        let mut width = if after_ms.is_some() { 2 } else { end - first };
+        let mut width = if after_ms.is_some() { 2 } else { end.saturating_sub(first) };
         if width > (*room_bytes / LEAST_ENTRY_BYTES) as u64 {
             return Ok(entries);
         }
@@ -332,38 +375,42 @@ impl Reader {
     }
 
     fn author(&mut self, seq: u64) -> Result<Author, HistoryError> {
-        if let Some(author) = self.authors.get(&seq) {
-            return Ok(*author);
-        }
-        if let Some(author) = self.recent_authors.get(self.shelf, seq) {
-            return Ok(*self.authors.entry(seq).or_insert(author));
-        }
-        match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
-            Some(Record::Message(Message { author: Authorship::Named(author), .. })) => {
-                Ok(*self.authors.entry(seq).or_insert(author))
+        self.known_author(seq).map_or_else(|| self.named_author(seq, self.floor()?), Ok)
+    }
+
+    fn known_author(&mut self, seq: u64) -> Option<Author> {
+        self.authors.get(&seq).copied().or_else(|| {
+            let author = self.recent_authors.get(self.shelf, seq)?;
+            Some(*self.authors.entry(seq).or_insert(author))
+        })
+    }
+
+    /// Reads whom the record at `seq` names. Below the `floor`, a row has that.
+    fn named_author(&mut self, seq: u64, floor: u64) -> Result<Author, HistoryError> {
+        let author = if seq < floor {
+            decode(&self.history.row(author_key(self.shelf, seq).bytes())?.ok_or(HistoryError)?)
+        } else {
+            match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
+                Some(Record::Message(Message { author: Authorship::Named(it), .. })) => it,
+                _ => return Err(HistoryError),
             }
-            _ => Err(HistoryError),
-        }
+        };
+        Ok(*self.authors.entry(seq).or_insert(author))
     }
 
     fn control(&mut self, seq: u64, control: Control) -> Result<Stored, HistoryError> {
-        let Control { prev_seq, at_ms, entry, hints, hash } = control;
-        let seal = match seal_position(seq, &entry.body, &self.account) {
+        let seal = match seal_position(seq, &control.entry.body, &self.account) {
             Some(position) => self.record(self.shelf.seals(), position)?,
             None => None,
         };
         self.read_bytes += seal.as_ref().map_or(0, Bytes::len);
+        Ok(Stored { seal: seal.map(|seal| decode(&seal)), ..self.unsealed(seq, control) })
+    }
+
+    fn unsealed(&self, seq: u64, control: Control) -> Stored {
+        let Control { prev_seq, at_ms, entry, hints, hash } = control;
         let hints = hints_for(&hints, &entry.account, &self.account);
-        Ok(Stored {
-            seq,
-            prev_seq,
-            at_ms,
-            hash,
-            entry,
-            hints,
-            seal: seal.map(|seal| decode(&seal)),
-            uptime: None,
-        })
+        Stored { seq, prev_seq, at_ms, hash, entry, hints, seal: None, uptime: None }
     }
 
     fn record(&self, log: u64, position: u64) -> Result<Option<Bytes>, HistoryError> {

@@ -61,7 +61,9 @@ impl Circle {
         let mut has_quit = |account: &AccountId| {
             let access = Access::key(account, &entry.chat).get::<Access>(kv);
             let left = access.and_then(|it| it.left_at()).filter(|seq| seq >> ERA_SHIFT == era);
-            left.is_some_and(|seq| reader.entry(seq).is_ok_and(|it| it.entry.account == *account))
+            left.is_some_and(|seq| {
+                reader.entry_on_disks(seq, kv).is_ok_and(|it| it.entry.account == *account)
+            })
         };
         let mut stays_out = |account: &AccountId| {
             !self.holds(account)

@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Shelf(pub u64);
 
 impl Shelf {
+    /// The one that has `log`.
+    pub fn of(log: u64) -> Self {
+        Self(log >> 2)
+    }
+
     /// A [`Record`] at every place.
     pub fn entries(self) -> u64 {
         self.0 << 2

@@ -19,7 +19,13 @@ pub(super) fn load(kv: &Kv) -> Arc<Gate> {
 impl Command {
     /// Whether a shard takes it while it is closed.
     pub(super) fn passes_gate(&self) -> bool {
-        matches!(self, Self::IndexJump { .. } | Self::Skip { .. } | Self::BeginRollCall { .. })
+        matches!(
+            self,
+            Self::IndexJump { .. }
+                | Self::Skip { .. }
+                | Self::BeginRollCall { .. }
+                | Self::OldHistory { step: crate::HistoryStep::Relocate(_), .. }
+        )
     }
 }
 

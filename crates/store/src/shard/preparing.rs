@@ -111,6 +111,7 @@ impl<'a> Subject<'a> {
             | Command::Connected { .. }
             | Command::Wakeups { .. }
             | Command::File { .. }
+            | Command::OldHistory { .. }
             | Command::Ledger { .. }
             | Command::Gate { .. } => Self::Nothing,
         }

@@ -7,11 +7,12 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Asker, Moment, Outcome, Placed, Query, ShardCursor};
 use lanternpost_wire::{
-    Answer, ChangesSince, EncodedBacklog, WantedBacklog, limits::PAGE_BYTES, to_bytes,
+    Answer, ChangesSince, EncodedBacklog, Failure, Outage, WantedBacklog, limits::PAGE_BYTES,
+    to_bytes,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, Planned, StepResult, each, unexpected};
+use super::{Plan, Planned, each, unexpected};
 use crate::gateway::{
     follow::Follower,
     inbox::{Covered, Inbox},
@@ -50,7 +51,7 @@ struct Part {
     place: Place,
     /// The period that a whole answer covers.
     period: Option<Moment>,
-    /// The inbox's answer. Without one, the shard is asked.
+    /// The inbox's answer, or else the shard's.
     outcome: Option<Outcome>,
 }
 
@@ -84,8 +85,8 @@ pub(crate) fn moved(
 
 impl Question {
     fn answer(self, places: Vec<Place>, records: Records) -> Planned {
-        let (mut parts, covered) = self.parts(places, records.follower);
-        let room_bytes = self.backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize));
+        let ((mut parts, covered), room_bytes) =
+            (self.parts(places, records.follower), self.room_bytes());
         if let Some((inbox, wanted)) = records.inbox.zip(self.backlog.as_ref()) {
             let outcomes = inbox.list(&self.account, &covered, (wanted, room_bytes));
             for (Covered { shard, .. }, outcome) in covered.into_iter().zip(outcomes) {
@@ -99,16 +100,39 @@ impl Question {
                 parts[at].outcome = outcome;
             }
         }
+        let asked = parts.iter().filter(|it| it.outcome.is_none()).count();
+        records.stats.shards_asked += asked as u64;
+        records.stats.shards_passed_over += (parts.len() - asked) as u64;
+        self.ask(parts)
+    }
+
+    fn room_bytes(&self) -> usize {
+        self.backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize))
+    }
+
+    /// Asks the shards whose parts have no outcome. One that can't check a cursor, since that lies in old
+    /// history which is out of reach, is asked again to list everything.
+    fn ask(self, mut parts: Vec<Part>) -> Planned {
         let asked = Vec::from_iter(parts.iter().filter(|it| it.outcome.is_none()));
-        records.stats.shards_asked += asked.len() as u64;
-        records.stats.shards_passed_over += (parts.len() - asked.len()) as u64;
+        let room_bytes = self.room_bytes();
         let share_bytes = (SHARES * room_bytes / asked.len().max(1))
             .clamp(SHARD_BYTES.0, SHARD_BYTES.1)
             .min(room_bytes);
         let step =
             |it: &&Part| self.leaders.ask(self.query(&it.place, share_bytes), Freshness::Current);
         let steps = asked.iter().map(step).collect();
-        each(steps, move |results| Ok(gather(parts, results, room_bytes)))
+        each(steps, move |results| {
+            let mut must_repeat = false;
+            for (part, result) in parts.iter_mut().filter(|it| it.outcome.is_none()).zip(results) {
+                if matches!(result, Err(Failure::Unavailable { why: Outage::OldHistory, .. })) {
+                    let cursor = std::mem::take(&mut part.place.cursor);
+                    (part.place.period, must_repeat) =
+                        (None, must_repeat || cursor.listed().is_some());
+                }
+                part.outcome = result.ok();
+            }
+            if must_repeat { self.ask(parts) } else { Ok(gather(parts, room_bytes)) }
+        })
     }
 
     /// With the shards that this gateway has been fed by, from the cursor up to the ReadIndex batch.
@@ -154,13 +178,12 @@ fn places(shards: &[ShardId], known: Vec<Place>) -> Option<Vec<Place>> {
     known.next().is_none().then_some(places)
 }
 
-/// `results` are those of the parts that have no outcome.
-fn gather(parts: Vec<Part>, results: Vec<StepResult>, mut room_bytes: usize) -> Plan {
+fn gather(parts: Vec<Part>, mut room_bytes: usize) -> Plan {
     let (mut all_heads, mut backlogs, mut complete) = (Vec::new(), Vec::new(), true);
-    let (mut all_muted, mut results) = (Vec::new(), results.into_iter());
+    let mut all_muted = Vec::new();
     let mut places = Vec::with_capacity(parts.len());
     for Part { mut place, period, outcome } in parts {
-        match outcome.or_else(|| results.next()?.ok()) {
+        match outcome {
             Some(Outcome::Forked) => return forked(),
             Some(Outcome::ChangesSince { heads, cursor, more, backlog, muted })
                 if all_heads.len() + all_muted.len() < MOST_HEADS =>

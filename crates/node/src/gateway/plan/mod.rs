@@ -23,7 +23,7 @@ pub(crate) use errands::errand;
 
 pub(crate) use changes::{Records, moved};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, Outcome, Placed, Query};
+use lanternpost_store::{Command, HistoryStep, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};
 pub(crate) use requests::{Adder, set_stance};
 
@@ -85,6 +85,9 @@ impl Step {
                     | Command::Cast { times, .. }
                     | Command::ReturnBallots { times, .. }
                     | Command::Tick { times, .. } => Work::Dated(command.encode(), times),
+                    Command::OldHistory { step: HistoryStep::Stored(_, _, times), .. } => {
+                        Work::Dated(command.encode(), times)
+                    }
                     _ => Work::Command(command.encode()),
                 },
                 freshness: Freshness::Current,

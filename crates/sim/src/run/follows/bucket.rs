@@ -8,15 +8,18 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::{COPIES, Kind, Story};
-use crate::run::{Checked, Passed};
-use crate::{BUCKET, BucketCopy, LedgerWeather, Weather, World};
+use crate::run::{Checked, Passed, old_history};
+use crate::{BUCKET, BucketCopy, LedgerWeather, Weather, World, with_old_history};
 
 /// How long a new leader may take to say that its shard is not idle, as its deposed one still thinks.
 const TAKEOVER_MS: u64 = 300;
 
-pub(in crate::run) fn play(seed: u64) -> Checked<Passed> {
-    let mut story = Story::new(seed, Kind::Bucket);
+pub(in crate::run) fn play(seed: u64, moves_history: bool) -> Checked<Passed> {
+    let mut story = Story::new(seed, Kind::Bucket { moves_history });
     story.churn();
+    if moves_history {
+        old_history::count(&mut story.world, &mut story.marks);
+    }
     story.devices.iter().for_each(|who| story.world.crash(*who));
     if story.world.chance(0.4) {
         story.check_equal()?;
@@ -52,7 +55,7 @@ pub(in crate::run) fn play(seed: u64) -> Checked<Passed> {
 }
 
 /// Most stories have limits so low that they fold, copy and fall out of reach within seconds.
-pub(super) fn begin(world: &mut World, is_mild: bool) {
+pub(super) fn begin(world: &mut World, is_mild: bool, moves_history: bool) {
     let mut pace = Pace::default();
     let mut pick = |all: &[usize]| *all.choose(&mut world.rng).unwrap_or(&0);
     pace.fold_ms = pick(&[1_500, 4_000, 600_000]) as u64;
@@ -65,7 +68,13 @@ pub(super) fn begin(world: &mut World, is_mild: bool) {
     let [late, failed, repeated] =
         [0.3, 0.2, 0.3].map(|most| most * pick(&[0, 3, 10]) as f64 / 10.0);
     let late_ms = pick(&[20, 200, 1_000]) as u64;
+    if moves_history {
+        pace = old_history::with_small_segments(world, pace);
+    }
     world.back_up_to_bucket(pace);
+    if moves_history {
+        old_history::begin(world);
+    }
     world.ledger_weather = match is_mild {
         true => LedgerWeather { late, failed: 0.0, repeated, late_ms: 20 },
         false => LedgerWeather { late, failed, repeated, late_ms },
@@ -121,7 +130,10 @@ impl Story {
         let now = now.map_err(|it| format!("P1: {it}"))?;
         for ((shard, before), after) in (0..).zip(before).zip(after) {
             let Some(state) = after.filter(|it| Some(it) == before.as_ref()) else { continue };
-            if now.state(shard).as_ref() != Ok(&state) {
+            let whole = |it| {
+                with_old_history(shard, it, &now.objects.lock().expect("nothing has panicked"))
+            };
+            if whole(state).is_none_or(|it| now.state(shard).ok().and_then(whole) != Some(it)) {
                 return Err(format!("P1: the bucket differs from shard {shard}"));
             }
             self.mark("the bucket equalled a shard");

@@ -91,7 +91,10 @@ impl Chats {
             return None;
         };
         let shelf = self.logs.peek(&chat, kv)?.shelf;
-        let cut = Reader::new(kv, &self.authors, chat, shelf, who.account).entry(seq).ok()?.entry;
+        let cut = Reader::new(kv, &self.authors, chat, shelf, who.account)
+            .entry_on_disks(seq, kv)
+            .ok()?
+            .entry;
         matches!(cut.body, Body::ChainEnd { last_fact: Some(_), .. }).then(|| Entry::clone(&cut))
     }
 

@@ -1,0 +1,44 @@
+//! What a node reports of its shards' old history.
+
+use std::collections::BTreeMap;
+
+use lanternpost_replica::{Kv, ShardId};
+use lanternpost_store::{Holdup, OldHistory, Times};
+use serde::{Deserialize, Serialize};
+
+/// One node's view of old history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldHistoryReport {
+    /// The shards that it leads, and that have been told to move their history.
+    pub shards: BTreeMap<ShardId, ShardOldHistory>,
+    /// Why old history can't be read, if its last try has failed.
+    pub trouble: Option<String>,
+}
+
+/// How far one shard has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardOldHistory {
+    /// Its policy and its segments.
+    pub state: OldHistory,
+    /// The size of all that has left its disks.
+    pub moved_bytes: u64,
+    /// What keeps the next segment there.
+    pub holdup: Option<Holdup>,
+}
+
+impl OldHistoryReport {
+    /// Adds what another lane says.
+    pub fn join(mut self, other: Self) -> Self {
+        self.shards.extend(other.shards);
+        Self { trouble: self.trouble.or(other.trouble), ..self }
+    }
+}
+
+impl ShardOldHistory {
+    pub(crate) fn of(kv: &Kv, times: Option<Times>) -> Option<Self> {
+        let state = OldHistory::load(kv);
+        let policy = state.policy.as_ref()?;
+        let holdup = state.first_waiting(kv).zip(times).and_then(|(it, at)| it.holdup(policy, at));
+        Some(Self { state, moved_bytes: kv.moved_bytes(), holdup })
+    }
+}

@@ -1,0 +1,173 @@
+//! Fetches the runs of old history that reads have lacked, and keeps the latest.
+//!
+//! A read that waits here takes no thread. While the bucket fails, one read at a time tries it, and the
+//! others end at once, so that they fill no gateway's window.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_backup::{Op, Reply};
+use lanternpost_replica::{Run, RunRecords, ShardId};
+use lanternpost_store::{OldHistory, old_object_name};
+use quick_cache::{Weighter, unsync::Cache};
+
+use super::Context;
+use crate::Output;
+use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
+use crate::read::{HistoryRead, Recipient};
+
+/// How long a read waits for the bucket. A gateway gives up on it after 5 s.
+const PATIENCE_MS: u64 = 3_000;
+/// A read is refused while so many requests are out.
+const MOST_REQUESTS: usize = 512;
+/// What a record takes in memory beyond its bytes.
+const RECORD_OVERHEAD_BYTES: u64 = 40;
+
+/// A read, and who waits for it.
+pub(super) type Waiter = (Box<HistoryRead>, Recipient);
+
+/// How a wait has ended.
+pub(super) enum Verdict {
+    /// The read has all that it has asked for.
+    Fetched(Waiter),
+    OutOfReach(Recipient),
+    Busy(Recipient),
+}
+
+#[derive(Debug)]
+pub(super) struct ColdReads {
+    cache: Cache<Run, RunRecords, ByBytes>,
+    /// Each with the time at which it is given up.
+    waiting: Vec<(u64, Waiter)>,
+    requests: BTreeMap<u64, Request>,
+    asked: BTreeSet<Run>,
+    last_ticket: u64,
+    is_failing: bool,
+    /// Why a read has failed, unless a later one has succeeded.
+    pub trouble: Option<String>,
+}
+
+#[derive(Debug)]
+struct Request {
+    shard: ShardId,
+    run: Run,
+    is_repeated: bool,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Run, RunRecords> for ByBytes {
+    fn weight(&self, run: &Run, records: &RunRecords) -> u64 {
+        u64::from(run.bytes) + records.len() as u64 * RECORD_OVERHEAD_BYTES
+    }
+}
+
+impl Default for ColdReads {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
+impl ColdReads {
+    pub fn new(cache_bytes: usize) -> Self {
+        let cache = Cache::with_weighter((cache_bytes >> 14).max(1), cache_bytes as u64, ByBytes);
+        let (waiting, requests, asked) = Default::default();
+        Self { cache, waiting, requests, asked, last_ticket: 0, is_failing: false, trouble: None }
+    }
+
+    /// Takes a read that wants runs. It has no verdict yet if it waits.
+    pub fn begin(&mut self, mut waiter: Waiter, cx: &mut Context) -> Option<Verdict> {
+        let (shard, fetched) = (waiter.0.shard, &mut waiter.0.fetched);
+        fetched.wanted.retain(|run| {
+            self.cache.get(run).map(|records| fetched.runs.insert(*run, records.clone())).is_none()
+        });
+        if fetched.wanted.is_empty() {
+            return Some(Verdict::Fetched(waiter));
+        } else if self.is_failing && !self.waiting.is_empty() {
+            return Some(Verdict::OutOfReach(waiter.1));
+        } else if self.requests.len() >= MOST_REQUESTS {
+            return Some(Verdict::Busy(waiter.1));
+        }
+        for &run in &fetched.wanted {
+            if !self.asked.contains(&run) {
+                self.ask(Request { shard, run, is_repeated: false }, cx);
+            }
+        }
+        self.waiting.push((cx.now_ms + PATIENCE_MS, waiter));
+        None
+    }
+
+    /// If the replica has gone meanwhile, the read runs out of patience.
+    fn ask(&mut self, request: Request, cx: &mut Context) {
+        let Request { shard, run, .. } = request;
+        let Some(Some(policy)) = cx.host.read(shard, |_, kv| OldHistory::load(kv).policy) else {
+            return;
+        };
+        self.last_ticket += 1;
+        self.asked.insert(run);
+        self.requests.insert(self.last_ticket, request);
+        let (name, start) = (old_object_name(shard, &run.object), u64::from(run.offset));
+        let op = Op::Read { name, start, end: start + u64::from(run.bytes) };
+        let ticket = LedgerTicket { asker: Asker::OldHistory, number: self.last_ticket };
+        let request = LedgerRequest { ticket, ledger: 0, place: policy.place, op };
+        cx.outputs.push_back(Output::Ledger(request.into()));
+    }
+
+    pub fn answered(
+        &mut self,
+        ticket: u64,
+        result: LedgerResult,
+        cx: &mut Context,
+    ) -> Vec<Verdict> {
+        let Some(request @ Request { shard, run, .. }) = self.requests.remove(&ticket) else {
+            return Vec::new();
+        };
+        self.asked.remove(&run);
+        let is_wanted = |(_, (read, _)): &(u64, Waiter)| read.fetched.wanted.contains(&run);
+        if result.is_err() && !request.is_repeated && self.waiting.iter().any(is_wanted) {
+            self.ask(Request { is_repeated: true, ..request }, cx);
+            return Vec::new();
+        }
+        self.is_failing = result.is_err();
+        let opened = result.and_then(|reply| {
+            let records = if let Reply::Object(Some(it)) = reply { run.open(&it) } else { None };
+            let name = || old_object_name(shard, &run.object);
+            records.ok_or_else(|| format!("the object {} is missing or damaged", name()))
+        });
+        let records = match opened {
+            Ok(records) => records,
+            Err(cause) => {
+                self.note_trouble(cause);
+                let failed = self.waiting.extract_if(.., |it| is_wanted(it));
+                return failed.map(|(_, (_, it))| Verdict::OutOfReach(it)).collect();
+            }
+        };
+        self.trouble = None;
+        self.cache.insert(run, records.clone());
+        let done = self.waiting.extract_if(.., |(_, (read, _))| {
+            if read.fetched.wanted.remove(&run) {
+                read.fetched.runs.insert(run, records.clone());
+            }
+            read.fetched.wanted.is_empty()
+        });
+        done.map(|(_, waiter)| Verdict::Fetched(waiter)).collect()
+    }
+
+    /// Gives up on the reads that have waited for too long.
+    pub fn sweep(&mut self, now_ms: u64) -> Vec<Verdict> {
+        let overdue = self.waiting.extract_if(.., |(until_ms, _)| now_ms >= *until_ms);
+        let verdicts = Vec::from_iter(overdue.map(|(_, (_, it))| Verdict::OutOfReach(it)));
+        if !verdicts.is_empty() {
+            self.is_failing = true;
+            self.note_trouble("the bucket does not answer in time".into());
+        }
+        verdicts
+    }
+
+    fn note_trouble(&mut self, cause: String) {
+        if self.trouble.is_none() {
+            tracing::warn!("old history is out of reach: {cause}");
+        }
+        self.trouble = Some(cause);
+    }
+}

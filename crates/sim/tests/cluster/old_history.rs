@@ -1,0 +1,279 @@
+//! History that has moved from the disks to a bucket.
+
+use lanternpost_bucket::Pace;
+use lanternpost_client::{Command, SendStatus};
+use lanternpost_replica::MemoryDisk;
+use lanternpost_sim::{BUCKET, Setup, Who, World};
+use lanternpost_store::{HistoryStep, Holdup};
+use lanternpost_wire::{
+    Answer, ChatId, End, Failure, Filter, Outage, Page, Read, Request, VERSION,
+};
+
+const WAIT_MS: u64 = 20_000;
+
+struct Scene {
+    world: World,
+    ada: Who,
+    bob: Who,
+    chat: ChatId,
+    texts: Vec<String>,
+}
+
+fn noise(n: usize) -> String {
+    (0..100).map(|it| (it * 7_919 + n).to_string()).collect()
+}
+
+impl Scene {
+    /// One shard, and a conversation with `count` messages of about 800 bytes.
+    fn new(seed: u64, count: usize) -> Self {
+        Self::founded_by(VERSION, seed, count)
+    }
+
+    fn founded_by(version: u16, seed: u64, count: usize) -> Self {
+        let mut setup = Setup { shards: 1, ..Setup::default() };
+        (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (200, 0);
+        (setup.tuning.retain_log_bytes, setup.limits.old_history_bytes) = (4_096, 0);
+        let mut world = World::founded_by(version, seed, setup);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let ticket = world.start_send_under(ada, "@bob", "first", Some("key"));
+        let chat = world.finish_send(ticket).chat;
+        let mut scene = Self { world, ada, bob, chat, texts: vec!["first".into()] };
+        scene.talk(count);
+        if version < VERSION {
+            scene.world.upgrade_all();
+        }
+        scene.world.back_up_to_bucket(Pace::default());
+        scene
+    }
+
+    fn talk(&mut self, count: usize) {
+        for _ in 0..count {
+            let text = noise(self.texts.len());
+            self.world.say(self.ada, "@bob", &text);
+            self.texts.push(text);
+        }
+    }
+
+    fn moved_bytes(&mut self) -> u64 {
+        self.world.old_history().get(&0).map_or(0, |it| it.moved_bytes)
+    }
+
+    fn move_all(mut self) -> Self {
+        self.world.move_history(true, WAIT_MS);
+        self.world.run_for(WAIT_MS + 8_000);
+        assert!(self.moved_bytes() > 500 * self.texts.len() as u64);
+        self
+    }
+
+    fn read(&mut self, after: u64) -> Result<Page, Failure> {
+        let (account, keys) = self.world.keys(self.bob);
+        let (chat, from, filter) = (self.chat, End::Oldest, Filter::All);
+        let read = Read { chat, after, until: u64::MAX, from, filter, limit: 4_096, bytes: None };
+        match self.world.ask(1, account, &keys, Request::Read(read))? {
+            Answer::Page(page) => Ok(page),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_all_is_read(&mut self) {
+        self.world.rebuild(self.bob);
+        assert_eq!(self.world.texts(self.bob, "@ada"), self.texts);
+    }
+
+    fn on_disks(&mut self) -> Vec<u64> {
+        let ids = self.world.node_ids().into_iter();
+        ids.map(|id| self.world.disk(id).history_bytes()).collect()
+    }
+}
+
+const OUT_OF_REACH: Failure = Failure::Unavailable { why: Outage::OldHistory, retry_ms: 1_000 };
+
+#[test]
+fn history_from_before_an_upgrade_leaves_every_disk_and_reads_the_same() {
+    let mut scene = Scene::founded_by(5, 1, 200);
+    let (page, before) = (scene.read(0), scene.on_disks());
+    let mut scene = scene.move_all();
+    let after = scene.on_disks();
+    assert!(before.iter().zip(&after).all(|(before, after)| after * 10 < *before), "{after:?}");
+    assert_eq!(scene.read(0), page);
+    scene.talk(3);
+    scene.assert_all_is_read();
+}
+
+#[test]
+fn nothing_leaves_before_its_wait_whatever_the_clocks_say_nor_without_another_store() {
+    let mut scene = Scene::new(2, 50);
+    scene.world.move_history(false, WAIT_MS);
+    scene.world.run_for(2 * WAIT_MS);
+    let standing = &scene.world.old_history()[&0];
+    assert_eq!((standing.moved_bytes, standing.holdup), (0, Some(Holdup::NotCopied)));
+
+    let mut scene = Scene::new(2, 50);
+    scene.world.move_history(false, WAIT_MS);
+    scene.world.run_for(3_000);
+    let id = scene.world.old_segments(0)[0].id;
+    scene.world.history_step(0, HistoryStep::Copied(0, id));
+    scene.world.skip(1_000 * WAIT_MS);
+    scene.world.run_for(WAIT_MS - 5_000);
+    assert_eq!(scene.moved_bytes(), 0);
+    scene.world.run_for(8_000);
+    assert!(scene.moved_bytes() > 0);
+}
+
+#[test]
+fn a_segment_that_is_lost_or_damaged_during_its_wait_is_stored_again_and_waits_anew() {
+    for is_lost in [false, true] {
+        let mut scene = Scene::new(3, 50);
+        scene.world.move_history(true, WAIT_MS);
+        scene.world.run_for(3_000);
+        let name = scene.world.old_objects().remove(0);
+        let objects = &mut scene.world.ledger_store(BUCKET).0;
+        let mut bytes = objects.remove(&name).unwrap().to_vec();
+        bytes[500] ^= 1;
+        objects.extend((!is_lost).then(|| (name, bytes.into())));
+        scene.world.run_for(2 * WAIT_MS - 5_000);
+        assert_eq!(scene.moved_bytes(), 0);
+        scene.world.run_for(WAIT_MS);
+        assert!(scene.moved_bytes() > 0);
+        scene.assert_all_is_read();
+    }
+}
+
+#[test]
+fn a_cold_page_takes_one_round_trip_to_the_bucket() {
+    let mut scene = Scene::new(4, 300).move_all();
+    let took_ms = [290 + 11, 0].map(|after| {
+        let began_ms = scene.world.now_ms();
+        assert_eq!(scene.read(after).unwrap().until, 302);
+        scene.world.now_ms() - began_ms
+    });
+    // A request takes up to 4 ms, and the page has eight runs.
+    assert!(took_ms[1] <= took_ms[0] + 12, "{took_ms:?}");
+}
+
+#[test]
+fn without_the_bucket_sends_and_recent_history_go_on_and_no_device_is_current_without_the_rest() {
+    for is_silent in [false, true] {
+        let mut scene = Scene::new(5, 400).move_all();
+        scene.world.check_current(true);
+        scene.world.set_ledger_up(BUCKET, false);
+        for id in scene.world.node_ids() {
+            // No node remembers who wrote what.
+            scene.world.kill_node(id);
+            scene.world.start_node(id);
+            scene.world.set_cut_from_ledger(id, is_silent);
+            scene.world.run_for(3_000);
+        }
+        scene.world.crash(scene.ada);
+        scene.world.restart(scene.ada);
+        // About one send in 256 has the fingerprint of an id that has moved.
+        scene.talk(if is_silent { 5 } else { 1_500 });
+        assert_eq!(scene.read(402).unwrap().entries[0].seq, 403);
+        assert_eq!(scene.read(0), Err(OUT_OF_REACH));
+        assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+        assert!(scene.world.old_history_troubles() > 0);
+
+        scene.world.rebuild(scene.bob);
+        assert!(scene.world.call(scene.bob, Command::Sync).is_err());
+        scene.world.say(scene.bob, "@ada", "from a device that lacks the old messages");
+        scene.texts.push("from a device that lacks the old messages".into());
+        scene.world.set_ledger_up(BUCKET, true);
+        scene
+            .world
+            .node_ids()
+            .into_iter()
+            .for_each(|id| scene.world.set_cut_from_ledger(id, false));
+        scene.world.run_for(6_000);
+        assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+    }
+}
+
+#[test]
+fn a_device_whose_cursor_has_moved_is_current_without_the_bucket_if_it_has_the_messages() {
+    let mut scene = Scene::new(6, 0);
+    scene.world.create_group(scene.ada, "quiet", &["bob"]);
+    scene.talk(1);
+    scene.world.sync(scene.bob);
+    scene.talk(60);
+    let mut scene = scene.move_all();
+    scene.world.set_ledger_up(BUCKET, false);
+    scene.world.set_online(scene.bob, false);
+    for id in scene.world.node_ids() {
+        scene.world.kill_node(id);
+        scene.world.start_node(id);
+        scene.world.run_for(3_000);
+    }
+    scene.talk(2);
+    scene.world.set_online(scene.bob, true);
+    assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+}
+
+#[test]
+fn a_damaged_run_is_out_of_reach_and_the_others_are_read() {
+    let mut scene = Scene::new(7, 200).move_all();
+    let name = scene.world.old_objects().remove(0);
+    let sound = scene.world.ledger_store(BUCKET).0[&name].clone();
+    let mut bytes = sound.to_vec();
+    bytes[100] ^= 1;
+    scene.world.ledger_store(BUCKET).0.insert(name.clone(), bytes.into());
+    assert_eq!(scene.read(0), Err(OUT_OF_REACH));
+    assert_eq!(scene.read(100).unwrap().entries.len(), 102);
+    assert!(scene.world.bucket_now().is_ok_and(|it| it.cut.verify(&*it.objects).is_err()));
+    scene.world.ledger_store(BUCKET).0.insert(name, sound);
+    scene.assert_all_is_read();
+}
+
+#[test]
+fn a_send_that_is_repeated_after_its_first_copy_has_moved_is_saved_once() {
+    let mut scene = Scene::new(8, 50).move_all();
+    let ticket = scene.world.start_send_under(scene.ada, "@bob", "first", Some("key"));
+    assert_eq!(scene.world.finish_send(ticket).status, SendStatus::Saved);
+    scene.assert_all_is_read();
+}
+
+#[test]
+fn a_rebuild_and_a_restore_take_only_what_has_not_moved() {
+    let mut scene = Scene::new(9, 400);
+    let before = scene.on_disks()[0];
+    let mut scene = scene.move_all();
+    scene.world.kill_node(2);
+    *scene.world.disk(2) = MemoryDisk::new();
+    scene.world.start_node(2);
+    let mut most = 0;
+    scene.world.run_until(10_000, |world| {
+        most = world.disk(2).history_bytes().max(most);
+        false
+    });
+    assert!((1..before / 10).contains(&most), "{most} of {before}");
+
+    assert!(scene.world.await_bucket_backup(60_000));
+    let copy = scene.world.bucket_now().unwrap().copied().unwrap();
+    assert!(copy.cut.verify(&*copy.objects).unwrap().bytes > before);
+    let loaded: usize = copy.state(0).unwrap().records.values().map(|it| it.len()).sum();
+    assert!((loaded as u64) < before / 10, "{loaded} of {before}");
+    [scene.ada, scene.bob].into_iter().for_each(|who| scene.world.crash(who));
+    assert!(scene.world.restore_from_bucket(&copy, true));
+    scene.world.run_for(3_000);
+    scene.assert_all_is_read();
+}
+
+#[test]
+fn a_disk_that_has_given_up_more_than_a_trusted_one_gets_those_records_back() {
+    let mut scene = Scene::new(10, 100);
+    scene.world.move_history(true, WAIT_MS);
+    let old = scene.world.copy_disks();
+    let mut scene = scene.move_all();
+    scene.world.node_ids().into_iter().for_each(|id| scene.world.cut_power(id));
+    for id in [1, 2] {
+        *scene.world.disk(id) = old[usize::from(id) - 1].copy();
+        scene.world.start_node(id);
+    }
+    scene.world.run_for(2_000);
+    scene.world.trust_disks(&[]);
+    scene.world.run_for(4_000);
+    scene.world.start_node(3);
+    scene.world.run_for(8_000);
+    let sizes = scene.on_disks();
+    assert!(scene.moved_bytes() == 0 && sizes.iter().all(|it| *it == sizes[0]), "{sizes:?}");
+}
