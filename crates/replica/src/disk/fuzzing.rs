@@ -7,8 +7,8 @@ use super::index::Index;
 use super::layout::Layout;
 use super::segments::{self, Batch};
 use super::tree::Change;
-use crate::stored;
 use crate::transfer::unpack;
+use crate::{Writes, moved, stored};
 
 const LOG: u64 = 7;
 const LAST: u64 = 300;
@@ -16,10 +16,11 @@ const LAST: u64 = 300;
 /// The first byte says what the rest is. An extent is given its checksum, so that the parser sees it.
 pub fn check_history(input: &[u8]) -> bool {
     let Some((kind, rest)) = input.split_first() else { return false };
-    match kind % 4 {
+    match kind % 5 {
         0 => check_extent(rest),
         1 => check_entry(rest),
         2 => stored::decode(rest).map(|layout: Layout| layout.due(tiers())).is_ok(),
+        4 => moved::decode(rest).map(|run: moved::Run| run.least_bytes()).is_ok(),
         _ => unpack(1, &Bytes::copy_from_slice(rest)).is_ok(),
     }
 }
@@ -32,7 +33,10 @@ pub fn history_seeds() -> Vec<Vec<u8>> {
     let (key, Change::Put(value)) = index().put(&extent) else { unreachable!("a run is put") };
     let mut layout = Layout::unsorted(9);
     layout.for_new(false);
+    let records = [((LOG, LAST), "record".into())].into();
+    let (_, runs) = Writes { records, ..Writes::default() }.encode_moved([1; 16]);
     vec![
+        [&[4], &moved::encode(&runs[0])[..]].concat(),
         [&[0], &batch.bytes()[..extent.length - 4]].concat(),
         [&[1, key.len() as u8], &key[..], &value].concat(),
         [&[2], &stored::encode(&layout)[..]].concat(),

@@ -26,6 +26,11 @@ impl Fetched {
         *self = FETCHED.take().unwrap_or_default();
         result
     }
+
+    /// Whether the read on this thread has lacked a run. It may then go on to find what else it lacks.
+    pub fn is_wanting() -> bool {
+        FETCHED.with_borrow(|it| it.as_ref().is_some_and(|it| !it.wanted.is_empty()))
+    }
 }
 
 impl Kv {

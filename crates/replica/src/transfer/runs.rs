@@ -54,7 +54,8 @@ impl Run {
 
     /// Its records have at least this size.
     pub(crate) fn least_bytes(&self) -> usize {
-        let count = usize::try_from(self.last - self.first).unwrap_or(usize::MAX).saturating_add(1);
+        let count =
+            usize::try_from(self.last.abs_diff(self.first)).unwrap_or(usize::MAX).saturating_add(1);
         (self.bytes as usize).saturating_sub(count.saturating_mul(FRAMING_BYTES))
     }
 }

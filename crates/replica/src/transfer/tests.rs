@@ -103,6 +103,25 @@ fn nothing_is_built_on_records_that_the_sender_lacks() {
 }
 
 #[test]
+fn what_has_moved_is_not_sent_and_nothing_is_built_on_a_replica_that_has_moved_more() {
+    let with = |floor: u64, positions: std::ops::Range<u64>| {
+        let keys = (floor > 0).then(|| (moved::floor_key(7).into(), Some(moved::encode(&floor))));
+        let records = positions.map(|pos| ((7, pos), Bytes::from(vec![pos as u8; 100])));
+        store(&Keys::from_iter(keys), &records.collect())
+    };
+    for (held, lacked) in [(0..0, 4), (0..3, 4), (0..8, 2), (0..10, 0)] {
+        let (sender, receiver) = (with(6, 2..10), with(0, held));
+        assert_eq!(copy(&sender, &receiver, usize::MAX).unwrap() / 100, lacked);
+        assert_eq!(contents(&receiver), contents(&sender));
+    }
+    for floor in [0, 3] {
+        let (sender, held) = (with(floor, 0..10).snapshot(SLOT), with(6, 6..8).snapshot(SLOT));
+        let part = Summary::of(&*held, Cursor::START).unwrap().answer(&*sender).unwrap().unwrap();
+        assert!(matches!(part.changes(SLOT, &*held), Err(DiskError::Damaged(_))));
+    }
+}
+
+#[test]
 fn chunks_of_the_first_backups_still_unpack() {
     let write = unpack(SLOT, &Bytes::from_static(b"\x00\x01k\x02vv\x01\x07\x09\x03rec")).unwrap();
     assert_eq!(*write.keys, Keys::from([("k".into(), Some("vv".into()))]));

@@ -114,7 +114,7 @@ fn nothing_leaves_before_its_wait_whatever_the_clocks_say_nor_without_another_st
     scene.world.run_for(3_000);
     let id = scene.world.old_segments(0)[0].id;
     scene.world.history_step(0, HistoryStep::Copied(0, id));
-    scene.world.skip(1_000 * WAIT_MS);
+    scene.world.node_ids().into_iter().for_each(|id| scene.world.skew_clock(id, 1 << 30));
     scene.world.run_for(WAIT_MS - 5_000);
     assert_eq!(scene.moved_bytes(), 0);
     scene.world.run_for(8_000);
@@ -210,6 +210,60 @@ fn a_device_whose_cursor_has_moved_is_current_without_the_bucket_if_it_has_the_m
 }
 
 #[test]
+fn the_seals_of_replaced_keys_move_too_and_sends_need_none_of_them() {
+    let mut scene = Scene::new(11, 0);
+    let group = scene.world.create_group(scene.ada, "team", &["bob"]);
+    for _ in 0..12 {
+        scene.world.change(&[scene.bob], Command::Rotate);
+        scene.talk(1);
+        scene.world.say(scene.ada, "team", "hello");
+    }
+    let before = scene.on_disks()[0];
+    let mut scene = scene.move_all();
+    assert!(scene.moved_bytes() > 24 * 1_170 && scene.on_disks()[0] < before - 20 * 1_170);
+    scene.world.set_ledger_up(BUCKET, false);
+    for who in [scene.ada, scene.bob] {
+        scene.world.crash(who);
+        scene.world.restart(who);
+        scene.world.say(who, "team", "hello");
+    }
+    scene.talk(1);
+    assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+    scene.world.set_ledger_up(BUCKET, true);
+    scene.world.rebuild(scene.bob);
+    scene.world.run_for(3_000);
+    assert_eq!(scene.world.texts(scene.bob, &group.to_string()), ["hello"; 14]);
+}
+
+#[test]
+fn a_device_that_was_away_sends_and_is_shown_other_conversations_without_the_bucket() {
+    let mut scene = Scene::new(12, 1);
+    let cyd = scene.world.sign_up("cyd").0;
+    scene.world.say(cyd, "@bob", "before");
+    scene.world.sync(scene.bob);
+    scene.world.set_online(scene.bob, false);
+    scene.talk(60);
+    let mut scene = scene.move_all();
+    scene.world.check_current(true);
+    scene.world.set_ledger_up(BUCKET, false);
+    scene.world.say(cyd, "@bob", "while away");
+    for id in scene.world.node_ids() {
+        scene.world.kill_node(id);
+        scene.world.start_node(id);
+        scene.world.run_for(3_000);
+    }
+    scene.world.set_online(scene.bob, true);
+    assert!(scene.world.call(scene.bob, Command::Sync).is_err());
+    scene.world.say(cyd, "@bob", "live");
+    scene.world.run_for(100);
+    assert!(scene.world.shown(scene.bob).ends_with(&["while away".into(), "live".into()]));
+    scene.world.say(scene.bob, "@ada", "answer");
+    scene.texts.push("answer".into());
+    scene.world.set_ledger_up(BUCKET, true);
+    assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+}
+
+#[test]
 fn a_damaged_run_is_out_of_reach_and_the_others_are_read() {
     let mut scene = Scene::new(7, 200).move_all();
     let name = scene.world.old_objects().remove(0);
@@ -270,7 +324,7 @@ fn a_disk_that_has_given_up_more_than_a_trusted_one_gets_those_records_back() {
         scene.world.start_node(id);
     }
     scene.world.run_for(2_000);
-    scene.world.trust_disks(&[]);
+    scene.world.trust_disks(&[3]);
     scene.world.run_for(4_000);
     scene.world.start_node(3);
     scene.world.run_for(8_000);

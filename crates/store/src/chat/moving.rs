@@ -1,7 +1,8 @@
 //! Which of a conversation's records may leave the disks, and what stays in their place.
 //!
-//! No command may need the bucket, and nor may a page of recent messages. So key records, other controls and
-//! groups' facts stay, and rows keep what else is asked of old messages: their authors, and their ids.
+//! No command may need the bucket, and nor may a page of recent messages. So messages move, and the seals
+//! of keys that have been replaced, which are most of a key record. Controls and groups' facts stay. Rows keep what
+//! else is asked of old messages: their authors, and their ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,11 +13,11 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::DeviceId;
 use lanternpost_replica::{DiskError, Export, Kv};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
-use lanternpost_wire::{LogHash, MessageId, Saved};
+use lanternpost_wire::{Body, LogHash, MessageId, Saved};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Authorship, Message, Record};
+use super::record::{Authorship, Control, Message, Record, SEALS_PER_ENTRY};
 use super::shelf::{Author, Shelf};
 use super::state::Writer;
 use crate::OldRecords;
@@ -75,9 +76,12 @@ pub fn pick_old_records(
         };
         let begun = if log == next.0 { next.1 } else { 0 };
         next = (log + 1, 0);
-        if Shelf::of(log).entries() != log {
-            continue;
-        }
+        let shelf = Shelf::of(log);
+        let end = match log {
+            _ if log == shelf.entries() => end,
+            _ if log == shelf.seals() => end.min(current_seals(shard, shelf, start)?),
+            _ => continue,
+        };
         let (mut own, mut own_bytes, mut authors) = (Vec::new(), 0, BTreeSet::new());
         shard.records(log, start.max(begun)..end, |pos, record| {
             if own_bytes >= sizes.least_log_bytes.max(sizes.most_bytes - bytes) {
@@ -85,7 +89,7 @@ pub fn pick_old_records(
                 return false;
             }
             own_bytes += record.len();
-            authors.extend(message(&record).map(|it| it.named_at(pos)));
+            authors.extend(message(log, &record).map(|it| it.named_at(pos)));
             own.push(((log, pos), record));
             true
         })?;
@@ -97,8 +101,21 @@ pub fn pick_old_records(
     Ok((picked, Some(next)))
 }
 
-fn message(record: &[u8]) -> Option<Message> {
-    if let Record::Message(message) = decode(record) { Some(message) } else { None }
+/// Where the seals of the latest key record begin, or 0 if none is after the `floor`.
+fn current_seals(shard: &Export, shelf: Shelf, floor: u64) -> Result<u64, DiskError> {
+    let mut latest = 0;
+    shard.records(shelf.controls(), floor / SEALS_PER_ENTRY..u64::MAX, |seq, record| {
+        if matches!(decode::<Control>(&record).entry.body, Body::Key(_)) {
+            latest = seq;
+        }
+        true
+    })?;
+    Ok(latest * SEALS_PER_ENTRY)
+}
+
+fn message(log: u64, record: &[u8]) -> Option<Message> {
+    let record = (log == Shelf::of(log).entries()).then(|| decode(record))?;
+    if let Record::Message(message) = record { Some(message) } else { None }
 }
 
 fn print(id: &MessageId) -> Print {
@@ -125,11 +142,8 @@ impl MovedNotes {
     pub fn of(records: &OldRecords) -> Self {
         let mut notes = BTreeMap::new();
         for (&(log, seq), record) in records {
-            let shelf = Shelf::of(log);
-            let Some(it) = (shelf.entries() == log).then(|| message(record)).flatten() else {
-                continue;
-            };
-            let named_at = it.named_at(seq);
+            let Some(it) = message(log, record) else { continue };
+            let (shelf, named_at) = (Shelf::of(log), it.named_at(seq));
             let author =
                 if let Authorship::Named(author) = it.author { Some(author) } else { None };
             let fresh = || Note { shelf, named_at, author, messages: MovedMessages::default() };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use lanternpost_identity::AccountId;
-use lanternpost_replica::{History, HistoryError, Kv};
+use lanternpost_replica::{Fetched, History, HistoryError, Kv};
 use lanternpost_wire::legacy::v1_entries;
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
 use lanternpost_wire::{
@@ -16,7 +16,7 @@ use lanternpost_wire::{
 
 use super::authors::Authors;
 use super::moving::author_key;
-use super::record::{Added, Authorship, Control, Message, Record, seal_position};
+use super::record::{Added, Authorship, Control, Message, Record, SEALS_PER_ENTRY, seal_position};
 use super::shelf::{Author, Shelf};
 use super::succession::Succession;
 use crate::keys::decode;
@@ -25,6 +25,8 @@ use crate::keys::decode;
 const ELIDED_BYTES: usize = 128;
 /// No entry takes less.
 const LEAST_ENTRY_BYTES: usize = 2 * ELIDED_BYTES;
+/// About what a seal takes.
+const SEAL_BYTES: usize = 1_200;
 /// The most history that one page of a line of admins is picked from.
 const SUCCESSION_SCAN_BYTES: usize = 8 << 20;
 
@@ -42,6 +44,7 @@ pub(super) struct Reader {
     read_bytes: usize,
     /// Without the disk, a record that memory lacks is an error.
     uses_disk: bool,
+    attaches_seals: bool,
 }
 
 /// The id of an entry, and what its author was told.
@@ -61,6 +64,7 @@ impl Reader {
             recent_authors,
             read_bytes: 0,
             uses_disk: true,
+            attaches_seals: true,
         }
     }
 
@@ -104,9 +108,14 @@ impl Reader {
         Ok(self.unsealed(seq, decode(&control)))
     }
 
-    /// Where the entries begin that the disk has. Memory has none that has moved.
+    /// Where the entries begin that the disk has.
     fn floor(&self) -> Result<u64, HistoryError> {
-        if self.uses_disk { self.history.floor(self.shelf.entries()) } else { Ok(0) }
+        self.floor_of(self.shelf.entries())
+    }
+
+    /// What memory has needs no bucket, even if it has moved.
+    fn floor_of(&self, log: u64) -> Result<u64, HistoryError> {
+        if self.uses_disk { self.history.floor(log) } else { Ok(0) }
     }
 
     /// A control stays on the disk when the entries around it move.
@@ -117,7 +126,11 @@ impl Reader {
 
     /// The id of the entry at a place that exists, and what its author was told.
     pub fn receipt(&mut self, seq: u64) -> Result<(MessageId, Saved), HistoryError> {
-        self.entry(seq).map(receipt)
+        // It needs no seal, which may have moved.
+        let is_sealed = std::mem::replace(&mut self.attaches_seals, false);
+        let entry = self.entry(seq);
+        self.attaches_seals = is_sealed;
+        entry.map(receipt)
     }
 
     /// The running hash at `seq`, if the log has that place.
@@ -170,7 +183,8 @@ impl Reader {
         room_bytes: &mut usize,
     ) -> Result<Vec<Stored>, HistoryError> {
         let mut entries = Vec::new();
-        let (first, mut end) = (self.floor()?.max(*places.start()), places.end().saturating_add(1));
+        let floor = self.floor()?.max(self.floor_of(self.shelf.seals())?.div_ceil(SEALS_PER_ENTRY));
+        let (first, mut end) = (floor.max(*places.start()), places.end().saturating_add(1));
         // Each look into history costs more than a record, so they take twice as many each time.
         let mut width = if after_ms.is_some() { 2 } else { end.saturating_sub(first) };
         if width > (*room_bytes / LEAST_ENTRY_BYTES) as u64 {
@@ -399,9 +413,17 @@ impl Reader {
     }
 
     fn control(&mut self, seq: u64, control: Control) -> Result<Stored, HistoryError> {
-        let seal = match seal_position(seq, &control.entry.body, &self.account) {
-            Some(position) => self.record(self.shelf.seals(), position)?,
-            None => None,
+        let position = seal_position(seq, &control.entry.body, &self.account);
+        let seal = match position
+            .filter(|_| self.attaches_seals)
+            .map(|it| self.record(self.shelf.seals(), it))
+        {
+            // The page is read again anyway, so it goes on, and all its seals are fetched side by side.
+            Some(Err(_)) if Fetched::is_wanting() => {
+                self.read_bytes += SEAL_BYTES;
+                None
+            }
+            found => found.transpose()?.flatten(),
         };
         self.read_bytes += seal.as_ref().map_or(0, Bytes::len);
         Ok(Stored { seal: seal.map(|seal| decode(&seal)), ..self.unsealed(seq, control) })

@@ -19,7 +19,7 @@ use crate::keys::encode;
 use crate::legacy::v1_rows::{Fields, Row, is_default};
 
 /// Room in the log of seals for each entry.
-const SEALS_PER_ENTRY: u64 = 1024;
+pub(super) const SEALS_PER_ENTRY: u64 = 1024;
 const _: () = assert!(MAX_GROUP_ACCOUNTS as u64 <= SEALS_PER_ENTRY);
 
 /// Where `account`'s seal would be beside the entry at `seq`.

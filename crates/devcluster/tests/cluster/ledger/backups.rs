@@ -2,8 +2,9 @@
 
 mod bucket {
     use std::path::Path;
+    use std::time::Duration;
 
-    use lanternpost_admin::{BackupState, LedgerState};
+    use lanternpost_admin::{BackupState, LedgerState, OldHistoryState};
 
     use super::super::churn::Churn;
     use super::super::{cut_power, wait_for};
@@ -11,7 +12,7 @@ mod bucket {
     use crate::files::flip_a_bit;
     use crate::s3_server::S3Server;
     use crate::uploader::Uploader;
-    use crate::world::{Cluster, PATIENCE};
+    use crate::world::{Cluster, PATIENCE, People, wait_until};
 
     fn command(cluster: &Cluster, line: &str) -> String {
         format!("cluster --operator {}/operator {line}", cluster.dir().display())
@@ -90,6 +91,68 @@ mod bucket {
     #[ignore = "it needs the program `minio`, which .ci/run installs"]
     fn nodes_back_up_to_minio_and_are_restored_from_there() {
         nodes_back_up_and_are_restored(S3Server::minio());
+    }
+
+    fn old_history_moves_and_is_read(mut server: S3Server, other: S3Server) {
+        const MOVED_BYTES: u64 = 6 << 20;
+        let mut cluster = Cluster::with(3, |it| it.tuning.flush_every_ms = 200);
+        let (shell, (url, key), file) = (Shell::new(), way_to(&server), cluster.cluster_file());
+        let mut people = People::sign_up(&file, 2);
+        people.start(30_000, Duration::ZERO);
+        people.wait_for_saves(150);
+        people.stop();
+        let history_bytes = |cluster: &Cluster, node: usize| {
+            let files = walkdir::WalkDir::new(&cluster.nodes()[node].data).into_iter().flatten();
+            let own = files.filter(|it| it.path().iter().any(|part| part == "history"));
+            own.flat_map(|it| it.metadata())
+                .filter(|it| it.is_file())
+                .map(|it| it.len())
+                .sum::<u64>()
+        };
+        let await_state = |cluster: &Cluster, state, moved_bytes| {
+            cluster.wait_for_status(&format!("old history is {state:?}"), |status| {
+                let mut all = status.old_history.iter().filter(|it| it.unknown_shards == 0);
+                all.any(|it| it.state == state && it.moved_bytes >= moved_bytes)
+            })
+        };
+
+        shell.run(&command(&cluster, &format!("history {url} {key} --unsafe-keep-ms 200")));
+        let status = await_state(&cluster, OldHistoryState::NotCopied, 0);
+        assert!(status.to_string().contains("0 MiB have left the disks"), "{status}");
+        shell.run(&command(&cluster, &format!("history {url} --durable --unsafe-keep-ms 200")));
+        await_state(&cluster, OldHistoryState::Moving, MOVED_BYTES);
+        wait_until("the disks have let go", || {
+            (0..3).all(|node| history_bytes(&cluster, node) < MOVED_BYTES / 2)
+        });
+
+        server.kill();
+        cluster.wipe(1).unwrap();
+        cluster.revive(1);
+        people.all_send();
+        server.start();
+        assert_eq!(people.stored(&file, 0), people.saved(0));
+
+        let (elsewhere, key) = way_to(&other);
+        shell.fails(&command(&cluster, &format!("ledger {elsewhere} {key}")), "cluster history");
+        shell.run(&command(&cluster, &format!("history {elsewhere} {key} --durable")));
+        server.kill();
+        assert!(shell.run(&command(&cluster, &format!("verify {elsewhere}"))).contains("is whole"));
+        cut_power(&mut cluster);
+        let node = restore(&mut cluster, Path::new(&elsewhere));
+        assert!(history_bytes(&cluster, node) < MOVED_BYTES / 2);
+        people.check(&cluster.cluster_file());
+    }
+
+    #[test]
+    #[ignore = "it needs the programs `garage` and `minio`, which .ci/run installs"]
+    fn old_history_moves_to_garage_and_on_to_minio() {
+        old_history_moves_and_is_read(S3Server::garage(), S3Server::minio());
+    }
+
+    #[test]
+    #[ignore = "it needs the programs `garage` and `minio`, which .ci/run installs"]
+    fn old_history_moves_to_minio_and_on_to_garage() {
+        old_history_moves_and_is_read(S3Server::minio(), S3Server::garage());
     }
 
     #[test]

@@ -10,7 +10,8 @@ use super::*;
 use crate::disk::layout::TOP_TIER;
 use crate::disk::segments::Extent;
 use crate::disk::tree::Change;
-use crate::disk::{Records, Snapshot, StateStore, StateWrite};
+use crate::disk::{Keys, Records, Snapshot, StateStore, StateWrite};
+use crate::moved;
 
 const SLOT: Slot = 1;
 const LOGS: u64 = 12;
@@ -126,6 +127,31 @@ impl Rig {
         assert!(self.model.range((log, start)..(log, end)).map(|(at, _)| at.1).eq(found));
     }
 
+    /// Moves some of each log off the disk. The model keeps what must stay.
+    fn move_some(&mut self) {
+        let (mut keys, mut bytes) = (Keys::new(), self.state.flushed(SLOT).moved_bytes().unwrap());
+        for log in 0..LOGS {
+            let places = Vec::from_iter(self.model.range((log, 0)..(log + 1, 0)).map(|it| *it.0));
+            let Some(floor) = places.get(self.rng.random_range(0..=places.len())) else { continue };
+            let gone = self.model.extract_if((log, 0)..*floor, |_, _| true);
+            bytes += gone.map(|(_, record)| record.len() as u64).sum::<u64>();
+            keys.insert(moved::floor_key(log).into(), Some(moved::encode(&floor.1)));
+        }
+        keys.insert(moved::TOTAL_KEY.into(), Some(moved::encode(&bytes)));
+        let (keys, records) = (Arc::new(keys), Arc::default());
+        self.state.write(&[StateWrite { slot: SLOT, checkpoint: None, keys, records }]).unwrap();
+    }
+
+    /// What the disk has from each log's floor on.
+    fn unmoved(&self) -> Result<Records, DiskError> {
+        let (flushed, mut records) = (self.state.flushed(SLOT), Records::new());
+        for log in 0..LOGS {
+            let visit = &mut |pos, record| records.insert((log, pos), record).is_none();
+            flushed.records(log, flushed.floor(log)?..u64::MAX, visit)?;
+        }
+        Ok(records)
+    }
+
     fn layout(&self) -> Layout {
         self.state.flushed(SLOT).layout().unwrap().clone()
     }
@@ -165,6 +191,49 @@ fn crashes_between_and_within_steps_lose_nothing() {
         assert_eq!(rig.layout().generations[0].tier, TOP_TIER);
         assert!(!half_moved.is_empty() && half_moved.contains(&0) == (seed % 2 == 1));
     }
+}
+
+#[test]
+fn sweeps_give_up_what_has_moved_and_nothing_else_whenever_they_crash() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(seed);
+        (0..seed % 2 * 30).for_each(|_| rig.flush_as_before());
+        for _ in 0..150 {
+            match rig.rng.random_range(0..20) {
+                0..7 => rig.flush(),
+                7..10 => rig.crash_in_step(),
+                10 => rig.move_some(),
+                _ => _ = rig.step(),
+            }
+            assert_eq!(rig.unmoved().unwrap(), rig.model);
+        }
+        (0..5).for_each(|_| rig.move_some());
+        rig.rest();
+        assert_eq!(rig.unmoved().unwrap(), rig.model);
+        let on_disk: u64 = rig.files().iter().map(|it| it.2.metadata().unwrap().len()).sum();
+        let needed: usize = rig.model.values().map(|record| record.len() + 8).sum();
+        assert!(on_disk <= needed as u64 * 3 / 2, "{on_disk} bytes for {needed}");
+    }
+}
+
+#[test]
+fn an_extent_that_has_partly_moved_is_repaired_from_its_floor() {
+    let mut rig = Rig::new(6);
+    let records = Arc::new(rig.draw(200));
+    rig.state
+        .write(&[StateWrite { slot: SLOT, checkpoint: None, keys: Arc::default(), records }])
+        .unwrap();
+    rig.move_some();
+    let path = &rig.files()[0].2;
+    fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    while let Err(error) = rig.unmoved() {
+        let DiskError::DamagedRecords { log, positions, .. } = error else { panic!("{error}") };
+        assert_eq!(positions.start, rig.state.flushed(SLOT).floor(log).unwrap());
+        let named = rig.model.range((log, positions.start)..(log, positions.end));
+        let records: Vec<_> = named.map(|(at, record)| (at.1, record.clone())).collect();
+        assert!(rig.state.repair(SLOT, log, &records).unwrap());
+    }
+    assert_eq!(rig.unmoved().unwrap(), rig.model);
 }
 
 #[test]
