@@ -163,7 +163,7 @@ pub(super) fn start(
         }
     };
     tokio::spawn(accept_carried(arrivals, gates.clone(), serve.clone()));
-    listen::start(&shared.settings, move |listener| {
+    listen::start(&shared.settings, shared.port_fd, move |listener| {
         tokio::spawn(accept(listener, gates.clone(), serve.clone()));
     })?;
     if let Some(addr) = shared.settings.http {

@@ -1,9 +1,11 @@
 //! The sockets that a node listens on.
 
 use std::net::{Ipv6Addr, SocketAddr};
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -14,10 +16,19 @@ const BACKLOG: u32 = 16_384;
 const LOOK_UP_EVERY: Duration = Duration::from_secs(30);
 
 /// Opens the node's port, and gives each of its listeners to `serve`. Needs a runtime.
+///
+/// Their descriptors are `least_fd` or above, so that a dead process's port [closes](super::stream::Stream::closing_first)
+/// before its links do. A peer whose link breaks stands still until this port has answered, and one that
+/// still took calls would hold up the whole cluster until every device's socket had closed.
 pub(super) fn start(
     settings: &Settings,
+    least_fd: RawFd,
     serve: impl Fn(TcpListener) + Send + 'static,
 ) -> Result<()> {
+    let serve = move |listener: TcpListener| {
+        let copy = fcntl_dupfd_cloexec(&listener, least_fd).map_err(std::io::Error::from);
+        serve(copy.and_then(|it| TcpListener::from_std(it.into())).unwrap_or(listener))
+    };
     // A node that has moved keeps its old port if it can, for those who have yet to hear.
     let (moved, own) = (settings.moved_to().map(bind), bind(settings.listen));
     let listeners = match (moved, own) {

@@ -87,6 +87,8 @@ use crate::token::InvitationKey;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
 const RESERVED_FILES: usize = 2048;
+/// How many of those its port may need.
+const PORT_FILES: usize = 4;
 /// Threads for short reads mostly wait, and a disk answers many reads at once.
 const READERS_PER_CPU: usize = 4;
 /// The memory budget that it takes to put a CPU to use.
@@ -112,6 +114,8 @@ struct Shared {
     sockets: Arc<Semaphore>,
     /// Where peers' descriptors begin: above those that devices get.
     peers_fd: RawFd,
+    /// Where those of its port begin: above the peers'.
+    port_fd: RawFd,
     halves: front::Halves,
     /// It is set before the node listens.
     files: std::sync::OnceLock<file_service::Files>,
@@ -209,6 +213,7 @@ fn serve(dir: &Path) -> Result<()> {
         edges,
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
+        port_fd: RawFd::try_from((seats + files - sockets).saturating_sub(PORT_FILES)).unwrap_or(0),
         halves: front::Halves::default(),
         files: Default::default(),
         peer_check: peer_check::PeerCheck::new(&credentials, &lanes),
