@@ -126,7 +126,8 @@ impl<T> Session<T> {
             return false;
         };
         let cover = self.spares[at].cover;
-        let is_lost = self.active.as_ref().is_none_or(|link| link.passage.is_blocked);
+        let is_lost =
+            self.active.as_ref().is_none_or(|link| link.passage.is_blocked || link.is_unfit());
         let rests = match cover {
             Cover::Pushing { until_ms } | Cover::Asked { until_ms }
                 if !self.due(now_ms, until_ms) =>

@@ -276,7 +276,9 @@ impl Gateway {
 
     /// Goes on with all that waited for a leader, a backup or an answer.
     pub fn advance(&mut self, cx: &mut Context) {
-        self.notices.advance(cx, &mut self.sessions);
+        self.notices.advance(cx, &mut self.sessions, |cx, sessions, conn| {
+            self.pushes.takeovers.begin_if_lost(cx, sessions, &mut self.router, conn)
+        });
         self.router.advance(cx.now_ms, cx.cluster, cx.links);
         for (owner, planned) in self.plans.take_backed_up(cx) {
             self.run_plan(cx, owner, planned);
@@ -290,7 +292,7 @@ impl Gateway {
 
     /// When further devices are to be asked to move.
     pub fn moves_at_ms(&self) -> Option<u64> {
-        self.notices.moves_at_ms
+        self.notices.due_at_ms()
     }
 
     pub fn set_others_load(&mut self, load: Load) {

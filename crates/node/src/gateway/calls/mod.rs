@@ -146,7 +146,7 @@ impl Gateway {
         }
         if let Ok(Request::TakeOver) = call.request {
             // Nor is this, which spares a sign-in.
-            self.pushes.takeovers.begin(cx, &mut self.sessions, &mut self.router, vec![conn]);
+            self.pushes.takeovers.begin(cx, &mut self.sessions, &mut self.router, conn);
             cx.stats.calls += 1;
             return cx
                 .send(conn, encode(&FromNode::Answer { id: call.id, result: Ok(Answer::Done) }));

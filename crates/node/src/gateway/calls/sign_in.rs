@@ -42,7 +42,7 @@ impl Gateway {
             && (standby.account, standby.key) == (account, key)
         {
             user = standby.signing_in_again();
-            self.pushes.takeovers.begin(cx, sessions, router, vec![caller.conn]);
+            self.pushes.takeovers.begin(cx, sessions, router, caller.conn);
         }
         self.notices.end_standby(cx, sessions, caller.conn);
         watchers.set_foreground(cx, sessions, caller.conn, false);

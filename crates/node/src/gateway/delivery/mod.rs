@@ -102,7 +102,7 @@ impl Pushes {
                 has_newcomer |= user.is_signing_in();
             }
             if has_standby {
-                self.takeovers.keep(cx.now_ms, *reader, at, saved.for_reader(reader));
+                self.takeovers.keep(cx, sessions, router, (*reader, at), saved.for_reader(reader));
             }
             if has_newcomer {
                 sessions.note_missed_news(reader);

@@ -2,8 +2,11 @@
 //!
 //! That only shows messages sooner. It makes no device current, so it may miss any entry or repeat it.
 //! Each device still signs in and asks what has changed, but an idle one is told to wait for its time.
+//!
+//! When a node is lost, only the standbys with news take over at once. Each of the rest does so with its
+//! first news, or else when it is told of the loss. So no message waits for idle devices.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
@@ -14,7 +17,7 @@ use crate::{
     gateway::{
         Context,
         router::Router,
-        sessions::{Check, Session, Sessions, Trust, User},
+        sessions::{Check, Sessions, Trust, User},
     },
 };
 
@@ -31,6 +34,7 @@ const GAP_MS: u64 = 2;
 const FEW: u64 = 32;
 /// A crowd also waits for the shards of the lost node to have new leaders.
 const SETTLE_MS: u64 = 500;
+/// A crowd that does not fit in this long is given the same times again.
 const LONGEST_WAIT_MS: u64 = 20_000;
 
 /// An entry that a standby of `reader` was not pushed.
@@ -40,6 +44,8 @@ struct Moment {
     /// Its shard, and its index there.
     at: (ShardId, u64),
     stored: Stored,
+    /// The number of the reader's moment before this one.
+    previous: Option<u64>,
 }
 
 impl Moment {
@@ -55,25 +61,34 @@ impl Moment {
 pub(crate) struct Takeovers {
     /// Oldest first.
     moments: VecDeque<Moment>,
+    /// The number of the oldest.
+    first: u64,
     bytes: usize,
     /// The nodes whose standbys here have taken over.
     lost: BTreeSet<NodeId>,
-    /// When the device that was last told to wait is to sign in, but for [`SETTLE_MS`].
+    /// When the device that was last told to wait is to sign in.
     last_turn_ms: u64,
 }
 
 impl Takeovers {
+    /// Keeps an entry for `reader`, whose standbys take over first if they watch a node that is lost.
     pub(super) fn keep(
         &mut self,
-        now_ms: u64,
-        reader: AccountId,
-        at: (ShardId, u64),
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<impl From<Check>>,
+        (reader, at): (AccountId, (ShardId, u64)),
         stored: Stored,
     ) {
-        let moment = Moment { at_ms: now_ms, reader, at, stored };
+        if !self.lost.is_empty() {
+            self.begin_for(cx, sessions, router, &reader);
+        }
+        let Some(local) = sessions.local_mut(&reader) else { return };
+        let previous = local.last_moment.replace(self.first + self.moments.len() as u64);
+        let moment = Moment { at_ms: cx.now_ms, reader, at, stored, previous };
         self.bytes += moment.bytes();
         self.moments.push_back(moment);
-        self.sweep(now_ms);
+        self.sweep(cx.now_ms);
     }
 
     pub(super) fn sweep(&mut self, now_ms: u64) {
@@ -82,11 +97,13 @@ impl Takeovers {
             .pop_front_if(|it| self.bytes > MOST_BYTES || it.at_ms + MOMENTS_MS < now_ms)
         {
             self.bytes -= old.bytes();
+            self.first += 1;
         }
     }
 
     /// Some shard may have lost what is kept here.
     pub fn forget(&mut self) {
+        self.first += self.moments.len() as u64;
         (self.moments, self.bytes) = Default::default();
     }
 
@@ -101,59 +118,76 @@ impl Takeovers {
         let lost = if nodes.contains(&cx.config.me) { BTreeSet::new() } else { nodes.clone() };
         let new = &lost - &self.lost;
         self.lost = lost;
-        if !new.is_empty() {
-            let conns =
-                sessions.matching(|it: &Session| it.watches.is_some_and(|it| new.contains(&it)));
-            self.begin(cx, sessions, router, conns);
+        if new.is_empty() {
+            return;
+        }
+        let watched = sessions.all().filter_map(|it| it.watches);
+        if watched.filter(|it| new.contains(it)).nth(FEW as usize).is_some() {
+            self.last_turn_ms = self.last_turn_ms.max(cx.now_ms + SETTLE_MS);
+        }
+        // The latest are the likeliest to have been missed.
+        for nth in (0..self.moments.len()).rev() {
+            let reader = self.moments[nth].reader;
+            self.begin_for(cx, sessions, router, &reader);
         }
     }
 
-    /// Has those of `conns` take over that stand by for a member. Those with news go first.
+    fn begin_for(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<impl From<Check>>,
+        account: &AccountId,
+    ) {
+        let standbys = sessions.of(account).filter(|(_, user)| user.is_standing_by);
+        for conn in Vec::from_iter(standbys.map(|(conn, _)| conn)) {
+            self.begin_if_lost(cx, sessions, router, conn);
+        }
+    }
+
+    /// As [`Self::begin`], if `conn` watches a node that is lost.
+    pub fn begin_if_lost(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        router: &mut Router<impl From<Check>>,
+        conn: ConnId,
+    ) {
+        if sessions.get(conn).and_then(|it| it.watches).is_some_and(|it| self.lost.contains(&it)) {
+            self.begin(cx, sessions, router, conn);
+        }
+    }
+
+    /// Has `conn` take over, if it stands by for a member.
     pub fn begin(
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
         router: &mut Router<impl From<Check>>,
-        mut conns: Vec<ConnId>,
+        conn: ConnId,
     ) {
-        conns.retain(|conn| {
-            let user = sessions.user(*conn).filter(|it| it.is_member() && !it.is_signing_in());
-            user.is_some_and(|it| std::mem::take(&mut it.is_standing_by))
-        });
-        let news = self.news(sessions, &conns);
-        conns.sort_by_key(|conn| !news.contains_key(conn));
-        let is_crowd = conns.len() as u64 > FEW;
-        for conn in conns {
-            if let Some(&mut User { account, .. }) = sessions.user(conn) {
-                sessions.announce(&account, cx.links);
-            }
-            self.last_turn_ms =
-                (self.last_turn_ms + GAP_MS).clamp(cx.now_ms, cx.now_ms + LONGEST_WAIT_MS);
-            let ahead_ms = self.last_turn_ms - cx.now_ms;
-            let wait_ms =
-                if is_crowd || ahead_ms > FEW * GAP_MS { SETTLE_MS + ahead_ms } else { 0 };
-            cx.notify(conn, Notice::TakenOver { wait_ms: wait_ms as u32 });
-            let moments = news.get(&conn).into_iter().flatten().map(|nth| &self.moments[*nth]);
-            moments.for_each(|moment| push(cx, sessions, router, conn, moment));
+        let is_ready = |it: &&mut User| it.is_standing_by && it.is_member() && !it.is_signing_in();
+        let Some(user) = sessions.user(conn).filter(is_ready) else { return };
+        let wait_ms = self.next_wait_ms(cx.now_ms);
+        (user.is_standing_by, user.turn_ms) = (false, (wait_ms > 0).then_some(cx.now_ms + wait_ms));
+        let (account, may_read) = (user.account, user.quarantine.is_none());
+        sessions.announce(&account, cx.links);
+        cx.notify(conn, Notice::TakenOver { wait_ms: wait_ms as u32 });
+        if may_read && !sessions.is_suspended(&account) {
+            let moment = |number: u64| self.moments.get(number.checked_sub(self.first)? as usize);
+            let last = sessions.local_mut(&account).and_then(|it| moment(it.last_moment?));
+            let news = Vec::from_iter(std::iter::successors(last, |it| moment(it.previous?)));
+            news.into_iter().rev().for_each(|moment| push(cx, sessions, router, conn, moment));
         }
     }
 
-    /// The last moments of each of `conns` that has any, by their places in the queue.
-    fn news(&self, sessions: &mut Sessions, conns: &[ConnId]) -> BTreeMap<ConnId, Vec<usize>> {
-        let mut readers = BTreeMap::<_, Vec<_>>::new();
-        for &conn in conns {
-            if let Some(user) = sessions.user(conn).filter(|it| it.quarantine.is_none()) {
-                readers.entry(user.account).or_default().push(conn);
-            }
-        }
-        readers.retain(|account, _| !sessions.is_suspended(account));
-        let mut news = BTreeMap::<_, Vec<_>>::new();
-        for (nth, moment) in self.moments.iter().enumerate() {
-            for &conn in readers.get(&moment.reader).into_iter().flatten() {
-                news.entry(conn).or_default().push(nth);
-            }
-        }
-        news
+    fn next_wait_ms(&mut self, now_ms: u64) -> u64 {
+        let ahead_ms = match (self.last_turn_ms + GAP_MS).saturating_sub(now_ms) {
+            ahead_ms if ahead_ms > LONGEST_WAIT_MS => SETTLE_MS,
+            ahead_ms => ahead_ms,
+        };
+        self.last_turn_ms = now_ms + ahead_ms;
+        if ahead_ms > FEW * GAP_MS { ahead_ms } else { 0 }
     }
 }
 

@@ -15,6 +15,8 @@ use crate::{
 const REPEAT_MS: u64 = 10_000;
 /// News that is not urgent is spread over this many sweeps.
 const SWEEPS_TO_TELL: usize = 20;
+/// Urgent news goes to this many each millisecond, which leaves most of a core's time to messages.
+const URGENT_PER_MS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Avoid {
@@ -28,6 +30,9 @@ pub(super) struct Avoid {
     told_to_all: BTreeSet<NodeId>,
     untold: Vec<ConnId>,
     told_per_sweep: usize,
+    /// Those who must move or need not after all, and when the next of them are told.
+    urgent: Vec<ConnId>,
+    urgent_at_ms: u64,
 }
 
 impl Avoid {
@@ -63,7 +68,7 @@ impl Avoid {
         }
     }
 
-    /// Takes the latest list, and at once tells those who must move or need not after all.
+    /// Takes the latest list, and finds those to whom it is [urgent](Self::take_urgent).
     pub fn update(&mut self, cx: &mut Context, sessions: &mut Sessions, nodes: BTreeSet<NodeId>) {
         let (me, now_ms) = (cx.config.me, cx.now_ms);
         let repeats = nodes.contains(&me) && now_ms >= self.repeat_at_ms;
@@ -81,15 +86,35 @@ impl Avoid {
         self.nodes = nodes;
         self.version += 1;
         self.repeat_at_ms = now_ms + REPEAT_MS;
-        let urgent = sessions.matching(|session| {
+        let concerned = sessions.matching(|session| {
             changed.contains(&me) || session.watches.is_some_and(|node| changed.contains(&node))
         });
-        urgent.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
+        // A node that all should leave has no better use for its time.
+        if self.nodes.contains(&me) {
+            concerned.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
+        } else {
+            self.urgent.extend(concerned);
+            self.urgent.sort_unstable();
+            self.urgent.dedup();
+        }
         if concerns_all || is_back || repeats {
             self.told_to_all = self.nodes.clone();
             self.untold = sessions.matching(|session| is_back || session.watches.is_none());
             self.told_per_sweep = self.untold.len().div_ceil(SWEEPS_TO_TELL);
         }
+    }
+
+    /// Those who are to be [advised](Self::advise) now.
+    pub fn take_urgent(&mut self, now_ms: u64) -> Vec<ConnId> {
+        if self.urgent_at_ms().is_none_or(|at_ms| now_ms < at_ms) {
+            return Vec::new();
+        }
+        self.urgent_at_ms = now_ms + 1;
+        self.urgent.split_off(self.urgent.len().saturating_sub(URGENT_PER_MS))
+    }
+
+    pub fn urgent_at_ms(&self) -> Option<u64> {
+        (!self.urgent.is_empty()).then_some(self.urgent_at_ms)
     }
 
     pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) {

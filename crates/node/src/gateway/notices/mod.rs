@@ -31,7 +31,7 @@ pub(crate) struct Notices {
     announced_version: Version,
     is_stopping: bool,
     /// When further devices are to be asked to move.
-    pub moves_at_ms: Option<u64>,
+    moves_at_ms: Option<u64>,
 }
 
 impl Notices {
@@ -107,8 +107,22 @@ impl Notices {
         self.moves_at_ms = Some(now_ms);
     }
 
-    /// Asks those to move whose turn has come.
-    pub fn advance(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+    /// When [`Self::advance`] has more to tell.
+    pub fn due_at_ms(&self) -> Option<u64> {
+        self.moves_at_ms.into_iter().chain(self.avoid.urgent_at_ms()).min()
+    }
+
+    /// Asks those to move whose turn has come. `take_over` gets each that is about to hear of a failure.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        mut take_over: impl FnMut(&mut Context, &mut Sessions, ConnId),
+    ) {
+        for conn in self.avoid.take_urgent(cx.now_ms) {
+            take_over(cx, sessions, conn);
+            self.avoid.advise(cx, sessions, conn);
+        }
         if self.moves_at_ms.take_if(|at_ms| *at_ms <= cx.now_ms).is_some() {
             let are_left = self.leaving.tell(cx, sessions)
                 | (!self.is_stopping && self.homes.invite(cx, sessions));

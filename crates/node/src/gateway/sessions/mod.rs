@@ -85,6 +85,8 @@ pub(crate) struct User {
     pub trust: Trust,
     /// Whether it is a standby that has yet to take over.
     pub is_standing_by: bool,
+    /// When it was told to sign in, if it has taken over and was told to wait.
+    pub turn_ms: Option<u64>,
     /// Whether the key was a member's when it began to sign in again, on its standby.
     was_member: bool,
     /// As the account's shard last said.
@@ -126,6 +128,7 @@ impl User {
             facts: 0,
             trust: Trust::Asking,
             is_standing_by: false,
+            turn_ms: None,
             was_member: false,
             quarantine: None,
             owes_check_in: false,
@@ -211,6 +214,8 @@ pub(crate) struct Local {
     pub signals: Bucket,
     /// Known once a sign-in has been answered.
     pub quota: Option<Known>,
+    /// The number of the last entry that was kept for its standbys.
+    pub last_moment: Option<u64>,
     /// Whether it has been announced for sessions that are not standing by, and for those that are.
     present: [bool; 2],
     /// Whether it is present by more than standbys.
