@@ -80,6 +80,8 @@ pub(crate) struct Arrival {
     query: Query,
     nodes_version: u64,
     shards: u16,
+    /// It is on a standby and ahead of its turn, so a message may be waiting for it.
+    is_hurried: bool,
 }
 
 impl Arrival {

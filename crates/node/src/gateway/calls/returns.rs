@@ -18,7 +18,10 @@ impl Gateway {
             let session = self.sessions.get(arrival.caller.conn);
             let is_return = session.and_then(|it| it.waiting.front()).is_some_and(is_question);
             // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
-            if is_return || self.read_index_batches.is_busy {
+            // It is also quicker than a busy gateway's, which waits for other traffic.
+            let shares_batch =
+                if self.read_index_batches.is_busy { !arrival.is_hurried } else { is_return };
+            if shares_batch {
                 let arrival = Box::new(arrival);
                 self.read_index_batches.join(AfterReadIndexBatch::SignIn { arrival, is_return });
             } else {

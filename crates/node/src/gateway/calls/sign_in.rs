@@ -36,12 +36,13 @@ impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
         let SignIn { account, key, nodes_version, background, .. } = proof;
         let Self { sessions, watchers, router, .. } = self;
-        let mut user = User::new(account, key);
+        let (mut user, mut is_hurried) = (User::new(account, key), false);
         if sessions.get(caller.conn).is_some_and(|it| it.watches.is_some())
             && let Some(standby) = sessions.user(caller.conn)
             && (standby.account, standby.key) == (account, key)
         {
             user = standby.signing_in_again();
+            is_hurried = standby.turn_ms.is_none_or(|turn_ms| cx.now_ms < turn_ms);
             self.pushes.takeovers.begin(cx, sessions, router, caller.conn);
         }
         self.notices.end_standby(cx, sessions, caller.conn);
@@ -49,7 +50,8 @@ impl Gateway {
         // Presence goes first, so that a removal after the answer is pushed here.
         sessions.set_user(caller.conn, Some(user), cx.links);
         watchers.set_foreground(cx, sessions, caller.conn, background != Some(true));
-        self.ask_role(caller, (account, key), nodes_version, shards);
+        let query = Query::SignIn { account, key };
+        self.arrivals.push(Arrival { caller, query, nodes_version, shards, is_hurried });
     }
 
     pub(super) fn sign_standby_in(
@@ -64,12 +66,9 @@ impl Gateway {
         user.is_standing_by = true;
         self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, false);
         self.sessions.set_user(caller.conn, Some(user), cx.links);
-        self.ask_role(caller, (account, key), self.notices.addresses().version, shards);
-    }
-
-    fn ask_role(&mut self, caller: Caller, (account, key): Whose, nodes_version: u64, shards: u16) {
-        let query = Query::SignIn { account, key };
-        self.arrivals.push(Arrival { caller, query, nodes_version, shards });
+        let (query, nodes_version) =
+            (Query::SignIn { account, key }, self.notices.addresses().version);
+        self.arrivals.push(Arrival { caller, query, nodes_version, shards, is_hurried: false });
     }
 
     pub(super) fn signed_in(
