@@ -65,6 +65,12 @@ impl Election {
         self.hand_over_ms = until_ms;
     }
 
+    /// Whether its time to stand has come, and it has yet to.
+    pub(super) fn is_due(&self, replica: &Replica, now_ms: u64) -> bool {
+        self.campaign_at_ms.is_some_and(|at_ms| at_ms <= now_ms)
+            && replica.raft.raft.state == StateRole::Follower
+    }
+
     pub(crate) fn is_handing_over(&self, now_ms: u64) -> bool {
         now_ms < self.hand_over_ms
     }

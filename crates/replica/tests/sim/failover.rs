@@ -33,6 +33,19 @@ fn failover_is_quick() {
 }
 
 #[test]
+fn no_election_after_a_kill_under_load_waits_for_a_tick() {
+    let took_ms = |seed| {
+        let mut world = World::serving(seed, 3, 16, 3);
+        world.load = 1.0;
+        world.run(200 + seed);
+        world.kill(1);
+        world.run_until(120, |world| is_served_without(world, 1))
+    };
+    let all_ms = Vec::from_iter((0..20).map(took_ms));
+    assert!(all_ms.iter().all(|ms| *ms <= 40), "{all_ms:?}");
+}
+
+#[test]
 fn slow_disks_and_shared_stalls_cause_no_election() {
     slow_all_disks_and_stall(5);
 }
