@@ -206,3 +206,21 @@ fn a_bad_block_among_a_replicas_keys_costs_none_of_its_history() {
     people.all_send();
     people.check(&cluster.cluster_file());
 }
+
+/// Linux closes a dead process's files from the highest down, and peers stand still until its port refuses.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_nodes_port_is_the_first_to_close_when_it_dies() {
+    let cluster = Cluster::new(3);
+    let (node, read) = (&cluster.nodes()[0], |path| std::fs::read_to_string(path).unwrap());
+    let files = std::fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
+    let highest = files.max_by_key(|it| it.file_name().to_string_lossy().parse::<u32>().unwrap());
+    let socket = std::fs::read_link(highest.unwrap().path()).unwrap().display().to_string();
+    let port = node.addr.parse::<std::net::SocketAddr>().unwrap().port();
+    let is_port = |line: &str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let listens = fields[1].ends_with(&format!(":{port:04X}")) && fields[3] == "0A";
+        listens && socket == format!("socket:[{}]", fields[9])
+    };
+    assert!(read("/proc/net/tcp").lines().any(is_port), "{socket} is not its port");
+}

@@ -224,7 +224,7 @@ fn take_frames(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use anyhow::Result;
     use mio::{Events, Poll};
     use tokio::net::{TcpListener, TcpStream};
@@ -245,13 +245,18 @@ mod tests {
         Ok((Stream::new(near.0, near.1, Vec::new())?, Stream::new(far.0, far.1, Vec::new())?))
     }
 
-    #[tokio::test]
-    async fn live_frames_pass_bulk_ones_and_never_the_reverse() -> Result<()> {
+    /// The two ends of a link.
+    pub async fn pair() -> Result<(Link, Link)> {
         let dir = tempfile::tempdir()?;
         let node = lanternpost_wire::Certified { id: 1, era: None };
         let credentials = Authority::create(dir.path())?.issue_node(node)?;
         let (live, bulk) = (connection(&credentials).await?, connection(&credentials).await?);
-        let (mut near, mut far) = (Link::new(live.0, bulk.0), Link::new(live.1, bulk.1));
+        Ok((Link::new(live.0, bulk.0), Link::new(live.1, bulk.1)))
+    }
+
+    #[tokio::test]
+    async fn live_frames_pass_bulk_ones_and_never_the_reverse() -> Result<()> {
+        let (mut near, mut far) = pair().await?;
         let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(4));
         far.register(poll.registry(), 1)?;
         let mut read_until = |is_over: fn(&Link, &[Bytes]) -> bool| {

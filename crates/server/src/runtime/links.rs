@@ -16,6 +16,7 @@ use mio::event::Event;
 use super::front::{Dialler, Look};
 use super::link::Link;
 use super::peer_check::Own;
+use super::rivals::Rivals;
 use super::stream::Scratch;
 
 /// What one link may read before the node acts on it.
@@ -33,16 +34,6 @@ const LATE_REDIAL: Duration = Duration::from_secs(2);
 const FAREWELL: Duration = Duration::from_secs(10);
 /// A link that has been quiet for this long gives way to a new one.
 const GIVE_WAY: Duration = Duration::from_millis(500);
-/// A rival is refused after this many rounds, which take over a second, and closed after as many more.
-const RIVAL_ROUNDS: u32 = 25;
-
-/// A second link from a node whose link still works: a crossed dial, a restart that has yet
-/// to show, or a twin. It is not read unless the link fails. Safety never rests on which one wins.
-struct Rival {
-    link: Link,
-    /// How many rounds of tending the link has outlasted it.
-    rounds: u32,
-}
 
 /// A peer that should have a link.
 struct Wanted {
@@ -63,7 +54,7 @@ impl Wanted {
 pub(super) struct Links {
     me: NodeId,
     links: BTreeMap<NodeId, Link>,
-    rivals: BTreeMap<NodeId, Rival>,
+    rivals: Rivals,
     /// The peers that hear another process under this node's name.
     refusers: BTreeSet<NodeId>,
     wanted: BTreeMap<NodeId, Wanted>,
@@ -83,7 +74,7 @@ impl Links {
         Self {
             me,
             links: BTreeMap::new(),
-            rivals: BTreeMap::new(),
+            rivals: Rivals::default(),
             refusers: BTreeSet::new(),
             wanted: BTreeMap::new(),
             broken: BTreeSet::new(),
@@ -152,10 +143,8 @@ impl Links {
 
     /// Takes on a new connection, in place of any older one that has gone quiet.
     pub fn adopt(&mut self, node: &mut Node, registry: &Registry, peer: NodeId, mut link: Link) {
-        if self.is_heard(peer, Instant::now()) {
-            link.was_rival = true;
-            self.rivals.insert(peer, Rival { link, rounds: 0 });
-            return;
+        if is_heard(&self.links, peer, Instant::now()) {
+            return self.rivals.hold(peer, link);
         }
         if self.banned.contains_key(&node_of_host(peer)) || link.register(registry, peer).is_err() {
             return;
@@ -166,28 +155,11 @@ impl Links {
         node.link_up(peer);
     }
 
-    fn is_heard(&self, peer: NodeId, now: Instant) -> bool {
-        self.links.get(&peer).is_some_and(|link| now - link.heard < GIVE_WAY)
-    }
-
     /// Lets rivals replace links that have failed, and refuses those whose links go on working.
     pub fn judge_rivals(&mut self, node: &mut Node, registry: &Registry, now: Instant) {
-        for (peer, mut rival) in std::mem::take(&mut self.rivals) {
-            if rival.rounds < RIVAL_ROUNDS && !self.is_heard(peer, now) {
-                self.adopt(node, registry, peer, rival.link);
-                continue;
-            }
-            rival.rounds += 1;
-            if rival.rounds == RIVAL_ROUNDS {
-                tracing::warn!(
-                    "refused a second link from {}, whose first still works",
-                    name(peer)
-                );
-                rival.link.refuse(&mut self.scratch);
-            }
-            if rival.rounds < 2 * RIVAL_ROUNDS {
-                self.rivals.insert(peer, rival);
-            }
+        let is_heard = |peer| is_heard(&self.links, peer, now);
+        for (peer, link) in self.rivals.judge(is_heard, &mut self.scratch) {
+            self.adopt(node, registry, peer, link);
         }
     }
 
@@ -200,8 +172,10 @@ impl Links {
             return false;
         }
         let hearers = self.links.iter().filter(|(_, link)| link.has_spoken());
-        let hearers: BTreeSet<_> =
-            hearers.map(|(peer, _)| *peer).filter(|peer| self.is_heard(*peer, now)).collect();
+        let hearers: BTreeSet<_> = hearers
+            .map(|(peer, _)| *peer)
+            .filter(|peer| is_heard(&self.links, *peer, now))
+            .collect();
         self.refusers.retain(|peer| !hearers.contains(peer));
         !self.refusers.is_empty() && loses(&hearers, &self.refusers)
     }
@@ -322,7 +296,11 @@ impl Links {
     }
 }
 
-fn name(peer: NodeId) -> String {
+fn is_heard(links: &BTreeMap<NodeId, Link>, peer: NodeId, now: Instant) -> bool {
+    links.get(&peer).is_some_and(|link| now - link.heard < GIVE_WAY)
+}
+
+pub(super) fn name(peer: NodeId) -> String {
     match lane_of_host(peer) {
         0 => format!("node {peer}"),
         lane => format!("lane {lane} of node {}", node_of_host(peer)),

@@ -51,6 +51,7 @@ mod piece_links;
 mod pings;
 mod process;
 mod queue;
+mod rivals;
 mod room;
 mod seats;
 mod shift;
