@@ -24,6 +24,8 @@ pub(crate) enum Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     Offline,
+    /// It is not signed in, but its standby pushes.
+    Resting,
     ShutOut(Blocker),
     /// It is signed in, but its view of the account may be old.
     Unconfirmed,
@@ -190,7 +192,8 @@ impl CatchUp {
     fn state_at_once(&self, standing: Standing) -> SyncState {
         let is_confirmed = standing == Standing::Confirmed && !self.is_cut_off();
         match (standing, self.chats) {
-            (Standing::Offline, _) => SyncState::Offline,
+            (Standing::Resting, _) if self.state.has_synced() => SyncState::Resting,
+            (Standing::Offline | Standing::Resting, _) => SyncState::Offline,
             (Standing::ShutOut(blocker), _) => SyncState::Blocked(blocker),
             (_, Progress::Shown) if is_confirmed => SyncState::Current,
             (_, Progress::Holding) if is_confirmed => SyncState::Holding,

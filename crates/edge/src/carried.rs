@@ -53,6 +53,8 @@ pub struct Opener(pub(crate) Arc<Desk>);
 pub(crate) struct Desk {
     pub budget: Arc<Budget>,
     requests: Mutex<Requests>,
+    /// It is set before any stream is cut for that.
+    pub has_failed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -99,7 +101,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Desk {
     pub fn new(budget: Arc<Budget>) -> Arc<Self> {
-        Arc::new(Self { budget, requests: Mutex::default() })
+        Arc::new(Self { budget, requests: Mutex::default(), has_failed: false.into() })
     }
 
     pub fn pipe(self: &Arc<Self>) -> (Carried, Arc<Pipe>) {
@@ -197,6 +199,11 @@ impl Opener {
     /// A stream for the device that calls from this address, unless the link has ended.
     pub fn open(&self, caller: IpAddr) -> Option<Carried> {
         self.0.open(Some(caller))
+    }
+
+    /// Whether the whole link has ended, and not just some stream.
+    pub fn has_failed(&self) -> bool {
+        self.0.has_failed.load(Relaxed)
     }
 
     /// Whether `stream` is on its link.

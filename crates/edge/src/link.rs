@@ -136,7 +136,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         accept: &mut impl FnMut(IpAddr, Carried),
     ) -> io::Result<()> {
         // Streams get what came before a failure.
-        let read = self.drive(cx, accept);
+        let read =
+            self.drive(cx, accept).inspect_err(|_| self.desk.has_failed.store(true, Relaxed));
         let requests = self.desk.take(false);
         let opened = requests.opening.into_iter().map(|(caller, pipe)| self.open(caller, pipe));
         let opened = opened.fold(Ok(()), Result::and);
@@ -256,6 +257,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
 
 impl<T> Drop for Link<T> {
     fn drop(&mut self) {
+        self.desk.has_failed.store(true, Relaxed);
         self.desk.take(true).opening.into_iter().for_each(|(_, pipe)| pipe.cut());
     }
 }

@@ -187,6 +187,7 @@ impl Front {
         let never = tokio::select! {
             () = serving => return,
             never = tunnels.keep_time() => never,
+            never = tunnels.rouse_in_turn() => never,
             never = nodes.follow(ready) => never,
             Some(never) = metrics => never,
             Some(never) = renew => never,

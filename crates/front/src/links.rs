@@ -85,7 +85,7 @@ impl Links {
 
     /// How many fronts serve, as far as any node knows.
     pub fn fronts(&self) -> u32 {
-        self.state().beats().map(|it| it.fronts).max().unwrap_or(0)
+        self.state().fronts()
     }
 
     pub fn is_lost(&self, front: FrontId) -> bool {
@@ -136,10 +136,16 @@ impl Links {
     }
 
     async fn carry(self: Arc<Self>, addr: String, link: Link<TlsStream<TcpStream>>) {
-        let opener = link.opener();
+        let (opener, mut is_silent) = (link.opener(), false);
         let hear = |heard: Option<(NodeBeat, usize)>| match heard {
-            Some((beat, _)) => self.note(&addr, Some(Way::Link(opener.clone())), Some(beat)),
+            Some((beat, _)) => {
+                self.note(&addr, Some(Way::Link(opener.clone())), Some(beat));
+                if std::mem::take(&mut is_silent) {
+                    self.tunnels.end_silence(&opener);
+                }
+            }
             None => {
+                is_silent = true;
                 self.note(&addr, Some(Way::Silent), None);
                 self.tunnels.tell_of_silence(&opener);
             }
@@ -147,16 +153,21 @@ impl Links {
         let why = link.run(self.beat.subscribe(), hear, |_, _| {}).await;
         tracing::info!("the link to {addr} has ended: {why}");
         self.note(&addr, None, None);
+        self.tunnels.close(&opener);
     }
 
     fn note(&self, addr: &str, way: Option<Way>, said: Option<NodeBeat>) {
         let mut state = self.state();
+        let was_alone = state.fronts() <= 1;
         let Some(slot) = state.by_addr.get_mut(addr) else { return };
         slot.way = way;
         if std::mem::replace(&mut slot.said, said) != slot.said {
             let lost = called_lost(state.beats());
             let before = std::mem::replace(&mut state.lost, lost);
             state.lost.difference(&before).for_each(|front| self.tunnels.tell_of_loss(*front));
+            if was_alone && state.fronts() > 1 {
+                self.tunnels.tell_of_others(self.own().front);
+            }
         }
     }
 
@@ -166,6 +177,10 @@ impl Links {
 }
 
 impl State {
+    fn fronts(&self) -> u32 {
+        self.beats().map(|it| it.fronts).max().unwrap_or(0)
+    }
+
     fn beats(&self) -> impl Iterator<Item = &NodeBeat> + Clone {
         self.by_addr.values().filter_map(|it| it.said.as_ref())
     }

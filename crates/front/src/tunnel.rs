@@ -32,6 +32,8 @@ pub(crate) struct Tunnel<D, N> {
     to_node: Vec<u8>,
     to_device: Vec<u8>,
     carried_bytes: u32,
+    /// The device has spoken last, and so may be waiting for its node.
+    is_asking: bool,
     /// Nothing more is read, and what waits is still written.
     is_ending: bool,
 }
@@ -48,6 +50,7 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
             to_node: Vec::new(),
             to_device: Vec::new(),
             carried_bytes: 0,
+            is_asking: false,
             is_ending: false,
         }
     }
@@ -86,7 +89,10 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
         {
             at += length;
             match message {
-                Message::Binary(bytes) => self.to_node.extend_from_slice(&bytes),
+                Message::Binary(bytes) => {
+                    self.to_node.extend_from_slice(&bytes);
+                    self.is_asking = true;
+                }
                 Message::Ping(bytes) if self.to_device.len() < READ_BYTES => self.say(PONG, bytes),
                 Message::Close => self.end(),
                 Message::Ping(_) | Message::Nothing => {}
@@ -110,6 +116,10 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
             buffer.clear();
             ready!(Pin::new(&mut self.node).poll_read(cx, buffer))?;
             let read = buffer.filled();
+            if read.is_empty() && !self.is_asking && self.entry.awaits_turn() {
+                return Poll::Pending;
+            }
+            self.is_asking = false;
             let most = if self.carried_bytes < BULK_AFTER_BYTES { SHORT_BYTES } else { READ_BYTES };
             read.chunks(most).for_each(|chunk| self.say(BINARY, chunk));
             self.carried_bytes = self.carried_bytes.saturating_add(read.len() as u32);
@@ -187,6 +197,7 @@ mod tests {
     use std::time::Duration;
 
     use futures_util::{SinkExt, StreamExt};
+    use lanternpost_edge::{Budget, Link};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
     use tokio::time::{Instant, sleep, timeout};
     use tokio_tungstenite::WebSocketStream;
@@ -247,5 +258,32 @@ mod tests {
         let pushed = Instant::now();
         assert_eq!(node.read_to_end(&mut Vec::new()).await.unwrap(), 1);
         assert!(pushed.elapsed() <= Duration::from_secs(31));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_links_tunnels_close_in_turn_unless_their_devices_speak() {
+        let ((near, far), tunnels) = (duplex(1 << 20), Arc::<Tunnels>::default());
+        let link = Link::to_node(near, Budget::new(usize::MAX)).await.unwrap();
+        let (opener, mut devices) = (link.opener(), Vec::new());
+        for _ in 0..100 {
+            let ((device, outer), stream) = (duplex(1024), opener.open([0; 4].into()).unwrap());
+            let entry = tunnels.enter(Some(opener.clone()), Default::default());
+            tokio::spawn(Tunnel::new(outer, stream, entry));
+            devices.push(WebSocketStream::from_raw_socket(device, Role::Client, None).await);
+        }
+        let open_after = async |ms| {
+            sleep(Duration::from_millis(ms)).await;
+            tunnels.count()
+        };
+        devices[99].send(vec![1].into()).await.unwrap();
+        assert_eq!(open_after(1).await, 100);
+        drop((link, far));
+        assert_eq!(open_after(1).await, 99);
+        devices[98].send(vec![1].into()).await.unwrap();
+        assert_eq!(open_after(1).await, 98);
+        tunnels.close(&opener);
+        let rousing = tunnels.clone();
+        tokio::spawn(async move { rousing.rouse_in_turn().await });
+        assert_eq!([open_after(1).await, open_after(100).await], [90, 0]);
     }
 }

@@ -1,5 +1,9 @@
 //! All of a front's open tunnels, which have no timers of their own.
+//!
+//! When a node fails, a device that speaks hears of it at once. The idle ones are roused in turn, so that
+//! their number holds up no one's messages. Their standbys bring those meanwhile.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -11,11 +15,19 @@ use lanternpost_edge::Opener;
 use lanternpost_wire::{FrontId, FrontNotice, TunnelTerms};
 use prometheus_client::metrics::counter::Counter;
 use slab::Slab;
+use tokio::sync::Notify;
 use tokio::time::sleep;
+
+/// So many tunnels are roused at a time, this far apart. That takes about a twentieth of a core.
+const ROUSED_AT_ONCE: usize = 8;
+const ROUSING_GAP: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(crate) struct Tunnels {
     all: Mutex<Slab<Arc<Bell>>>,
+    /// Those that are to be roused in turn.
+    line: Mutex<VecDeque<Arc<Bell>>>,
+    has_line: Notify,
     /// It stands still while the process does, so that no device is blamed for that.
     now_s: AtomicU32,
     pub opened: Counter,
@@ -33,6 +45,9 @@ struct Bell {
     /// What its device has yet to be told.
     is_node_silent: AtomicBool,
     is_beside_lost: AtomicBool,
+    has_other_fronts: AtomicBool,
+    /// Its link has failed, and its turn to close has come.
+    is_to_close: AtomicBool,
 }
 
 /// A tunnel's place among them.
@@ -59,19 +74,55 @@ impl Tunnels {
     }
 
     pub fn tell_of_silence(&self, link: &Opener) {
-        self.tell(|bell| (bell.link.as_ref() == Some(link)).then_some(&bell.is_node_silent));
+        self.line_up(|bell| bell.is_on(link) && self.tell(bell, &bell.is_node_silent));
     }
 
+    /// The node speaks again, so those who have yet to hear of its silence need not.
+    pub fn end_silence(&self, link: &Opener) {
+        let all = self.all();
+        let carried = all.iter().filter(|(_, bell)| bell.is_on(link));
+        carried.for_each(|(_, bell)| bell.is_node_silent.store(false, Relaxed));
+    }
+
+    /// Closes the tunnels of a link that has failed.
+    pub fn close(&self, link: &Opener) {
+        self.line_up(|bell| bell.is_on(link));
+    }
+
+    /// Its devices get no messages until they hear this, and all other fronts share the work.
     pub fn tell_of_loss(&self, front: FrontId) {
-        self.tell(|bell| (bell.terms.beside == Some(front)).then_some(&bell.is_beside_lost));
+        for (_, bell) in self.all().iter() {
+            if bell.terms.beside == Some(front) && self.tell(bell, &bell.is_beside_lost) {
+                bell.waker.wake();
+            }
+        }
     }
 
-    fn tell(&self, flag_of: impl Fn(&Bell) -> Option<&AtomicBool>) {
-        for (_, bell) in self.all().iter().filter(|(_, bell)| bell.terms.takes_notices) {
-            if let Some(flag) = flag_of(bell) {
-                flag.store(true, Relaxed);
-                bell.waker.wake();
-                self.told.inc();
+    /// Tells the standbys that share this front, which is `own`, that they no longer have to.
+    pub fn tell_of_others(&self, own: FrontId) {
+        self.line_up(|it| it.terms.beside == Some(own) && self.tell(it, &it.has_other_fronts));
+    }
+
+    /// Sets one of a tunnel's flags, and says whether its device takes notices.
+    fn tell(&self, bell: &Bell, flag: &AtomicBool) -> bool {
+        flag.store(bell.terms.takes_notices, Relaxed);
+        self.told.inc_by(bell.terms.takes_notices.into());
+        bell.terms.takes_notices
+    }
+
+    fn line_up(&self, is_meant: impl Fn(&Bell) -> bool) {
+        let all = self.all();
+        lock(&self.line)
+            .extend(all.iter().map(|(_, bell)| bell).filter(|it| is_meant(it)).cloned());
+        self.has_line.notify_one();
+    }
+
+    pub async fn rouse_in_turn(&self) -> Infallible {
+        loop {
+            let next = std::iter::from_fn(|| lock(&self.line).pop_front());
+            match next.take(ROUSED_AT_ONCE).map(|bell| bell.rouse()).count() {
+                0 => self.has_line.notified().await,
+                _ => sleep(ROUSING_GAP).await,
             }
         }
     }
@@ -90,7 +141,26 @@ impl Tunnels {
     }
 
     fn all(&self) -> MutexGuard<'_, Slab<Arc<Bell>>> {
-        self.all.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.all)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Bell {
+    fn is_on(&self, link: &Opener) -> bool {
+        self.link.as_ref() == Some(link)
+    }
+
+    fn has_lost_link(&self) -> bool {
+        self.link.as_ref().is_some_and(Opener::has_failed)
+    }
+
+    fn rouse(&self) {
+        self.is_to_close.store(self.has_lost_link(), Relaxed);
+        self.waker.wake();
     }
 }
 
@@ -101,10 +171,16 @@ impl Entry {
 
     /// The next thing that its device is to be told.
     pub fn notice(&self) -> Option<FrontNotice> {
-        let Bell { is_node_silent, is_beside_lost, terms, .. } = &*self.bell;
+        let Bell { is_node_silent, is_beside_lost, has_other_fronts, terms, .. } = &*self.bell;
         let take = |flag: &AtomicBool| flag.load(Relaxed) && flag.swap(false, Relaxed);
         let lost = terms.beside.filter(|_| take(is_beside_lost)).map(FrontNotice::Lost);
         lost.or_else(|| take(is_node_silent).then_some(FrontNotice::NodeSilent))
+            .or_else(|| take(has_other_fronts).then_some(FrontNotice::TryAnother))
+    }
+
+    /// Whether its link has failed, and its turn to close is yet to come.
+    pub fn awaits_turn(&self) -> bool {
+        self.bell.has_lost_link() && !self.bell.is_to_close.load(Relaxed)
     }
 
     pub fn wake_at(&self, due_s: u32) {

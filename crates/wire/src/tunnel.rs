@@ -58,7 +58,8 @@ impl TunnelTerms {
 pub enum FrontNotice {
     /// The tunnel passes through this front. It is the first message.
     Through(FrontId),
-    /// In place of that: the tunnel closes, since the device wants another front than this.
+    /// In place of that: the tunnel closes, since the device wants another front than this. Later, it
+    /// tells a tunnel that had to share this front that there are others now, and closes nothing.
     TryAnother,
     /// The tunnel's node has fallen silent.
     NodeSilent,

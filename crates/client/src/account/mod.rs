@@ -124,6 +124,7 @@ impl Account {
             _ if state.lost.is_some() => Standing::ShutOut(Blocker::Closed),
             Some(by) => Standing::ShutOut(Blocker::Barred { by }),
             None if cx.online() => Standing::Unconfirmed,
+            None if cx.session.is_resting => Standing::Resting,
             None => Standing::Offline,
         }
     }

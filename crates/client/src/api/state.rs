@@ -16,6 +16,8 @@ pub enum SyncState {
     Blocked(Blocker),
     /// It had caught up on this connection, but has lagged for a second, as when a shard is out of reach.
     Behind,
+    /// It had caught up, and has lost its node. Another pushes messages, and has given it a time to sign in.
+    Resting,
     /// It has shown every saved message, but for those that it has reported as held.
     Holding,
     /// It has shown every saved message.
@@ -46,13 +48,13 @@ impl SyncState {
         match self {
             Self::Offline => false,
             Self::Blocked(blocker) => matches!(blocker, Blocker::Suspended | Blocker::Quarantine),
-            Self::CatchingUp | Self::Behind | Self::Holding | Self::Current => true,
+            Self::CatchingUp | Self::Behind | Self::Resting | Self::Holding | Self::Current => true,
         }
     }
 
     /// Whether it has caught up since it connected or was last blocked, although it may lag now.
     pub fn has_synced(self) -> bool {
-        self == Self::Behind || self.is_caught_up()
+        matches!(self, Self::Behind | Self::Resting) || self.is_caught_up()
     }
 
     /// Whether it is current, but for what it has reported as held.

@@ -3,12 +3,25 @@
 
 use lanternpost_wire::{FrontId, FrontNotice, NodeAddress, TunnelTerms};
 
-use super::Session;
+use super::{Link, Session};
 use crate::{LinkId, Output};
 
 /// How often in a row a spare is dialled again to get another front. A balancer that picks one of two
 /// at random fails that once in 256 times, and one that goes by the caller's address always does.
 const TRIES_FOR_ANOTHER: u32 = 8;
+/// A standby that shares its front, although there are others, is replaced within about this long. That
+/// doubles each time, up to half an hour, since the balancer may always choose the same.
+const SHARING_MS: u64 = 8_000;
+const MOST_DOUBLINGS: u32 = 8;
+
+/// How the device has fared in keeping its two links on different fronts.
+#[derive(Default)]
+pub(super) struct Parting {
+    /// How many spares in a row have been refused by the active link's own front.
+    refusals: u32,
+    /// How many standbys in a row have been replaced for sharing it.
+    replacements: u32,
+}
 
 /// What one link has been told.
 #[derive(Default)]
@@ -16,13 +29,17 @@ pub(super) struct Passage {
     front: Option<FrontId>,
     /// Its front or its node is said to be silent, and nothing has come on it since.
     pub(super) is_blocked: bool,
+    /// Its front has said that the active link's is lost. No node takes over for that unasked.
+    pub(super) is_beside_lost: bool,
+    /// When it is to be replaced, as a standby that shares the active link's front.
+    part_ms: Option<u64>,
 }
 
 impl<T> Session<T> {
     /// The address at which to dial a spare to `node`.
     pub(super) fn beside_active(&self, node: &NodeAddress) -> NodeAddress {
         let beside = self.active.as_ref().and_then(|link| link.passage.front);
-        let takes_any = beside.is_some() && self.same_fronts >= TRIES_FOR_ANOTHER;
+        let takes_any = beside.is_some() && self.parting.refusals >= TRIES_FOR_ANOTHER;
         let terms = TunnelTerms { beside, takes_any, ..TunnelTerms::default() };
         NodeAddress { id: node.id, addr: terms.added_to(&node.addr) }
     }
@@ -34,22 +51,46 @@ impl<T> Session<T> {
             (FrontNotice::Through(front), Some(at), active) => {
                 self.spares[at].passage.front = Some(front);
                 if active.is_some_and(|link| link.passage.front != Some(front)) {
-                    self.same_fronts = 0;
+                    self.parting = Parting::default();
+                } else if self.parting.refusals >= TRIES_FOR_ANOTHER {
+                    let span_ms = SHARING_MS << self.parting.replacements.min(MOST_DOUBLINGS);
+                    self.spares[at].passage.part_ms = Some(now_ms + self.nodes.jitter(span_ms));
                 }
             }
             (FrontNotice::Through(front), None, Some(link)) => link.passage.front = Some(front),
+            // All of that front's devices hear this together.
+            (FrontNotice::TryAnother, Some(at), _) if self.spares[at].passage.front.is_some() => {
+                let wait_ms = self.nodes.jitter(2 * SHARING_MS) - SHARING_MS;
+                self.spares[at].passage.part_ms = Some(now_ms + wait_ms);
+            }
             // That has cost no node anything, so the same one is dialled again at once.
-            (FrontNotice::TryAnother, Some(at), _) if self.same_fronts < TRIES_FOR_ANOTHER => {
-                self.same_fronts += 1;
-                self.nodes.set_swept(self.spares.remove(at).node.id, false);
-                self.outputs.push_back(Output::Close(id));
+            (FrontNotice::TryAnother, Some(at), _) if self.parting.refusals < TRIES_FOR_ANOTHER => {
+                self.parting.refusals += 1;
+                self.dial_again(at);
             }
             (FrontNotice::NodeSilent, Some(at), Some(_)) => self.fail_spare(now_ms, at),
             (FrontNotice::NodeSilent, None, Some(link)) => link.passage.is_blocked = true,
-            (FrontNotice::Lost(front), Some(_), Some(link)) => {
-                link.passage.is_blocked |= link.passage.front == Some(front);
+            (FrontNotice::Lost(front), Some(at), active) => {
+                let is_own = |link: &&mut Link| link.passage.front == Some(front);
+                active.filter(is_own).into_iter().for_each(|it| it.passage.is_blocked = true);
+                self.spares[at].passage.is_beside_lost = true;
             }
             _ => {}
         }
+    }
+
+    /// Replaces a standby that has shared the active link's front for long enough.
+    pub(super) fn part_fronts(&mut self, now_ms: u64) {
+        let part_ms = self.spares.first().and_then(|it| it.passage.part_ms);
+        if part_ms.is_some_and(|part_ms| self.due(now_ms, part_ms)) {
+            self.parting = Parting { refusals: 0, replacements: self.parting.replacements + 1 };
+            self.dial_again(0);
+        }
+    }
+
+    fn dial_again(&mut self, at: usize) {
+        let link = self.spares.remove(at);
+        self.nodes.set_swept(link.node.id, false);
+        self.outputs.push_back(Output::Close(link.id));
     }
 }

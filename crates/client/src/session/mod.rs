@@ -30,7 +30,7 @@ use lanternpost_wire::{
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
 use self::crowding::Crowding;
-use self::fronts::Passage;
+use self::fronts::{Parting, Passage};
 use self::line::Line;
 use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
@@ -125,6 +125,8 @@ pub(crate) struct Session<T> {
     pub(crate) has_work: bool,
     /// Whether the last link left calls open, or its standby has told of something to ask for.
     is_needed: bool,
+    /// Whether it has no active link, and its standby pushes or is about to.
+    pub(crate) is_resting: bool,
     signer: Option<Box<(AccountId, SigningKey)>>,
     pub(crate) versions: Versions,
     failover: Failover,
@@ -158,8 +160,7 @@ pub(crate) struct Session<T> {
     keep_standby_until_ms: u64,
     /// How many standbys in a row were replaced for that.
     misplaced_standbys: u32,
-    /// How many spares in a row have reached the active link's own front.
-    same_fronts: u32,
+    parting: Parting,
     /// Whether the last move took the standby although nothing had failed, so that no crowd moved too.
     moved_by_choice: bool,
     /// The nodes that have taken a connection and said nothing, since any last showed life.
@@ -200,7 +201,8 @@ impl<T> Session<T> {
             spare_sought_ms: 0,
             keep_standby_until_ms: 0,
             misplaced_standbys: 0,
-            same_fronts: 0,
+            parting: Parting::default(),
+            is_resting: false,
             moved_by_choice: false,
             silent: BTreeSet::new(),
             wake_ms: None,
@@ -417,7 +419,7 @@ impl<T> Session<T> {
 
     /// Does whatever the time and the inputs so far call for.
     pub(crate) fn step(&mut self, now_ms: u64) {
-        (self.wake_ms, self.is_link_new) = (None, false);
+        (self.wake_ms, self.is_link_new, self.is_resting) = (None, false, false);
         if !self.wanted || self.nodes.list.is_empty() {
             return self.hang_up();
         }
@@ -432,7 +434,8 @@ impl<T> Session<T> {
         }
         self.watch_active(now_ms);
         self.watch_spares(now_ms);
-        if self.rests(now_ms) {
+        self.is_resting = self.rests(now_ms);
+        if self.is_resting {
             return;
         }
         self.promote(now_ms);

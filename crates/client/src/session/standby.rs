@@ -122,6 +122,7 @@ impl<T> Session<T> {
             if !self.wants_spare() {
                 return self.close_spares();
             }
+            self.part_fronts(now_ms);
             let is_guarded = self.spares.iter().any(Link::is_sound_standby);
             if let Some(member) = self.member.as_mut().filter(|_| is_guarded) {
                 member.failed_standbys = 0;

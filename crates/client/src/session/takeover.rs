@@ -125,7 +125,7 @@ impl<T> Session<T> {
         else {
             return false;
         };
-        let cover = self.spares[at].cover;
+        let (cover, is_in_vain) = (self.spares[at].cover, self.spares[at].passage.is_beside_lost);
         let is_lost =
             self.active.as_ref().is_none_or(|link| link.passage.is_blocked || link.is_unfit());
         let rests = match cover {
@@ -134,13 +134,14 @@ impl<T> Session<T> {
             {
                 true
             }
-            Cover::Ready { .. } if is_lost => {
+            Cover::Ready { .. } if is_lost && !is_in_vain => {
                 let until_ms = now_ms + self.nodes.jitter(UNASKED_MS);
                 self.spares[at].cover = Cover::Awaited { until_ms };
                 !self.due(now_ms, until_ms)
             }
-            Cover::Awaited { until_ms } if !self.due(now_ms, until_ms) => true,
-            Cover::Awaited { .. } => {
+            Cover::Awaited { until_ms } if !is_in_vain && !self.due(now_ms, until_ms) => true,
+            Cover::Ready { .. } if !is_lost => false,
+            Cover::Ready { .. } | Cover::Awaited { .. } => {
                 let spare = &mut self.spares[at];
                 let until_ms = now_ms + ANSWER_MS + spare.handshake_ms;
                 spare.cover = Cover::Asked { until_ms };

@@ -44,7 +44,11 @@ impl World {
     /// While any front runs, devices dial through one.
     pub fn start_front(&mut self) -> FrontId {
         let front = self.next_number();
-        self.connections.fronts.all.insert(front, None);
+        let all = &mut self.connections.fronts.all;
+        all.insert(front, None);
+        if all.values().filter(|it| it.is_none()).count() == 2 {
+            self.tell_tunnels(FrontNotice::TryAnother, |it| it.beside == Some(it.front));
+        }
         front
     }
 

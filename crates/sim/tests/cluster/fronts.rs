@@ -83,3 +83,23 @@ fn a_device_with_no_standby_leaves_a_silent_node_on_its_fronts_word() {
     world.let_fronts_miss(node);
     assert!(delivery_ms(&mut world, people[0], "still there?", &[alone]) <= 1_500);
 }
+
+#[test]
+fn standbys_that_had_to_share_the_only_front_leave_it_once_there_is_another() {
+    let (mut world, people) = club(1, 1);
+    let first = world.fronts_of(people[0])[0];
+    world.start_front();
+    world.run_for(10_000);
+    world.set_front_frozen(first, true);
+    assert!(delivery_ms(&mut world, people[0], "still there?", &people) <= 1_000);
+}
+
+#[test]
+fn a_device_that_is_told_of_its_fronts_death_asks_for_a_takeover_at_once() {
+    let (mut world, people) = club(1, 3);
+    let front = world.fronts_of(people[1])[0];
+    let from = *people.iter().find(|it| world.fronts_of(**it)[0] != front).unwrap();
+    world.kill_front(front);
+    let took_ms = delivery_ms(&mut world, from, "at once", &people);
+    assert!(took_ms < 40, "{took_ms} ms");
+}
