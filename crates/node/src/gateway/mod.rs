@@ -221,8 +221,8 @@ impl Gateway {
                 self.sessions.hear_gap()
             }
             Event::Avoid(nodes) => {
-                self.pushes.takeovers.avoid(cx, &mut self.sessions, &mut self.router, &nodes);
-                self.notices.avoid(cx, &mut self.sessions, nodes)
+                let with_news = self.pushes.takeovers.avoid(cx, &self.sessions, &nodes);
+                self.notices.avoid(cx, &mut self.sessions, nodes, with_news)
             }
             Event::Leases(leases) => self.pushes.leasing.renew(leases),
             Event::WatchDevices(shard, node, is_on) => {

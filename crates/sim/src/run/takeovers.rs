@@ -109,6 +109,10 @@ impl Story {
         if seed.is_multiple_of(2) {
             setup.limits.round_questions_per_s = 0;
         }
+        // Even so few standbys are then told of a loss only after news has come for them.
+        if seed.is_multiple_of(3) {
+            setup.limits.moves_per_s = 1;
+        }
         let mut world = World::with(rng.random(), setup);
         let people = NAMES.map(|name| world.sign_up(name).0);
         let mut hers = vec![people[ADA]];

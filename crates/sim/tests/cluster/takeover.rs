@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use lanternpost_client::SyncState;
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{FromNode, NodeId, Notice, Request};
 
@@ -69,7 +70,10 @@ fn messages_do_not_wait_for_the_idle_devices_of_a_node_that_freezes() {
 /// Bob's standby tells him to wait for 5 s. The count is of the calls that he makes from then on,
 /// but for pings and for asking it to take over.
 fn resting_reader(seed: u64) -> (World, [Who; 2], Rc<Cell<usize>>) {
-    let mut world = World::new(seed, 5);
+    resting_reader_in(World::new(seed, 5))
+}
+
+fn resting_reader_in(mut world: World) -> (World, [Who; 2], Rc<Cell<usize>>) {
     let people @ [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.say(ada, "@bob", "before");
     world.run_for(15_000);
@@ -123,4 +127,55 @@ fn a_resting_device_that_has_something_to_send_waits_no_longer() {
     let began_ms = world.now_ms();
     world.say(bob, "@ada", "answer");
     assert!(world.now_ms() < began_ms + 100);
+}
+
+#[test]
+fn a_device_that_rests_on_its_standby_says_so_and_is_not_offline() {
+    let (mut world, [_, bob], _) = resting_reader(1);
+    world.kill_node(world.nodes_of(bob)[0]);
+    world.run_for(3_000);
+    assert_eq!(world.with_device(bob, |device, _| device.state()), Some(SyncState::Resting));
+}
+
+#[test]
+fn a_sender_does_not_wait_for_the_lazy_rounds_of_a_crowd() {
+    let mut setup = Setup { nodes: 5, ..Setup::default() };
+    setup.limits.round_questions_per_s = 0;
+    let (mut world, [_, bob], _) = resting_reader_in(World::with(1, setup));
+    world.say(bob, "@ada", "first");
+    world.kill_node(world.nodes_of(bob)[0]);
+    world.run_for(1_000);
+    let began_ms = world.now_ms();
+    world.say(bob, "@ada", "answer");
+    assert!(world.now_ms() < began_ms + 25, "{} ms", world.now_ms() - began_ms);
+}
+
+#[test]
+fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
+    let mut setup = Setup { shards: 4, cores: 1, ..Setup::default() };
+    // A node then tells 32 a second.
+    setup.limits.moves_per_s = 1;
+    let mut world = World::with(1, setup);
+    let all = Vec::from_iter((0..120).map(|nth| world.sign_up(&format!("user{nth}")).0));
+    world.run_for(15_000);
+    let nth = (1..).find(|nth| world.nodes_of(all[*nth])[0] != world.nodes_of(all[0])[0]).unwrap();
+    let (reader, node) = (all[nth], world.nodes_of(all[nth])[0]);
+    let crowd = all.iter().filter(|it| world.nodes_of(**it)[0] == node).count();
+    world.say(all[0], &format!("@user{nth}"), "before");
+    world.run_for(5_000);
+    let told = Rc::new(Cell::new(0));
+    let counted = told.clone();
+    world.filter(move |_, frame| {
+        if let Frame::Down(FromNode::Notice(Notice::TakenOver { .. }), _) = frame {
+            counted.update(|count| count + 1);
+        }
+        Verdict::Pass
+    });
+    world.set_frozen(node, true);
+    assert!(world.run_until(1_000, |_| told.get() > 0));
+    world.start_send(all[0], &format!("@user{nth}"), "after");
+    assert!(world.run_until(100, |world| world.shown(reader).len() == 2));
+    assert!(2 * told.get() < crowd, "{} of {crowd}", told.get());
+    world.run_for(3_000);
+    assert_eq!(told.get(), crowd);
 }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The devices that lose their standbys with this core dial others at about this rate.
-const STANDBYS_PER_MS: usize = 2;
+const STANDBYS_PER_MS: usize = 1;
 /// An account's further devices stand by anywhere, so that they can spread out if it gets busy.
 const STANDBYS_AT_HOME: usize = 4;
 

@@ -3,8 +3,8 @@
 //! That only shows messages sooner. It makes no device current, so it may miss any entry or repeat it.
 //! Each device still signs in and asks what has changed, but an idle one is told to wait for its time.
 //!
-//! When a node is lost, only the standbys with news take over at once. Each of the rest does so with its
-//! first news, or else when it is told of the loss. So no message waits for idle devices.
+//! When a node is lost, each standby takes over with its next news, or else in its turn. Those that have
+//! just had news go first. So no message waits for idle devices.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -17,7 +17,7 @@ use crate::{
     gateway::{
         Context,
         router::Router,
-        sessions::{Check, Sessions, Trust, User},
+        sessions::{Check, Session, Sessions, Trust, User},
     },
 };
 
@@ -28,8 +28,8 @@ const MOST_BYTES: usize = 8 << 20;
 /// What an entry counts for besides a message's ciphertext, and what any other entry does.
 const MESSAGE_BYTES: usize = 1 << 10;
 const OTHER_BYTES: usize = 8 << 10;
-/// Idle devices are told to sign in this far apart. That takes about a quarter of a core.
-const GAP_MS: u64 = 2;
+/// Idle devices are told to sign in this far apart. With their new standbys, that takes about an eighth of a core.
+const GAP_MS: u64 = 8;
 /// So many are no crowd, and need not wait.
 const FEW: u64 = 32;
 /// A crowd also waits for the shards of the lost node to have new leaders.
@@ -81,7 +81,9 @@ impl Takeovers {
         stored: Stored,
     ) {
         if !self.lost.is_empty() {
-            self.begin_for(cx, sessions, router, &reader);
+            for conn in sessions.conns_of(&reader) {
+                self.begin_if_lost(cx, sessions, router, conn);
+            }
         }
         let Some(local) = sessions.local_mut(&reader) else { return };
         let previous = local.last_moment.replace(self.first + self.moments.len() as u64);
@@ -108,41 +110,26 @@ impl Takeovers {
     }
 
     /// Takes the nodes that devices should avoid. A node that is among them can't tell who has failed.
+    ///
+    /// Returns the standbys of newly lost nodes that have news, in the order in which that came.
     pub fn avoid(
         &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        router: &mut Router<impl From<Check>>,
+        cx: &Context,
+        sessions: &Sessions,
         nodes: &BTreeSet<NodeId>,
-    ) {
+    ) -> Vec<ConnId> {
         let lost = if nodes.contains(&cx.config.me) { BTreeSet::new() } else { nodes.clone() };
         let new = &lost - &self.lost;
         self.lost = lost;
         if new.is_empty() {
-            return;
+            return Vec::new();
         }
-        let watched = sessions.all().filter_map(|it| it.watches);
-        if watched.filter(|it| new.contains(it)).nth(FEW as usize).is_some() {
+        let is_hit = |it: &Session| it.watches.is_some_and(|node| new.contains(&node));
+        if sessions.all().filter(|it| is_hit(it)).nth(FEW as usize).is_some() {
             self.last_turn_ms = self.last_turn_ms.max(cx.now_ms + SETTLE_MS);
         }
-        // The latest are the likeliest to have been missed.
-        for nth in (0..self.moments.len()).rev() {
-            let reader = self.moments[nth].reader;
-            self.begin_for(cx, sessions, router, &reader);
-        }
-    }
-
-    fn begin_for(
-        &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        router: &mut Router<impl From<Check>>,
-        account: &AccountId,
-    ) {
-        let standbys = sessions.of(account).filter(|(_, user)| user.is_standing_by);
-        for conn in Vec::from_iter(standbys.map(|(conn, _)| conn)) {
-            self.begin_if_lost(cx, sessions, router, conn);
-        }
+        let readers = self.moments.iter().flat_map(|it| sessions.of(&it.reader));
+        readers.map(|(conn, _)| conn).filter(|it| sessions.get(*it).is_some_and(is_hit)).collect()
     }
 
     /// As [`Self::begin`], if `conn` watches a node that is lost.

@@ -15,8 +15,8 @@ use crate::{
 const REPEAT_MS: u64 = 10_000;
 /// News that is not urgent is spread over this many sweeps.
 const SWEEPS_TO_TELL: usize = 20;
-/// Urgent news goes to this many each millisecond, which leaves most of a core's time to messages.
-const URGENT_PER_MS: usize = 16;
+/// Urgent news goes to so many devices in the time of one's move, which leaves most of a core to messages.
+const URGENT_PER_MOVE: u64 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Avoid {
@@ -32,7 +32,7 @@ pub(super) struct Avoid {
     told_per_sweep: usize,
     /// Those who must move or need not after all, and when the next of them are told.
     urgent: Vec<ConnId>,
-    urgent_at_ms: u64,
+    urgent_at_us: u64,
 }
 
 impl Avoid {
@@ -68,7 +68,7 @@ impl Avoid {
         }
     }
 
-    /// Takes the latest list, and finds those to whom it is [urgent](Self::take_urgent).
+    /// Takes the latest list, and finds those to whom it is [urgent](Self::next_urgent).
     pub fn update(&mut self, cx: &mut Context, sessions: &mut Sessions, nodes: BTreeSet<NodeId>) {
         let (me, now_ms) = (cx.config.me, cx.now_ms);
         let repeats = nodes.contains(&me) && now_ms >= self.repeat_at_ms;
@@ -104,17 +104,23 @@ impl Avoid {
         }
     }
 
-    /// Those who are to be [advised](Self::advise) now.
-    pub fn take_urgent(&mut self, now_ms: u64) -> Vec<ConnId> {
-        if self.urgent_at_ms().is_none_or(|at_ms| now_ms < at_ms) {
-            return Vec::new();
-        }
-        self.urgent_at_ms = now_ms + 1;
-        self.urgent.split_off(self.urgent.len().saturating_sub(URGENT_PER_MS))
+    /// Puts `conns` ahead of the others, with the last of them first.
+    pub fn hurry(&mut self, conns: Vec<ConnId>) {
+        self.urgent.extend(conns);
+    }
+
+    /// The next who is to be [advised](Self::advise), if that is due.
+    pub fn next_urgent(&mut self, cx: &Context, sessions: &Sessions) -> Option<ConnId> {
+        let is_done = |conn| sessions.get(conn).is_none_or(|it| it.avoid_version == self.version);
+        while self.urgent.pop_if(|conn| is_done(*conn)).is_some() {}
+        self.urgent_at_ms().filter(|at_ms| *at_ms <= cx.now_ms)?;
+        let per_s = URGENT_PER_MOVE * u64::from(cx.config.limits.moves_per_s.max(1));
+        self.urgent_at_us = self.urgent_at_us.max(cx.now_ms * 1_000) + 1_000_000 / per_s;
+        self.urgent.pop()
     }
 
     pub fn urgent_at_ms(&self) -> Option<u64> {
-        (!self.urgent.is_empty()).then_some(self.urgent_at_ms)
+        (!self.urgent.is_empty()).then_some(self.urgent_at_us / 1_000)
     }
 
     pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) {

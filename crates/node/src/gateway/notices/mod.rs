@@ -78,8 +78,16 @@ impl Notices {
         self.avoid.advise(cx, sessions, conn);
     }
 
-    pub fn avoid(&mut self, cx: &mut Context, sessions: &mut Sessions, nodes: BTreeSet<NodeId>) {
+    /// Takes the `nodes` to avoid. The last of those who are `hurried` hears of them first.
+    pub fn avoid(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        nodes: BTreeSet<NodeId>,
+        hurried: Vec<ConnId>,
+    ) {
         self.avoid.update(cx, sessions, nodes);
+        self.avoid.hurry(hurried);
     }
 
     pub fn map_changed(&mut self, cx: &mut Context, sessions: &Sessions) {
@@ -119,7 +127,7 @@ impl Notices {
         sessions: &mut Sessions,
         mut take_over: impl FnMut(&mut Context, &mut Sessions, ConnId),
     ) {
-        for conn in self.avoid.take_urgent(cx.now_ms) {
+        while let Some(conn) = self.avoid.next_urgent(cx, sessions) {
             take_over(cx, sessions, conn);
             self.avoid.advise(cx, sessions, conn);
         }

@@ -225,7 +225,8 @@ pub(crate) struct Local {
 /// Hash maps are only iterated through [`Sessions::matching`], which sorts.
 #[derive(Default)]
 pub(crate) struct Sessions {
-    by_conn: HashMap<ConnId, Session>,
+    /// Boxed, since the table grows just when a crowd comes, and would hold up messages while it moved them.
+    by_conn: HashMap<ConnId, Box<Session>>,
     by_account: HashMap<AccountId, Local>,
     /// Connections whose devices are to be told to sync.
     resyncs: BTreeSet<ConnId>,
@@ -240,7 +241,7 @@ pub(crate) struct Sessions {
 
 impl Sessions {
     pub fn insert(&mut self, conn: ConnId, session: Session) {
-        self.by_conn.insert(conn, session);
+        self.by_conn.insert(conn, Box::new(session));
     }
 
     /// Returns what is left of the session.
@@ -248,20 +249,20 @@ impl Sessions {
         self.set_user(conn, None, links);
         self.doubted.remove(&conn);
         self.withheld.forget(conn);
-        self.by_conn.remove(&conn)
+        self.by_conn.remove(&conn).map(|session| *session)
     }
 
     pub fn get(&self, conn: ConnId) -> Option<&Session> {
-        self.by_conn.get(&conn)
+        self.by_conn.get(&conn).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, conn: ConnId) -> Option<&mut Session> {
-        self.by_conn.get_mut(&conn)
+        self.by_conn.get_mut(&conn).map(Box::as_mut)
     }
 
     /// In no order.
     pub fn all(&self) -> impl ExactSizeIterator<Item = &Session> {
-        self.by_conn.values()
+        self.by_conn.values().map(Box::as_ref)
     }
 
     /// How many accounts have an active session that is no standby.
