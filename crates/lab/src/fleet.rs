@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Micros;
 use crate::clock::Clock;
+use crate::pace::Pace;
 
 const GREETING: &str = "lanternpost-lab fleet 1";
 const MEET_TIMEOUT: Duration = Duration::from_secs(300);
@@ -24,6 +25,8 @@ pub struct Fleet {
     count: usize,
     /// At the first generator, a link to each of the others; elsewhere, the link to the first.
     links: Vec<TcpStream>,
+    /// How hard it presses the cluster outside the phases.
+    pub pace: Pace,
 }
 
 /// How this generator's clock stands to the first's.
@@ -54,7 +57,7 @@ async fn read<T: DeserializeOwned>(link: &mut TcpStream) -> Result<T> {
 impl Fleet {
     /// The only generator.
     pub fn solo() -> Self {
-        Self { index: 0, count: 1, links: Vec::new() }
+        Self { index: 0, count: 1, links: Vec::new(), pace: Pace::of(1, 1.0) }
     }
 
     /// Meets the others at `addr`, where generator 0 listens. They may start in any order.
@@ -76,7 +79,7 @@ impl Fleet {
             format!("not all {count} generators came to {addr} in {MEET_TIMEOUT:?}")
         })??;
         links.iter().try_for_each(|link| link.set_nodelay(true))?;
-        Ok(Self { index, count, links })
+        Ok(Self { index, count, links, pace: Pace::of(count, 1.0) })
     }
 
     async fn host(addr: &str, count: usize) -> Result<Vec<TcpStream>> {
@@ -106,11 +109,6 @@ impl Fleet {
     /// Whether this generator checks and reports for all.
     pub fn is_first(&self) -> bool {
         self.index == 0
-    }
-
-    /// How many generators there are.
-    pub fn count(&self) -> usize {
-        self.count
     }
 
     /// Whether this generator is dealt the user or circle with this number.

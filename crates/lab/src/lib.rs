@@ -16,6 +16,7 @@ pub mod files;
 pub mod fleet;
 pub mod light;
 pub mod nodes;
+pub mod pace;
 pub mod record;
 pub mod remote;
 pub mod report;

@@ -204,6 +204,8 @@ pub struct Device {
     pub stays: Vec<Stay>,
     /// Its removal.
     pub removal: Option<Span>,
+    /// Each time that a light device lost its connection while it was current, until it was current again or left.
+    pub outages: Vec<Span>,
     /// What it showed, in order: first its history, then new messages.
     pub shows: Vec<Show>,
     /// By place in `shows`, all that the device had of each one that was not intact.
@@ -228,6 +230,18 @@ impl Device {
     pub fn end_catch_up(&mut self, at_us: Micros) {
         if let Some(stay) = self.stays.last_mut() {
             stay.current_us.get_or_insert(at_us);
+        }
+        if let Some(outage) = self.outages.last_mut() {
+            outage.confirmed_us.get_or_insert(at_us);
+        }
+    }
+
+    /// Notes that the device has lost its connection, unless it was catching up already.
+    pub fn begin_outage(&mut self, at_us: Micros) {
+        let was_current = self.stays.last().is_some_and(|stay| stay.current_us.is_some())
+            && self.outages.last().is_none_or(|outage| outage.confirmed_us.is_some());
+        if was_current {
+            self.outages.push(Span { begun_us: at_us, confirmed_us: None });
         }
     }
 
@@ -364,6 +378,8 @@ enum Line {
         stays: Vec<Stay>,
         removal: Option<Span>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        outages: Vec<Span>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
         evidence: Vec<(usize, String)>,
     },
     Show {
@@ -407,7 +423,7 @@ impl Record {
             confirmed_us.iter_mut().chain([due_us]).for_each(fix);
         }
         for device in &mut self.devices {
-            device.removal.iter_mut().for_each(fix_span);
+            device.removal.iter_mut().chain(&mut device.outages).for_each(fix_span);
             for Stay { from_us, until_us, current_us, .. } in &mut device.stays {
                 until_us.iter_mut().chain(current_us).chain([from_us]).for_each(fix);
             }
@@ -418,9 +434,9 @@ impl Record {
     /// Writes one JSON object a line. A device's `show` lines follow its `device` line.
     pub fn write_lines(&self, mut out: impl Write) -> Result<()> {
         let devices = self.devices.iter().flat_map(
-            |&Device { device, user, ref stays, removal, ref shows, ref evidence }| {
-                let (stays, evidence) = (stays.clone(), evidence.clone());
-                let head = Line::Device { device, user, stays, removal, evidence };
+            |&Device { device, user, ref stays, removal, ref outages, ref shows, ref evidence }| {
+                let (stays, outages, evidence) = (stays.clone(), outages.clone(), evidence.clone());
+                let head = Line::Device { device, user, stays, removal, outages, evidence };
                 std::iter::once(head)
                     .chain(shows.iter().map(move |&show| Line::Show { device, show }))
             },
@@ -467,9 +483,17 @@ impl Record {
             Line::Comparison(comparison) => self.comparisons.push(comparison),
             Line::Fault(fault) => self.faults.push(fault),
             Line::Chat { id, .. } => self.chats.push(id),
-            Line::Device { device, user, stays, removal, evidence } => {
+            Line::Device { device, user, stays, removal, outages, evidence } => {
                 let shows = Vec::new();
-                self.devices.push(Device { device, user, stays, removal, shows, evidence });
+                self.devices.push(Device {
+                    device,
+                    user,
+                    stays,
+                    removal,
+                    outages,
+                    shows,
+                    evidence,
+                });
             }
             Line::Show { device, show } => {
                 let current = self.devices.last_mut().filter(|current| current.device == device);

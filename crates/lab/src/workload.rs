@@ -31,6 +31,9 @@ pub struct Workload {
     pub users: u32,
     #[serde(default)]
     pub dormant_users: u32,
+    /// The number of its first circle among those of the whole, if it is a [part](Self::keep_part).
+    #[serde(skip)]
+    pub first_circle: u32,
     pub devices: Dist,
     pub online_share: f64,
     #[serde(default)]
@@ -299,6 +302,16 @@ impl Workload {
         self.events.retain(|event| event.at_s < secs);
     }
 
+    /// Keeps one of `count` equal parts, with circles and draws of its own. All have the same events.
+    pub fn keep_part(&mut self, index: u32, count: u32) -> Result<()> {
+        ensure!(index < count, "parts are numbered 0 to {}, so there is no {index}", count - 1);
+        ensure!(self.circles.is_some(), "only a workload with `[circles]` can be played in parts");
+        self.apply_scale(1.0 / f64::from(count))?;
+        self.first_circle = index * self.circle_count();
+        self.seed = self.seed.wrapping_add(i64::from(index) << 32);
+        Ok(())
+    }
+
     /// How often one device goes offline and another comes online, in this phase.
     pub fn swaps_per_s(&self, phase: &Phase) -> f64 {
         phase.reconnects_per_s.unwrap_or(self.reconnects_per_s)
@@ -327,6 +340,7 @@ impl Workload {
     pub fn circle(&self, number: u32) -> Self {
         let part = self.part(0, self.circles.map_or(0, |circles| circles.users));
         let Self { users, devices, contacts, groups, group_size, .. } = &part;
+        let number = self.first_circle + number;
         let shape = to_bytes(&(number, users, devices, contacts, groups, group_size));
         let seed =
             i64::from_le_bytes(LogHash::of(&Hash::of("lanternpost lab circle", &[&shape])).0);

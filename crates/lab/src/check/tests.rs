@@ -41,6 +41,7 @@ fn show(message: MessageNo) -> Show {
 /// tries message 7. User 2 has device 3, and joins conversation 1 at 4 to 5 s. Users 0 and 1 are in both.
 pub(crate) fn clean() -> Record {
     let device = |device, user, shown: &[MessageNo]| Device {
+        outages: Vec::new(),
         device,
         user,
         stays: vec![Stay {

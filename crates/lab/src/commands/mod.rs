@@ -26,7 +26,7 @@ pub struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Runs a workload file with real devices, then checks and times what they showed.
-    Run(run::RunArgs),
+    Run(Box<run::RunArgs>),
     /// Checks and times a record that `run --record` wrote.
     Check(run::CheckArgs),
     /// Runs Lanternpost and NATS JetStream in turn, with the same load on the same cores.

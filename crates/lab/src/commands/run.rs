@@ -1,7 +1,7 @@
 //! `run` and `check`.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
+use std::io::{BufReader, BufWriter, ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -18,8 +18,10 @@ use crate::dormant::{Dormant, circles};
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
 use crate::nodes::{Servers, read_cluster_file};
+use crate::pace::Pace;
 use crate::record::Record;
 use crate::remote::Remote;
+use crate::report::histograms::Histograms;
 use crate::report::{Report, plot};
 use crate::rig::{Generators, Layout, Network, Rig, Sockets};
 use crate::schedule::Schedule;
@@ -82,8 +84,8 @@ pub struct RunArgs {
     /// That cluster's operator folder, to read the nodes' CPU time, memory and stored bytes.
     #[arg(long, value_name = "DIR", requires = "cluster")]
     operator: Option<PathBuf>,
-    /// The file in which the lab that started this generator describes its network.
-    #[arg(long, hide = true, requires = "cluster")]
+    /// That cluster's fronts, through which every device then comes: `{"fronts": ["HOST:PORT", ...]}`.
+    #[arg(long, value_name = "FILE", requires = "cluster")]
     network: Option<PathBuf>,
     /// How many generators share the users. With `--nodes` the lab starts them [default: as many as the sockets need]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -94,9 +96,21 @@ pub struct RunArgs {
     /// Where generator 0 listens for the others.
     #[arg(long, value_name = "HOST:PORT", requires = "generator")]
     meet: Option<String>,
+    /// Cuts a workload of circles into so many parts, each of which a generator plays and checks alone.
+    #[arg(long, value_name = "N", requires_all = ["cluster", "part"], conflicts_with = "generators", value_parser = clap::value_parser!(u32).range(1..))]
+    parts: Option<u32>,
+    /// This generator's part, from 0.
+    #[arg(long, requires = "parts")]
+    part: Option<u32>,
+    /// Sets up and drains this many times as fast as suits the nodes of one machine.
+    #[arg(long, value_name = "TIMES", default_value_t = 1.0, requires = "cluster")]
+    pace: f64,
     /// Begins the phases at this Unix time, rather than as soon as setup ends.
     #[arg(long, value_name = "SECS")]
     start_at: Option<u32>,
+    /// The same, with the time in a file. After setup, waits until the file is there.
+    #[arg(long, value_name = "FILE", conflicts_with = "start_at")]
+    start_file: Option<PathBuf>,
     // Light devices let one machine play the daily peak. They are off because only real ones test the
     // client. Lower it to measure nodes. See journal/light-devices.md.
     /// The share of users, from 0 to 1, that are sure to get real devices. Most others get light ones.
@@ -138,8 +152,27 @@ pub(super) fn create(path: Option<&Path>) -> Result<Option<File>> {
         .transpose()
 }
 
-fn conclude(record: &Record, plot_file: Option<File>, out: Output) -> Result<bool> {
+/// The Unix time in a file, once that exists.
+async fn await_start(path: &Path) -> Result<u32> {
+    tracing::info!("waiting for a time in {}", path.display());
+    loop {
+        match std::fs::read_to_string(path) {
+            Ok(text) if !text.is_empty() => {
+                return text.trim().parse().with_context(|| format!("{text:?} is no Unix time"));
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(error).with_context(|| format!("cannot read {}", path.display()));
+            }
+            _ => tokio::time::sleep(Duration::from_millis(250)).await,
+        }
+    }
+}
+
+fn conclude(record: &Record, plot_file: Option<File>, is_part: bool, out: Output) -> Result<bool> {
     let report = Report::of(record);
+    if is_part {
+        out.print(&Histograms::of(record, &report.deliveries))?;
+    }
     out.print(&report)?;
     if let Some(mut file) = plot_file {
         let until_us = record.run.phase_ends_us.last().copied().unwrap_or(0);
@@ -156,8 +189,12 @@ impl RunArgs {
             self.wakeups.is_none_or(|it| (0.0..=1.0).contains(&it)),
             "--wakeups must be from 0 to 1"
         );
+        ensure!((0.001..=1_000.0).contains(&self.pace), "--pace must be from 0.001 to 1000");
         let mut workload = Workload::load(&self.workload, self.scale)?;
         self.phases.inspect(|&count| workload.keep_phases(count));
+        if let Some((index, count)) = self.part.zip(self.parts) {
+            workload.keep_part(index, count)?;
+        }
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
         let plot_file = create(self.plot.as_deref().filter(|_| first))?;
@@ -165,7 +202,8 @@ impl RunArgs {
         let generators = self.count_generators(&workload, &schedule)?;
         let cpus = self.set_cpus_aside()?;
         // Threads that mostly sleep cost more in waking than they do in work.
-        let sharers = if self.cluster.is_none() || self.network.is_some() { generators } else { 1 };
+        let is_here = self.cluster.is_none() || self.network.is_some();
+        let sharers = self.parts.map_or(if is_here { generators } else { 1 }, |it| it as usize);
         let threads = std::thread::available_parallelism()?.get().div_ceil(sharers).max(2);
         let run = Run { args: &self, workload: &workload, generators, out };
         let record = generate_on(threads, async {
@@ -178,7 +216,7 @@ impl RunArgs {
             record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
         }
         let has_report = first && !workload.phases.is_empty();
-        if has_report { conclude(&record, plot_file, out) } else { Ok(true) }
+        if has_report { conclude(&record, plot_file, self.part.is_some(), out) } else { Ok(true) }
     }
 
     fn count_generators(&self, workload: &Workload, schedule: &Schedule) -> Result<usize> {
@@ -261,7 +299,7 @@ struct Run<'a> {
 struct Target<'a> {
     cluster: ClusterFile,
     servers: &'a mut dyn Servers,
-    /// Only a cluster on this machine has one.
+    /// With none, devices dial as they usually do.
     network: Option<Network>,
     push_listener: Option<TcpListener>,
 }
@@ -296,10 +334,11 @@ impl Run<'_> {
     /// Is one generator for a cluster that something else runs.
     async fn play_on(&self, cluster: &Path, schedule: Schedule) -> Result<Record> {
         let (args, cluster) = (self.args, read_cluster_file(cluster)?);
-        let fleet = match args.meet.as_ref().zip(args.generator) {
+        let mut fleet = match args.meet.as_ref().zip(args.generator) {
             Some((addr, index)) => Fleet::meet(addr, index, self.generators).await?,
             None => Fleet::solo(),
         };
+        fleet.pace = Pace::of(args.parts.map_or(self.generators, |it| it as usize), args.pace);
         let operator = args.operator.as_ref().filter(|_| fleet.is_first());
         let remote = operator.map(|dir| Remote::meter(&cluster, dir)).transpose()?;
         let servers = &mut remote.unwrap_or_default();
@@ -328,8 +367,6 @@ impl Run<'_> {
         };
         let crowd =
             Crowd::mixed(schedule, args.real_share, shaping, &mut fleet, options, way).await?;
-        let start =
-            args.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
         crowd.make(&mut fleet).await?;
         // In between, so that the active accounts are the oldest in the store, and in no cache.
         let dormant = Dormant::preload(workload, &cluster, &fleet).await?;
@@ -344,6 +381,11 @@ impl Run<'_> {
         crowd.connect().await?;
         let light = || crowd.light.as_ref().context("--signals needs a --real-share below 1");
         let signals = args.signals.then(light).transpose()?.map(|it| it.start_signals());
+        let start = match args.start_file.as_ref().filter(|_| fleet.is_first()) {
+            Some(path) => Some(await_start(path).await?),
+            None => args.start_at,
+        };
+        let start = start.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
         crowd.start(&mut fleet, start).await?;
         let mut record = driver::conclude(&crowd, &mut fleet, servers, crowd.play()).await?;
         record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
@@ -359,6 +401,6 @@ impl CheckArgs {
     pub fn run(self, out: Output) -> Result<bool> {
         let read = || Record::read_lines(BufReader::new(File::open(&self.record)?));
         let record = read().with_context(|| format!("cannot read {}", self.record.display()))?;
-        conclude(&record, create(self.plot.as_deref())?, out)
+        conclude(&record, create(self.plot.as_deref())?, false, out)
     }
 }

@@ -25,8 +25,6 @@ use crate::schedule::{Chat, ChatKind, Schedule};
 use crate::workload::Workload;
 use crate::{ChatNo, User};
 
-/// How many connections a generator uses. Each has one call open.
-pub(crate) const LINES: usize = 512;
 /// How many of a generator's accounts are recovered.
 const SAMPLE: usize = 16;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -146,7 +144,7 @@ impl Dormant {
         };
         let (began, cluster) = (Instant::now(), Arc::new(cluster.clone()));
         let plan = Arc::new(Schedule::of(&share));
-        let founders = make(&cluster, LINES, Seed(rand::random()), plan.clone()).await;
+        let founders = make(&cluster, fleet.pace.lines, Seed(rand::random()), plan.clone()).await;
         let founders = founders.context("while making dormant accounts")?;
         let expect = |user| Expected::of(user, &founders, &plan.chats);
         let sample = (0..founders.len()).step_by(founders.len().div_ceil(SAMPLE));

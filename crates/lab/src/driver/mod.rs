@@ -166,7 +166,7 @@ impl Crowd {
         let light = is_light.contains(&true).then(|| {
             let (cluster, options) = (cluster.clone(), way(options(0)));
             let plays = |user| plays(user, true);
-            LightCrowd::new(stage.clone(), cluster, options, shaping, fleet.count(), plays)
+            LightCrowd::new(stage.clone(), cluster, options, shaping, fleet.pace, plays)
         });
         let (mut puppets, mut people) = (BTreeMap::new(), BTreeMap::<_, Person>::new());
         for (device, planned) in

@@ -14,7 +14,7 @@ use lanternpost_wire::{
 use super::LightCrowd;
 use super::commons::Accounts;
 use crate::ChatNo;
-use crate::dormant::{Founder, LINES, Line, RUN, on_lines};
+use crate::dormant::{Founder, Line, RUN, on_lines};
 
 impl LightCrowd {
     /// If the cluster was restored, gives each of these conversations that is still as it was made one message.
@@ -32,7 +32,7 @@ impl LightCrowd {
         let Some((first, _)) = by_opener.first() else { return Ok(()) };
         let restores = Line::new(self.cluster.clone()).restores(&accounts.light[first]).await?;
         let (count, accounts) = (if restores > 0 { by_opener.len() } else { 0 }, accounts.clone());
-        let bridged = on_lines(&self.cluster, LINES, count, move |line, nth| {
+        let bridged = on_lines(&self.cluster, self.pace.lines, count, move |line, nth| {
             let (accounts, (account, chats)) = (accounts.clone(), by_opener[nth].clone());
             Box::pin(async move {
                 for (_, chat) in chats {

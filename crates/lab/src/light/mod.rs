@@ -17,7 +17,6 @@ mod visit;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -29,17 +28,10 @@ use tokio::time::{Instant, sleep_until};
 use self::commons::Commons;
 use self::device::{Order, Slot};
 use crate::driver::{Stage, in_time};
+use crate::pace::Pace;
 use crate::record::{Arrival, Record};
 use crate::schedule::{Action, Schedule, Start, draw};
 use crate::{DeviceNo, MessageNo, Micros, NEVER, User};
-
-/// How many devices catch up at once, in setup and in the drain: on one generator, and on all together.
-/// More would be a storm, which nodes put off.
-const AT_ONCE: usize = 256;
-const AT_ONCE_IN_ALL: usize = 768;
-/// The most that all generators bring online in a second. Each device dials its standby later, and
-/// then pings, so to wait only until it is current would let that work pile up.
-const ARRIVALS_PER_S: u32 = 3_000;
 
 /// For each user, whether it is light. Real devices play `real_share` of them, and also all who carry out an
 /// operation, have a sleeper, or write a sleeper's backlog.
@@ -72,8 +64,7 @@ pub(crate) struct LightCrowd {
     /// The devices that the schedule ever has online. The others are only enrolled.
     slots: HashMap<DeviceNo, Arc<Slot>>,
     commons: OnceLock<Arc<Commons>>,
-    at_once: usize,
-    arrival_gap: Duration,
+    pace: Pace,
 }
 
 impl LightCrowd {
@@ -83,7 +74,7 @@ impl LightCrowd {
         cluster: Arc<ClusterFile>,
         options: Options,
         shaping: Shaping,
-        generators: usize,
+        pace: Pace,
         plays: impl Fn(User) -> bool,
     ) -> Self {
         let Schedule { devices, steps, .. } = &stage.schedule;
@@ -101,10 +92,8 @@ impl LightCrowd {
                 slots.entry(device).or_default();
             }
         }
-        let at_once = AT_ONCE_IN_ALL.div_ceil(generators).min(AT_ONCE);
-        let arrival_gap = Duration::from_secs(generators as u64) / ARRIVALS_PER_S;
         let commons = OnceLock::new();
-        Self { stage, cluster, options, shaping, people, slots, commons, at_once, arrival_gap }
+        Self { stage, cluster, options, shaping, people, slots, commons, pace }
     }
 
     pub fn plays(&self, user: User) -> bool {
@@ -141,15 +130,16 @@ impl LightCrowd {
         for (&device, slot) in &self.slots {
             if devices[device as usize].start == Start::Online {
                 online.push(Ok((slot, due)));
-                due += self.arrival_gap;
+                due += self.pace.arrival_gap;
             }
         }
         let online = stream::iter(online);
-        let arrivals = online.try_for_each_concurrent(self.at_once, |(slot, due)| async move {
-            sleep_until(due).await;
-            slot.order(self.commons(), Order::Arrive(Arrival::Setup, -NEVER));
-            in_time(slot.wait(self.commons(), Order::Sync)).await
-        });
+        let arrivals =
+            online.try_for_each_concurrent(self.pace.at_once, |(slot, due)| async move {
+                sleep_until(due).await;
+                slot.order(self.commons(), Order::Arrive(Arrival::Setup, -NEVER));
+                in_time(slot.wait(self.commons(), Order::Sync)).await
+            });
         arrivals.await
     }
 
@@ -157,10 +147,11 @@ impl LightCrowd {
     pub async fn hand_out(&self, messages: impl Iterator<Item = MessageNo>) -> Result<()> {
         let sender = |it: MessageNo| self.stage.schedule.messages[it as usize].device;
         let own = messages.filter_map(|it| Some(Ok((it, self.slots.get(&sender(it))?))));
-        let sends = stream::iter(own).try_for_each_concurrent(self.at_once, |(message, slot)| {
-            slot.order(self.commons(), Order::Send(message, self.stage.clock.now_us()));
-            in_time(slot.wait(self.commons(), Order::Flush))
-        });
+        let sends =
+            stream::iter(own).try_for_each_concurrent(self.pace.at_once, |(message, slot)| {
+                slot.order(self.commons(), Order::Send(message, self.stage.clock.now_us()));
+                in_time(slot.wait(self.commons(), Order::Flush))
+            });
         sends.await
     }
 
@@ -189,7 +180,7 @@ impl LightCrowd {
         let expected = self.expected();
         let slots = stream::iter(self.slots.values().filter(|slot| !slot.has_all(&expected)));
         slots
-            .for_each_concurrent(self.at_once, |slot| slot.wait(self.commons(), Order::Sync))
+            .for_each_concurrent(self.pace.at_once, |slot| slot.wait(self.commons(), Order::Sync))
             .await;
     }
 

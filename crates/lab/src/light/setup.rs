@@ -15,7 +15,7 @@ use super::LightCrowd;
 use super::commons::{Accounts, Commons};
 use super::device::{Device, Order};
 use super::inbox::Known;
-use crate::dormant::{Founder, LINES, Line, Seed, on_lines};
+use crate::dormant::{Founder, Line, Seed, on_lines};
 use crate::driver::{Stage, in_time};
 use crate::schedule::{Chat, ChatKind};
 use crate::wakeups::subscriptions;
@@ -32,10 +32,11 @@ impl LightCrowd {
         let plans = self.people.iter().map(|(&user, devices)| (name(user), devices.len()));
         let plans = Arc::new(Vec::from_iter(plans));
         let founders: Vec<_> = if schedule.circles.is_empty() {
-            let enrolled = on_lines(&self.cluster, LINES, plans.len(), move |line, nth| {
-                let (name, devices) = plans[nth].clone();
-                Box::pin(async move { Founder::enrol(line, &name, devices).await })
-            });
+            let enrolled =
+                on_lines(&self.cluster, self.pace.lines, plans.len(), move |line, nth| {
+                    let (name, devices) = plans[nth].clone();
+                    Box::pin(async move { Founder::enrol(line, &name, devices).await })
+                });
             enrolled.await?
         } else {
             let derive =
@@ -76,7 +77,7 @@ impl LightCrowd {
         self.bridge(accounts, &ids).await?;
         let lists = Arc::new(Vec::from_iter(by_opener.into_values()));
         let (stage, accounts) = (self.stage.clone(), accounts.clone());
-        let opened = on_lines(&self.cluster, LINES, lists.len(), move |line, nth| {
+        let opened = on_lines(&self.cluster, self.pace.lines, lists.len(), move |line, nth| {
             let (stage, accounts, lists) = (stage.clone(), accounts.clone(), lists.clone());
             Box::pin(async move {
                 let mut ids = Vec::new();
@@ -105,7 +106,7 @@ impl LightCrowd {
             calls.entry(user).or_default().push(Request::Subscribe(Some(subscription(devices[0]))));
         }
         let (calls, commons) = (Arc::new(Vec::from_iter(calls)), self.commons().clone());
-        on_lines(&self.cluster, LINES, calls.len(), move |line, nth| {
+        on_lines(&self.cluster, self.pace.lines, calls.len(), move |line, nth| {
             let ((user, calls), commons) = (calls[nth].clone(), commons.clone());
             Box::pin(async move {
                 let me = &commons.ledger.accounts.light[&commons.ledger.stage.account(user)];
@@ -124,8 +125,9 @@ impl LightCrowd {
         let commons = Commons::new(self.stage.clone(), accounts, &self.options, self.shaping)?;
         let commons = self.commons.get_or_init(|| Arc::new(commons));
         let people = stream::iter(&self.people);
-        let work =
-            people.map(Ok).try_for_each_concurrent(self.at_once, |(&user, devices)| async move {
+        let work = people.map(Ok).try_for_each_concurrent(
+            self.pace.at_once,
+            |(&user, devices)| async move {
                 let slots = devices.iter().enumerate();
                 let slots = slots.filter_map(|(nth, it)| Some((nth, *it, self.slots.get(it)?)));
                 let Some((nth, number, slot)) = slots.clone().next() else { return Ok(()) };
@@ -143,7 +145,8 @@ impl LightCrowd {
                     slot.put(device);
                 }
                 Ok(())
-            });
+            },
+        );
         work.await
     }
 }

@@ -223,7 +223,10 @@ impl<'a> Visit<'a> {
 
     fn hear(&mut self, heard: Heard<Purpose>) {
         match heard {
-            Heard::Down => (self.is_signed_in, self.doubts_heads) = (false, true),
+            Heard::Down => {
+                (self.is_signed_in, self.doubts_heads) = (false, true);
+                self.device.log.begin_outage(self.stage.clock.now_us());
+            }
             Heard::Notice(Notice::Entry(stored)) => self.inbox.take(&mut self.device, stored),
             Heard::Notice(notice @ (Notice::Resync | Notice::GoAway)) => {
                 self.doubts_heads |= notice == Notice::Resync;

@@ -1,6 +1,7 @@
 //! The report of a run: its timings, costs and violations.
 
 pub mod faults;
+pub mod histograms;
 pub mod plot;
 pub mod slow;
 #[cfg(test)]

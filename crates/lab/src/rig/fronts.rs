@@ -86,7 +86,7 @@ impl Fronts {
             let argv = tied::command(layout.cpus_of(layout.nodes + index), argv)?;
             let log = cluster.dir().join(format!("front-{}.log", index + 1));
             fronts.all.push(Front { process: Process::default(), argv, log, earlier_bytes: 0 });
-            network.fronts.push(listen.parse()?);
+            network.fronts.push(listen);
         }
         fronts.all.iter_mut().try_for_each(Front::start)?;
         fronts.all.iter_mut().try_for_each(Front::wait_ready)?;

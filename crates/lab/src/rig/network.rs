@@ -1,14 +1,14 @@
-//! What lies between devices and a cluster on this machine: their addresses, and the fronts' one name.
+//! What lies between devices and a cluster: their addresses, and the fronts' one name.
 //!
 //! Nodes and fronts give each address only a share of their room, so a crowd from 127.0.0.1 would
 //! measure that share.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lanternpost_client::{ByteStream, OnNotice, Opening, Options, Transport};
 use lanternpost_dial::tunnel;
 use lanternpost_wire::{TUNNEL_PATH, WebAddress};
@@ -22,15 +22,15 @@ use tokio_rustls::rustls::{ClientConfig, client::Resumption};
 /// The fronts' public name. It is never looked up.
 pub(super) const FRONT_NAME: &str = "front.lanternpost.invalid";
 
-/// The way to a cluster on this machine.
+/// The way to a cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Network {
-    /// Where the fronts listen. With none, devices dial the nodes.
-    pub(super) fronts: Vec<SocketAddr>,
+    /// Where the fronts listen, as `HOST:PORT`. With none, devices dial the nodes.
+    pub(super) fronts: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
-struct Loopback {
+struct Sockets {
     fronts: Arc<[SocketAddr]>,
     tls: Arc<ClientConfig>,
 }
@@ -39,8 +39,13 @@ pub(super) fn front_address() -> Result<WebAddress> {
     Ok(format!("https://{FRONT_NAME}").parse()?)
 }
 
+fn resolve(front: &str) -> Result<SocketAddr> {
+    let mut found = front.to_socket_addrs().with_context(|| format!("can't look up {front}"))?;
+    found.find(SocketAddr::is_ipv4).with_context(|| format!("{front} has no IPv4 address"))
+}
+
 impl Network {
-    /// Reads what a [`Rig`](super::Rig) has written.
+    /// Reads what a [`Rig`](super::Rig) or a user has written.
     pub fn read(path: &Path) -> Result<Self> {
         lanternpost_server::files::read_json(path)
     }
@@ -55,7 +60,8 @@ impl Network {
         // Devices would share their tickets.
         tls.resumption = Resumption::disabled();
         let front = (!self.fronts.is_empty()).then(front_address).transpose()?;
-        let transport = Arc::new(Loopback { fronts: self.fronts[..].into(), tls: tls.into() });
+        let fronts = self.fronts.iter().map(|front| resolve(front)).collect::<Result<_>>()?;
+        let transport = Arc::new(Sockets { fronts, tls: tls.into() });
         Ok(move |mut options: Options| {
             if let Some((cluster, front)) = options.cluster.as_mut().zip(front.as_ref()) {
                 cluster.nodes.iter_mut().for_each(|node| *node = front.tunnel_to(node.id));
@@ -65,7 +71,7 @@ impl Network {
     }
 }
 
-impl Transport for Loopback {
+impl Transport for Sockets {
     fn open(&self, addr: &str) -> Opening {
         self.open_with_notices(addr, Arc::new(drop))
     }
@@ -74,12 +80,12 @@ impl Transport for Loopback {
         if addr.contains(TUNNEL_PATH) {
             return Box::pin(self.clone().tunnel(addr.to_owned(), on_notice));
         }
-        let addr = addr.parse().map_err(io::Error::other);
+        let addr = resolve(addr).map_err(io::Error::other);
         Box::pin(async move { Ok(Box::new(connect(addr?).await?) as _) })
     }
 }
 
-impl Loopback {
+impl Sockets {
     async fn tunnel(self, url: String, on_notice: OnNotice) -> io::Result<Box<dyn ByteStream>> {
         let name = ServerName::try_from(FRONT_NAME).map_err(io::Error::other)?;
         let socket = self.any_front().await?;
@@ -111,7 +117,7 @@ async fn connect(to: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    {
+    if to.ip().is_loopback() {
         use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
         // A port that `bind` picks would be lost to every `connect` on the machine.
         setsockopt(&socket, IpBindAddressNoPort, &true)?;

@@ -207,6 +207,7 @@ impl Peer {
             }];
             let shows = std::mem::take(&mut *shows.lock());
             record.devices.push(record::Device {
+                outages: Vec::new(),
                 device,
                 user: planned.user,
                 stays,
