@@ -82,7 +82,7 @@ Only founders choose, and only once. If every start chose by the CPUs, a node on
 
 ## What it gained
 
-These are single runs on a 32-vCPU machine that ran nothing else, at `3ebf7426`, which is before inboxes, so trust only the large differences. The load is the peak's mix.
+These are single runs on a 32-vCPU machine that ran nothing else, on a build of the lanes from before inboxes, whose commit was not kept, so trust only the large differences. The load is the peak's mix.
 
 | One node with no peers | Saved a second | p50, ms | p99, ms |
 |---|---:|---:|---:|

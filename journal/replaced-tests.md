@@ -649,4 +649,4 @@ These are as strict, or stricter.
 
 Three new tests on real processes looked once at something that can come a moment later: a node's report, the cause in a bucket's status, and the removal of a notice in the page. They now wait for it.
 
-One harness changed after that review, with no second reader. The simulator aged a bucket's backup by a lane's last turn, so a story with three lanes took a cut for newer than it was. It now goes by the present time, which can only raise an age.
+One harness changed after that review, and a second model reader accepted it later. The simulator aged a bucket's backup by a lane's last turn, so a story with three lanes took a cut for newer than it was. It now goes by the present time, which can only raise an age.
