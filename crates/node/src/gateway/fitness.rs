@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Cause, Liveness, NodeState, lane_of_host};
+use lanternpost_replica::{Cause, Liveness, NodeState, Slow, lane_of_host};
 use lanternpost_wire::NodeId;
 
 use crate::view::ClusterView;
@@ -12,11 +12,17 @@ use crate::view::ClusterView;
 const LATELY_MS: u64 = 90;
 /// How long a node is isolated before it says so.
 const ISOLATED_MS: u64 = 50;
+/// For each thousand connections of a node, a demotion has to last this long before devices leave for it.
+const DEMOTED_MS_PER_THOUSAND: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fitness {
     heard_ms: BTreeMap<NodeId, u64>,
     isolated_since_ms: Option<u64>,
+    /// Since when each node has been demoted, or `None` once its devices are to leave.
+    demoted_ms: BTreeMap<NodeId, Option<u64>>,
+    /// This node's, which stand for any other's.
+    pub connections: u64,
     /// Whether the last judgement may be out of date.
     pub is_due: bool,
 }
@@ -47,16 +53,16 @@ impl Fitness {
             return (now_ms >= since_ms + ISOLATED_MS).then(|| &reached | &[me].into());
         }
         self.isolated_since_ms = None;
+        // A gateway writes nothing for its devices, so a slow disk is no reason to leave it.
+        let slow = cluster
+            .slow_nodes()
+            .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0);
+        let slow = self.worth_leaving(&Vec::from_iter(slow), now_ms);
         let heard_ms = &self.heard_ms;
         let is_lively = |node: &&NodeId| {
             **node == me || heard_ms.get(node).is_some_and(|at_ms| now_ms < at_ms + LATELY_MS)
         };
         let is_sure = 2 * reached.iter().filter(is_lively).count() >= all;
-        // A gateway writes nothing for its devices, so a slow disk is no reason to leave it.
-        let slow = cluster
-            .slow_nodes()
-            .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0);
-        let slow: BTreeSet<_> = slow.map(|slow| slow.node).collect();
         if slow.contains(&me) {
             return Some(slow);
         }
@@ -65,5 +71,44 @@ impl Fitness {
             |node: &&NodeId| cluster.liveness(**node) == Liveness::Down || !is_lively(node);
         let gone = Vec::from_iter(silent.iter().filter(is_gone).copied());
         (is_sure || gone.is_empty()).then(|| slow.into_iter().chain(gone).collect())
+    }
+
+    /// Noise demotes one node after another, and moving a large crowd for each would make more noise. So
+    /// a crowd leaves only a node that stays slow, or that alone is slow and delays every frame.
+    fn worth_leaving(&mut self, all: &[Slow], now_ms: u64) -> BTreeSet<NodeId> {
+        self.demoted_ms.retain(|node, _| all.iter().any(|slow| slow.node == *node));
+        let wait_ms = self.connections / 1_000 * DEMOTED_MS_PER_THOUSAND;
+        let is_alone = all.iter().filter(|slow| !slow.is_recovering).count() == 1;
+        let is_worth = |slow: &&Slow| {
+            let since_ms = self.demoted_ms.entry(slow.node).or_insert(Some(now_ms));
+            since_ms.take_if(|since_ms| {
+                let has_lasted = now_ms >= *since_ms + wait_ms && !slow.is_recovering;
+                has_lasted
+                    || wait_ms == 0
+                    || is_alone && slow.is_far_behind() && !slow.is_recovering
+            });
+            since_ms.is_none()
+        };
+        all.iter().filter(is_worth).map(|slow| slow.node).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_leaves_only_a_node_that_stays_slow_or_is_alone_in_being_late() {
+        let slow = |node, cause| Slow { node, cause, took_ms: 150, is_recovering: false };
+        let (late, pausing) = (slow(1, Cause::Link), slow(2, Cause::Pauses));
+        let recovering = Slow { is_recovering: true, ..pausing };
+        let crowded = || Fitness { connections: 100_000, ..Fitness::default() };
+        assert_eq!(Fitness::default().worth_leaving(&[late, pausing], 0), [1, 2].into());
+        assert_eq!(crowded().worth_leaving(&[late], 0), [1].into());
+        let mut fitness = crowded();
+        assert_eq!(fitness.worth_leaving(&[late, pausing], 0), [].into());
+        assert_eq!(fitness.worth_leaving(&[late, recovering], 50_000), [1].into());
+        assert_eq!(fitness.worth_leaving(&[pausing], 51_000), [2].into());
+        assert_eq!(fitness.worth_leaving(&[recovering], 70_000), [2].into());
     }
 }
