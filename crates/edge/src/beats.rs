@@ -1,7 +1,8 @@
-//! What the two ends of a link tell each other ten times a second, as lines of JSON on its first stream.
+//! What the two ends of a link tell each other up to ten times a second, as lines of JSON on its first stream.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use lanternpost_wire::FrontId;
@@ -9,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, ReadBuf};
 
-use crate::carried::Carried;
+use crate::carried::{Carried, Pipe};
 
 const MAX_LINE_BYTES: usize = 64 * 1024;
 
@@ -18,8 +19,8 @@ const MAX_LINE_BYTES: usize = 64 * 1024;
 pub struct FrontBeat {
     /// Which it is.
     pub front: FrontId,
-    /// The node is to ask the link's devices to leave.
-    pub is_stopping: bool,
+    /// If the node is to ask the link's devices to leave: how many tunnels the front has, to all nodes.
+    pub leaving: Option<u64>,
 }
 
 /// What a node says.
@@ -39,6 +40,10 @@ pub(crate) struct Beats {
 impl Beats {
     pub fn new(stream: Carried) -> Self {
         Self { stream, partial: Vec::new() }
+    }
+
+    pub fn is_on(&self, pipe: &Arc<Pipe>) -> bool {
+        Arc::ptr_eq(&self.stream.0, pipe)
     }
 
     /// It is left out if the last has yet to leave.

@@ -43,7 +43,7 @@ impl Budget {
 }
 
 /// One end of a stream. One task at a time may wait on it. Dropping it ends the stream.
-pub struct Carried(Arc<Pipe>);
+pub struct Carried(pub(crate) Arc<Pipe>);
 
 /// Opens streams on a link, and names it.
 #[derive(Clone)]

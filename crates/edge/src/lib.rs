@@ -8,6 +8,7 @@ mod batched;
 mod beats;
 mod carried;
 mod link;
+mod silence;
 pub mod tls;
 pub mod websocket;
 
@@ -20,6 +21,7 @@ use tokio::net::TcpStream;
 pub use self::beats::{FrontBeat, NodeBeat};
 pub use self::carried::{Budget, Carried, Opener};
 pub use self::link::Link;
+pub use self::silence::is_credible;
 
 /// Has the present runtime watch `socket`, under a descriptor of `least` or above if one is free.
 ///

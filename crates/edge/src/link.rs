@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::{client, server};
-use lanternpost_wire::LINK_SILENCE_MS;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
@@ -28,8 +27,11 @@ use self::entry::{Entry, Inbound, Served};
 use crate::batched::Batched;
 use crate::beats::Beats;
 use crate::carried::{Budget, Carried, Desk, Opener, Pipe};
+use crate::silence::Silence;
 
 const BEAT_MS: u64 = 100;
+/// Any bytes show life, so a link that carries others leaves out all but one beat in so many.
+const BUSY_TICKS_PER_BEAT: u64 = 10;
 /// A link that has been silent for this long is given up, with its streams.
 const DEAD_MS: u64 = 10_000;
 /// What a stream may have on its way and unread. At a round trip of 80 ms, that is 3 MB a second.
@@ -49,6 +51,8 @@ pub struct Link<T> {
     /// The streams that have bytes for which the socket had no room.
     deferred: VecDeque<Arc<Pipe>>,
     beats: Option<Beats>,
+    /// Whether a device's bytes have left since the last tick.
+    has_carried: bool,
 }
 
 enum Side<T> {
@@ -82,7 +86,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
 
     fn new(side: Side<T>, socket: Batched<T>, budget: Arc<Budget>) -> Self {
         let (desk, entries, deferred) = (Desk::new(budget), Slab::new(), VecDeque::new());
-        Self { side, socket, desk, entries, deferred, beats: None }
+        Self { side, socket, desk, entries, deferred, beats: None, has_carried: false }
     }
 
     /// What names it. Only the front's end can open streams.
@@ -101,8 +105,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         mut hear: impl FnMut(Option<(B, usize)>),
         mut accept: impl FnMut(IpAddr, Carried),
     ) -> io::Error {
-        let (mut clock, mut silent_ms) = (interval(Duration::from_millis(BEAT_MS)), 0);
+        let (mut clock, mut silence) =
+            (interval(Duration::from_millis(BEAT_MS)), Silence::default());
         clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = 0u64;
         loop {
             let turns = poll_fn(|cx| match self.turn(cx, &mut hear, &mut accept) {
                 Ok(()) => Poll::Pending,
@@ -115,16 +121,21 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
                 Ok(()) = own.changed() => false,
                 error = turns => return error,
             };
-            if let Some(Err(error)) = self.beats.as_ref().map(|it| it.say(&*own.borrow())) {
+            ticks += u64::from(is_tick);
+            let is_needless = is_tick
+                && std::mem::take(&mut self.has_carried)
+                && !ticks.is_multiple_of(BUSY_TICKS_PER_BEAT);
+            let beats = self.beats.as_ref().filter(|_| !is_needless);
+            if let Some(Err(error)) = beats.map(|it| it.say(&*own.borrow())) {
                 return error;
             }
             if is_tick {
-                silent_ms = if self.socket.take_heard() { 0 } else { silent_ms + BEAT_MS };
-                match silent_ms {
-                    LINK_SILENCE_MS => hear(None),
-                    DEAD_MS => return io::ErrorKind::TimedOut.into(),
-                    _ => self.keep_within_budget(),
+                if silence.tick(BEAT_MS, self.socket.take_heard()) == Some(true) {
+                    hear(None);
+                } else if silence.lasted_ms >= DEAD_MS {
+                    return io::ErrorKind::TimedOut.into();
                 }
+                self.keep_within_budget();
             }
         }
     }
@@ -228,7 +239,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
             return;
         };
         entry.is_deferred &= !was_deferred;
-        match entry.serve(room_bytes) {
+        let (before_bytes, served) = (*room_bytes, entry.serve(room_bytes));
+        self.has_carried |=
+            *room_bytes < before_bytes && self.beats.as_ref().is_some_and(|it| !it.is_on(&pipe));
+        match served {
             Served::Over => drop(self.entries.remove(key)),
             Served::Deferred if !std::mem::replace(&mut entry.is_deferred, true) => {
                 self.deferred.push_back(pipe);

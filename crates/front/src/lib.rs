@@ -116,7 +116,7 @@ struct Shared {
 
 impl Shared {
     fn is_ready(&self) -> bool {
-        self.nodes.any_answers() && !self.links.own().is_stopping
+        self.nodes.any_answers() && !self.links.is_stopping()
     }
 }
 
@@ -171,7 +171,7 @@ impl Front {
         let serving = async {
             tokio::select! {
                 never = accept(&shared, listener, &handshakes) => match never {},
-                () = stop => links.stop(),
+                () = stop => links.stop(tunnels.carried()),
             }
             let moving = async {
                 let (mut left, mut moved_at) = (tunnels.carried(), Instant::now());
@@ -179,6 +179,7 @@ impl Front {
                     sleep(STOP_POLL).await;
                     if std::mem::replace(&mut left, tunnels.carried()) > left {
                         moved_at = Instant::now();
+                        links.stop(left);
                     }
                 }
             };

@@ -6,7 +6,7 @@ use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat, Opener, reopen};
+use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat, Opener, is_credible, reopen};
 use lanternpost_wire::FrontId;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -61,7 +61,7 @@ impl Links {
     pub fn new(tunnels: Arc<Tunnels>, least_fd: RawFd) -> Arc<Self> {
         Arc::new(Self {
             budget: Budget::new(BUDGET_BYTES),
-            beat: watch::Sender::new(FrontBeat { front: rand::random(), is_stopping: false }),
+            beat: watch::Sender::new(FrontBeat { front: rand::random(), leaving: None }),
             tunnels,
             threads: Handle::current(),
             least_fd,
@@ -73,9 +73,13 @@ impl Links {
         *self.beat.borrow()
     }
 
-    /// Has the nodes ask this front's devices to leave.
-    pub fn stop(&self) {
-        self.beat.send_modify(|beat| beat.is_stopping = true);
+    /// Has the nodes ask this front's devices to leave, which are on so many `tunnels`.
+    pub fn stop(&self, tunnels: usize) {
+        self.beat.send_if_modified(|beat| beat.leaving.replace(tunnels as u64).is_none());
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.own().leaving.is_some()
     }
 
     /// How many nodes speak on a link.
@@ -147,7 +151,9 @@ impl Links {
             None => {
                 is_silent = true;
                 self.note(&addr, Some(Way::Silent), None);
-                self.tunnels.tell_of_silence(&opener);
+                if self.state().is_silence_credible() {
+                    self.tunnels.tell_of_silence(&opener);
+                }
             }
         };
         let why = link.run(self.beat.subscribe(), hear, |_, _| {}).await;
@@ -177,6 +183,11 @@ impl Links {
 }
 
 impl State {
+    fn is_silence_credible(&self) -> bool {
+        let silent = self.by_addr.values().filter(|it| matches!(it.way, Some(Way::Silent))).count();
+        is_credible(silent, silent + self.beats().count())
+    }
+
     fn fronts(&self) -> u32 {
         self.beats().map(|it| it.fronts).max().unwrap_or(0)
     }

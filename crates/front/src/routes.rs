@@ -64,7 +64,7 @@ async fn open_tunnel(
     };
     let terms = TunnelTerms::of(request.uri().query().unwrap_or_default());
     let (own, upgrade) = (shared.links.own(), hyper::upgrade::on(request));
-    if own.is_stopping {
+    if shared.links.is_stopping() {
         return text(StatusCode::SERVICE_UNAVAILABLE, "this front is stopping");
     }
     let held = (place, share);

@@ -126,3 +126,25 @@ async fn an_end_that_freezes_is_reported_at_once_and_given_up_later() {
     assert!(last.is_none() && (3400..=3700).contains(&at.as_millis()), "{at:?}");
     assert!(heard.len() > 25 && heard.iter().all(|(beat, _)| *beat == Some((2, 0))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_carries_bytes_leaves_out_most_beats_and_is_never_silent() {
+    let ((near, far), budget) = (duplex(1 << 20), Budget::new(usize::MAX));
+    let front = Link::to_node(near, budget.clone()).await.unwrap();
+    let mut stream = front.opener().open([192, 0, 2, 1].into()).unwrap();
+    tokio::spawn(front.run::<u8>(watch::channel(1).1, drop, |_, _| {}));
+    let (mut heard, mut accepted) = (Vec::new(), Vec::new());
+    let node = Link::to_front(far, budget).await.unwrap();
+    let hear = |beat: Option<(u8, usize)>| heard.push(beat.is_some());
+    let talk = async {
+        for _ in 0..100 {
+            stream.write_u8(1).await.unwrap();
+            sleep(SECOND / 20).await;
+        }
+    };
+    tokio::select! {
+        why = node.run(watch::channel(2).1, hear, |_, it| accepted.push(it)) => panic!("{why}"),
+        () = talk => {}
+    }
+    assert!((4..=7).contains(&heard.len()) && !heard.contains(&false), "{heard:?}");
+}

@@ -80,13 +80,14 @@ async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
     let (opener, number, mut ask_at) = (link.opener(), rand::random(), Instant::now());
     let hear = |heard: Option<(FrontBeat, usize)>| {
         let now = Instant::now();
-        let Some((FrontBeat { front, is_stopping }, streams)) = heard else {
+        let Some((FrontBeat { front, leaving }, streams)) = heard else {
             return edges.change(|fronts| fronts.mark(number, Standing::Silent, now));
         };
-        let standing = if is_stopping { Standing::Stopping } else { Standing::Serving };
+        let standing = if leaving.is_some() { Standing::Stopping } else { Standing::Serving };
         edges.change(|fronts| fronts.hear(number, front, standing, now));
-        if is_stopping && now >= ask_at {
-            let span_ms = settings.load.leaving_ms(streams as u64);
+        if let Some(tunnels) = leaving.filter(|_| now >= ask_at) {
+            // All nodes ask at once, and their devices go to the same few fronts.
+            let span_ms = settings.load.leaving_ms(tunnels.max(streams as u64));
             ask_at = now + Duration::from_millis(span_ms) + ASK_AGAIN;
             for core in 0..shared.crew.cores() {
                 shared.tell_core(core, devices::Input::FrontStops(opener.clone(), span_ms));

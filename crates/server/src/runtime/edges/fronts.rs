@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use lanternpost_edge::NodeBeat;
+use lanternpost_edge::{NodeBeat, is_credible};
 use lanternpost_wire::FrontId;
 
 /// How long a front is called lost after its link has ended.
@@ -54,9 +54,13 @@ impl Fronts {
             BTreeSet::from_iter(all.map(|(front, _)| *front))
         };
         let heard = those(&[Standing::Serving, Standing::Stopping]);
+        let mut silent = &those(&[Standing::Silent]) - &heard;
+        if !is_credible(silent.len(), silent.len() + heard.len()) {
+            silent.clear();
+        }
         NodeBeat {
             fronts: those(&[Standing::Serving]).len() as u32,
-            lost: Vec::from_iter(&those(&[Standing::Silent, Standing::Gone]) - &heard),
+            lost: Vec::from_iter(&(&those(&[Standing::Gone]) - &heard) | &silent),
         }
     }
 }
@@ -80,5 +84,14 @@ mod tests {
         assert_eq!(all.mark(3, Gone, now), beat(1, &[10]));
         assert_eq!(all.hear(2, 20, Serving, now + REMEMBERED), beat(1, &[]));
         assert_eq!(all.by_link.len(), 1);
+    }
+
+    #[test]
+    fn no_front_is_called_lost_for_silence_while_most_are_silent() {
+        let (mut all, now) = (Fronts::default(), Instant::now());
+        (0..6).for_each(|link| drop(all.hear(link, link as FrontId, Serving, now)));
+        let lost = [0, 1, 2].map(|link| all.mark(link, Silent, now).unwrap().lost);
+        assert_eq!(lost, [vec![0], vec![0, 1], vec![]]);
+        assert_eq!(all.mark(5, Gone, now).unwrap().lost, [5]);
     }
 }
