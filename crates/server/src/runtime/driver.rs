@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::Shared;
 use super::bad_link::BadLink;
 use super::front::Dialler;
-use super::input::Input;
+use super::input::{Input, Visit};
 use super::links::Links;
 use super::pace::Saturation;
 use super::peer_check::Presence;
@@ -40,6 +40,8 @@ pub(super) struct Driver {
     /// Only the first lane has one.
     steward: Option<Steward>,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
+    /// They wait for a turn. Otherwise they would see the time at which the lane fell asleep.
+    visits: Vec<Visit>,
     bad_link: BadLink,
     presence: Presence,
     /// The fences that looks bring from peers.
@@ -61,6 +63,7 @@ impl Driver {
             links: Links::new(node.host().id(), dialler, settings.limits.link_bytes()),
             steward: (node.lane() == 0).then(|| Steward::new(&shared)),
             changes: BTreeMap::new(),
+            visits: Vec::new(),
             bad_link: BadLink::on(&shared.wire),
             presence: Presence::default(),
             incarnation_table: mpsc::channel(),
@@ -108,6 +111,10 @@ impl Driver {
             }
             let mut cores = self.steward.as_mut().map(|it| it.shift.cores()).unwrap_or_default();
             self.node.advance(shared.time(), &mut cores);
+            if !self.visits.is_empty() {
+                self.visits.drain(..).for_each(|visit| visit(&mut self.node));
+                self.node.advance(shared.time(), &mut cores);
+            }
             if self.must_end() {
                 return Ok(());
             }
@@ -178,7 +185,7 @@ impl Driver {
             Input::DialEnded(peer) => self.links.dial_later(peer),
             Input::JobDone(done) => self.node.job_done(done),
             Input::ReadDone(done) => self.node.read_done(done),
-            Input::Visit(visit) => visit(&mut self.node),
+            Input::Visit(visit) => self.visits.push(visit),
             Input::Change(change, answer) => {
                 tracing::info!("an operator asks: {change:?}");
                 self.changes.insert(self.node.host_mut().admin(change), answer);

@@ -195,10 +195,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         stored_bytes,
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
-        bucket_backup: {
-            let now = visit(shared, |node| node.time()).await?;
-            shared.files.wait().bucket.status(now.steady_ms)
-        },
+        bucket_backup: shared.files.wait().bucket.status(shared.time().steady_ms),
         old_history: {
             let lanes = visit_lanes(shared, Node::old_history).await?;
             lanes.into_iter().reduce(OldHistoryReport::join).unwrap_or_default()

@@ -14,12 +14,15 @@ use super::Shared;
 use super::link::Link;
 use super::mailbox::Mailbox;
 
+/// Runs between two turns of a lane, whose clock then shows a time from after it was sent.
+pub(super) type Visit = Box<dyn FnOnce(&mut Node) + Send>;
+
 pub(super) enum Input {
     Link(NodeId, Box<Link>),
     DialEnded(NodeId),
     JobDone(Done),
     ReadDone(ReadDone),
-    Visit(Box<dyn FnOnce(&mut Node) + Send>),
+    Visit(Visit),
     Change(Admin, oneshot::Sender<Result<(), AdminError>>),
     Faults,
     Stop,

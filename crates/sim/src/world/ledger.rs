@@ -43,6 +43,8 @@ pub(super) struct Ledgers {
     cut_off: BTreeSet<NodeId>,
     /// PUTs that have yet to land, and land when the test says so.
     held: Option<Vec<(String, Op)>>,
+    /// How many requests of each kind the nodes have made.
+    requests: BTreeMap<&'static str, usize>,
 }
 
 impl World {
@@ -132,6 +134,11 @@ impl World {
         move |world| held.iter().for_each(|(place, put)| _ = world.ledger_store(place).run(put))
     }
 
+    /// How many requests of a `kind`, such as `PUT`, the nodes have made so far.
+    pub fn bucket_requests(&self, kind: &str) -> usize {
+        self.ledgers.requests.get(kind).copied().unwrap_or(0)
+    }
+
     /// The objects at `place`.
     pub fn ledger_store(&mut self, place: &str) -> &mut MemoryStore {
         self.ledgers.stores.entry(place.into()).or_default()
@@ -178,6 +185,12 @@ impl World {
             world.after(delay_ms, move |world| done(world, result.map_err(String::from)))
         };
         let (weather, is_put) = (self.ledger_weather, matches!(op, Op::Put { .. }));
+        let kind = match op {
+            Op::Put { .. } => "PUT",
+            Op::Get { .. } | Op::Read { .. } => "GET",
+            Op::List { .. } | Op::First { .. } => "LIST",
+        };
+        *self.ledgers.requests.entry(kind).or_default() += 1;
         if self.ledgers.cut_off.contains(&id) {
             return answer(self, TIMEOUT_MS, Err("it did not answer"));
         } else if let Some(held) = self.ledgers.held.as_mut().filter(|_| is_put) {

@@ -44,13 +44,14 @@ fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) ->
 }
 
 #[test]
-fn a_node_makes_one_pack_a_second_however_many_of_its_shards_are_busy_and_none_while_they_are_idle()
+fn a_node_makes_two_puts_a_second_however_many_of_its_shards_are_busy_and_none_while_they_are_idle()
 {
     let (mut world, [ada, _]) = chatting(1, 16, Pace::default());
     let groups = Vec::from_iter((0..24).map(|n| format!("g{n}")));
     groups.iter().for_each(|title| _ = world.create_group(ada, title, &["bob"]));
     caught_up(&mut world);
     let (before, began_ms) = (objects(&mut world), world.now_ms());
+    let puts_before = world.bucket_requests("PUT");
     for title in groups.iter().cycle().take(480) {
         world.say(ada, title, "busy");
         world.run_for(20);
@@ -60,11 +61,13 @@ fn a_node_makes_one_pack_a_second_however_many_of_its_shards_are_busy_and_none_w
     let packs = after.insert("packs".into(), before["packs"]).unwrap().0 - before["packs"].0;
     println!("{:?} became {:?} in {seconds} s", before["packs"], objects(&mut world)["packs"]);
     assert!(packs <= 3 * (seconds + 1), "{packs} packs in {seconds} s");
+    // A pack and its receipt.
+    assert!(world.bucket_requests("PUT") - puts_before <= 2 * 3 * (seconds + 1));
     assert_eq!(after, before);
     world.run_for(20_000);
-    let idle = objects(&mut world);
+    let idle = (objects(&mut world), world.bucket_requests("PUT"));
     world.run_for(60_000);
-    assert_eq!(objects(&mut world), idle);
+    assert_eq!((objects(&mut world), world.bucket_requests("PUT")), idle);
 }
 
 #[test]
