@@ -224,6 +224,19 @@ pub(crate) struct Heartbeat {
     /// How many lanes its node runs. The map may not have heard yet.
     #[n(25)]
     pub running_lanes: Option<u8>,
+    /// How much more its disk could take. It says so only while some node is missing.
+    #[n(26)]
+    pub capacity: Option<Capacity>,
+}
+
+/// What decides whether a node has room for further replicas.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Capacity {
+    #[n(0)]
+    pub free_bytes: u64,
+    /// The mean size of the sender's replicas.
+    #[n(1)]
+    pub replica_bytes: u64,
 }
 
 /// A copy of a shard as it was at this `index`, on its way `to` a replica.

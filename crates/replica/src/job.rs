@@ -47,7 +47,8 @@ pub(crate) enum Work {
     /// Frees what was flushed, which takes too long for the core thread.
     Free(Vec<StateWrite>, Vec<Arc<Records>>),
     Purge,
-    Survey,
+    /// Measures the free space, and the mean size of these slots.
+    Survey(Option<Vec<Slot>>),
     DiscardDamaged,
     Compact,
     Erase(Slot, Bytes),
@@ -112,6 +113,7 @@ pub(crate) enum Outcome {
     Log(Result<(), (DiskError, Vec<LogOp>)>),
     Flush(Vec<StateWrite>, Result<(), DiskError>),
     Space(Result<Space, DiskError>),
+    Survey(Result<Space, DiskError>, Option<u64>),
     Compact(Result<bool, DiskError>),
     Erase(Slot, Result<Option<Bytes>, DiskError>),
     Regroup(Result<Regrouped, DiskError>),
@@ -154,7 +156,7 @@ impl Job {
     pub fn writes(&self) -> bool {
         match self.queue() {
             JobQueue::Bulk | JobQueue::Load => matches!(*self.work, Work::Compact),
-            _ => !matches!(*self.work, Work::Survey | Work::Free(..)),
+            _ => !matches!(*self.work, Work::Survey(_) | Work::Free(..)),
         }
     }
 
@@ -182,7 +184,13 @@ impl Job {
             Work::DiscardDamaged => {
                 Outcome::Space(state.discard_damaged().and_then(|()| log.space()))
             }
-            Work::Survey => Outcome::Space(log.space()),
+            Work::Survey(slots) => {
+                let replica_bytes = slots.map(|slots| {
+                    let bytes: u64 = slots.iter().map(|it| state.snapshot(*it).bytes()).sum();
+                    bytes / slots.len().max(1) as u64
+                });
+                Outcome::Survey(log.space(), replica_bytes)
+            }
             Work::Erase(slot, from) => Outcome::Erase(slot, state.erase(slot, from)),
             Work::Regroup(slots, tiers, room_bytes) => {
                 Outcome::Regroup(state.regroup(&slots, tiers, room_bytes))

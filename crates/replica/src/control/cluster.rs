@@ -12,13 +12,11 @@ use crate::lane::LANES_VERSION;
 use crate::shared::Shared;
 use crate::stored::{self, CLUSTER_KEY, Charter, MAP_GROUP, NODE_SLOT, RESTORED_KEY};
 use crate::{
-    Admin, AdminError, ClusterMap, Disk, Event, Lanes, Machine, Member, NodeId, NodeInfo,
-    NodeState, ShardId, Token,
+    Admin, AdminError, ClusterMap, Disk, Event, Lanes, Machine, NodeId, NodeInfo, NodeState,
+    ShardId, Token,
 };
 
 const ADMIN_TIMEOUT_MS: u64 = 10_000;
-/// How long a node that was given up for dead must stay up before it takes shards again.
-const PROBATION_MS: u64 = 5_000;
 
 /// How many maps are remembered, so that a node that returns gets back the shards that it still has.
 const EARLIER_MAPS: usize = 64;
@@ -227,7 +225,7 @@ impl NodeControl {
     }
 
     /// The map, if this node leads its group and no change to it is under way.
-    fn map_to_change(&self, cx: &Context<impl Machine>) -> Option<&ClusterMap> {
+    pub(super) fn map_to_change(&self, cx: &Context<impl Machine>) -> Option<&ClusterMap> {
         let is_quiet = cx.replicas.map_group().is_quiet;
         self.cluster_map().filter(|_| is_quiet && cx.shared.applied_map.is_none())
     }
@@ -266,50 +264,12 @@ impl NodeControl {
         }
     }
 
-    fn propose_map(&mut self, cx: &mut Context<impl Machine>, map: &ClusterMap) {
+    pub(super) fn propose_map(&mut self, cx: &mut Context<impl Machine>, map: &ClusterMap) {
         let map = ClusterMap {
             version: map.version.max(cx.replicas.map_group().least_version),
             ..map.clone()
         };
         // If it is refused or lost, whatever asked for it will ask again.
         self.order(cx, Order::ProposeMap(&map));
-    }
-
-    /// While this node hears no leader of the map, the fault may be its own or everyone's. That time
-    /// counts against no peer.
-    fn time_absences(&mut self) {
-        let (counts, me, now_ms) = (self.leader(MAP_GROUP).is_some(), self.me(), self.now_ms);
-        let members = self.cluster.iter().flat_map(|(_, map)| &map.nodes);
-        for (node, _) in members.filter(|(node, it)| **node != me && it.state.is_in_cluster()) {
-            self.links.entry(*node, now_ms).time_absence(now_ms, counts);
-        }
-    }
-
-    /// Gives up nodes that stay out of reach or whose disks stay hung, and takes back those that return.
-    fn watch_nodes(&mut self, cx: &mut Context<impl Machine>) {
-        let Some(map) = self.map_to_change(cx) else { return };
-        if map.version < cx.replicas.map_group().least_version {
-            return self.propose_map(cx, &map.clone());
-        }
-        let next = map.nodes.values().find_map(|member| {
-            let id = member.info.id;
-            let (is_working, since_ms, missed_ms) = match self.links.peers.get(&id) {
-                Some(peer) => (peer.is_working(), peer.since_ms, peer.missed_ms),
-                None => (id == self.me(), self.map_changed_ms, 0),
-            };
-            let state = match (member.state, is_working) {
-                (NodeState::Active, false) if missed_ms >= self.config.tuning.replace_after_ms => {
-                    NodeState::Dead
-                }
-                (NodeState::Dead, true) if self.now_ms >= since_ms + PROBATION_MS => {
-                    NodeState::Active
-                }
-                _ => return None,
-            };
-            let next = map.with(Member { state, ..member.clone() }).ok().flatten()?;
-            let has_returned = state == NodeState::Active;
-            Some(if has_returned { next.placed_as_before(self.earlier_maps.iter()) } else { next })
-        });
-        next.iter().for_each(|map| self.propose_map(cx, map));
     }
 }

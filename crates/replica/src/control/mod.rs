@@ -5,6 +5,7 @@
 
 mod cluster;
 mod era;
+mod healing;
 mod identity;
 mod lanes;
 mod peers;
@@ -16,6 +17,7 @@ mod zones;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::cluster::Wishes;
+use self::healing::Hold;
 use self::identity::Identity;
 use crate::frame::{Claim, Heartbeat, Restored};
 use crate::incarnation::Incarnations;
@@ -72,6 +74,8 @@ pub(crate) struct NodeControl {
     wishes: Wishes,
     earlier_maps: VecDeque<ClusterMap>,
     map_changed_ms: u64,
+    /// On the map's leader: why nodes that are overdue are not replaced.
+    holds: Vec<Hold>,
     /// Since when it has lacked a link that half or more of its peers have.
     cut_since_ms: Option<u64>,
     /// The same, for a link that any peer has.
@@ -172,6 +176,7 @@ impl NodeControl {
             wishes: Wishes::default(),
             earlier_maps: VecDeque::new(),
             map_changed_ms: 0,
+            holds: Vec::new(),
             cut_since_ms: None,
             bridged_since_ms: None,
         };

@@ -204,6 +204,7 @@ impl NodeControl {
             silence_ms: self.silence_ms(),
             usual_silence_ms: self.config.tuning.silence_ms,
             suspects: self.speeds.votes(),
+            capacity: self.heartbeat.capacity,
             ..replicas
         };
         self.links.heartbeat_soon();

@@ -91,6 +91,9 @@ impl<M: Machine> Host<M> {
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
         self.rafts(|it, cx| it.take_outcome(cx, done));
+        // It is in no hurry, so it goes with the next heartbeat.
+        self.control.heartbeat.capacity =
+            self.rafts.capacity().filter(|_| self.control.misses_a_node());
         let is_full = self.rafts.lacks_space() || self.shared.log.is_stuck;
         if std::mem::replace(&mut self.control.disk_full, is_full) != is_full {
             tracing::warn!(is_full, "the disk's state has changed");

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::RaftHost;
 use crate::control::NodeControl;
+use crate::frame::Capacity;
 use crate::group::Group;
 use crate::shared::Shared;
 use crate::stored::{MAP_GROUP, node_of};
@@ -83,6 +84,10 @@ impl<M: Machine> RaftHost<M> {
             group.replica.is_leader() && group.healthy_voters(control) < wanted
         };
         self.groups.values().map(Box::as_ref).filter(is_short).map(|it| it.replica.shard())
+    }
+
+    pub fn capacity(&self) -> Option<Capacity> {
+        self.storage.capacity
     }
 
     fn forked(&self) -> impl Iterator<Item = ShardId> {
@@ -232,6 +237,7 @@ impl<M: Machine> RaftHost<M> {
         if self.has_strays(&control.lane) {
             troubles.push("some of its replicas are yet to move to their lanes".into());
         }
+        troubles.extend(control.held_replacements());
         if control.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());
         }

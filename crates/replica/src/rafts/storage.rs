@@ -11,6 +11,7 @@ use crate::backup::restored_slot;
 use crate::context::Context;
 use crate::control::NodeControl;
 use crate::disk::{LogOp, Regrouped, Slot, Space, StateWrite};
+use crate::frame::Capacity;
 use crate::frame::Item;
 use crate::group::{Group, Keep};
 use crate::job::{Outcome, Work};
@@ -75,6 +76,9 @@ pub(super) struct Storage {
     /// The free space that background work may use.
     room_bytes: u64,
     survey_at_ms: u64,
+    weigh_at_ms: u64,
+    /// As of the last survey that has weighed the replicas.
+    pub capacity: Option<Capacity>,
     /// Work that must wait until a write to the log is durable.
     deferred: VecDeque<(u64, Work)>,
     /// Slots that the log did not name at the start.
@@ -500,7 +504,12 @@ impl<M: Machine> RaftHost<M> {
         let storage = &mut self.storage;
         if cx.now_ms >= storage.survey_at_ms {
             storage.survey_at_ms = cx.now_ms + SURVEY_MS;
-            return Some(Work::Survey);
+            let weighs = cx.now_ms >= storage.weigh_at_ms && cx.control.misses_a_node();
+            if weighs {
+                storage.weigh_at_ms = cx.now_ms + cx.control.config.tuning.replace_after_ms / 8;
+            }
+            let slots = self.groups.range(..MAP_GROUP).map(|it| it.1.kv.slot());
+            return Some(Work::Survey(weighs.then(|| slots.collect())));
         }
         // A leader applies entries ahead of its own log. State that is ahead of the log costs a
         // restart its vote for a while, which is worth risking only to make room on a full disk.
@@ -544,7 +553,7 @@ impl<M: Machine> RaftHost<M> {
                 let took_ms = self.storage.bulk_since_ms.take().map_or(0, |it| cx.now_ms - it);
                 self.storage.copies_first_until_ms = cx.now_ms + took_ms;
             }
-            Outcome::Space(_) => self.storage.state_since_ms = None,
+            Outcome::Space(_) | Outcome::Survey(..) => self.storage.state_since_ms = None,
             _ => (self.storage.state_since_ms, self.storage.must_compact) = (None, true),
         }
         let outcome = match done.0 {
@@ -555,12 +564,19 @@ impl<M: Machine> RaftHost<M> {
             Outcome::Compact(result) => {
                 result.map(|has_more| self.storage.must_compact |= has_more)
             }
-            Outcome::Space(Err(DiskError::Full)) => {
+            Outcome::Space(Err(DiskError::Full)) | Outcome::Survey(Err(DiskError::Full), _) => {
                 self.storage.is_purged = false;
                 self.storage.purge_after_ms = cx.now_ms + PURGE_RETRY_MS;
                 Ok(())
             }
             Outcome::Space(result) => result.map(|space| self.surveyed(cx, space)),
+            Outcome::Survey(result, replica_bytes) => result.map(|space| {
+                if let Some(replica_bytes) = replica_bytes {
+                    let free_bytes = space.free_bytes;
+                    self.storage.capacity = Some(Capacity { free_bytes, replica_bytes });
+                }
+                self.surveyed(cx, space)
+            }),
             Outcome::Erase(slot, Err(DiskError::Full)) => {
                 self.storage.half_erased.push(slot);
                 Ok(())

@@ -9,6 +9,7 @@ mod damage;
 mod errors;
 mod failover;
 mod full;
+mod healing;
 mod health;
 mod identity;
 mod lost_history;
