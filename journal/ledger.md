@@ -7,7 +7,7 @@ took effect before anything outside the nodes had it, and only the reply waited 
 cluster therefore had to learn the truth from sleeping devices, and to guess how long to wait for them. Each guess had its own bug.
 
 So a change is now prepared in its shard, written to a ledger, and only then applied. This page is about the ledger's side: claims, openings and what a leader does. The rules were checked beforehand by an
-exhaustive model of one shard's chain, which fails if any of them is left out.
+[exhaustive model](../scripts/models/README.md) of one shard's chain, which fails if any of them is left out.
 
 ## Why claims
 
