@@ -13,7 +13,7 @@ use lanternpost_server::token::InvitationKey;
 
 use crate::archive::{self, Backup, BackupSummary};
 use crate::ledger_store::LedgerStore;
-use crate::source::{ObjectBackup, Source};
+use crate::source::{Holding, ObjectBackup, Source};
 
 /// A folder or a bucket.
 pub struct BackupPlace {
@@ -59,16 +59,22 @@ impl BackupPlace {
 
     /// Its latest cut.
     pub(crate) fn open(&self) -> Result<Source> {
-        let (store, access) = match &self.bucket {
-            Some(bucket) => (bucket.store.clone(), Some(bucket.access.clone())),
-            None if ObjectBackup::cuts_in(&self.name).exists() => {
-                (LedgerStore::new(Store::in_folder(&self.name)?)?.into(), None)
-            }
-            None => return Backup::open(&self.name).map(Source::Follower),
-        };
+        if self.bucket.is_none() && !ObjectBackup::cuts_in(&self.name).exists() {
+            return Backup::open(&self.name).map(Source::Follower);
+        }
+        let (store, access) = (self.objects()?, self.bucket.as_ref().map(|it| it.access.clone()));
+        let holding = access.as_ref().and_then(|_| Holding::begin(&store));
         let mut cut = Cut::latest(&*store).with_context(|| format!("can't use {self}"))?;
         cut.authority = cut.authority.or(self.bucket.as_ref().map(|it| it.authority.clone()));
-        Ok(Source::Objects(ObjectBackup { store, cut, access }))
+        Ok(Source::Objects(ObjectBackup { store, cut, access, holding }))
+    }
+
+    /// Its objects. Those of a follower's folder are only old history.
+    pub(crate) fn objects(&self) -> Result<Arc<LedgerStore>> {
+        match &self.bucket {
+            Some(bucket) => Ok(bucket.store.clone()),
+            None => Ok(LedgerStore::new(Store::in_folder(&self.name)?)?.into()),
+        }
     }
 
     /// Checks all that a restore would read. The backup may be growing meanwhile.

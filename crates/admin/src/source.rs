@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_backup::{Chain, Place};
-use lanternpost_bucket::Cut;
+use lanternpost_bucket::{Cut, Hold};
 use lanternpost_files::PieceDisk;
 use lanternpost_node::backup::Later;
 use lanternpost_replica::{Chunks, DiskError, Restore, ShardId};
@@ -29,6 +29,26 @@ pub(crate) struct ObjectBackup {
     pub cut: Cut,
     /// `None` in a folder.
     pub access: Option<Access>,
+    pub holding: Option<Holding>,
+}
+
+/// Keeps the nodes from trimming their bucket, until it is dropped.
+pub(crate) struct Holding(Option<Hold>, Arc<LedgerStore>);
+
+impl Holding {
+    /// A bucket that takes no writes must still be restored. Its objects then stay for an hour.
+    pub fn begin(store: &Arc<LedgerStore>) -> Option<Self> {
+        let hold =
+            Hold::new(std::time::UNIX_EPOCH.elapsed().ok()?.as_millis() as u64, rand::random());
+        store.run(hold.begin()).ok().map(|_| Self(Some(hold), store.clone()))
+    }
+}
+
+impl Drop for Holding {
+    fn drop(&mut self) {
+        // It ends by itself too.
+        self.0.iter().for_each(|hold| drop(self.1.run(hold.end())));
+    }
 }
 
 impl Source {
@@ -44,7 +64,14 @@ impl Source {
         };
         let cut = Cut::decode(cut).context("the token is damaged")?;
         let store = LedgerStore::new(store)?.into();
-        Ok(Self::Objects(ObjectBackup { store, cut, access: access.clone() }))
+        Ok(Self::Objects(ObjectBackup { store, cut, access: access.clone(), holding: None }))
+    }
+
+    /// Leaves its hold in force for the nodes that are yet to read it.
+    pub fn keep_held(&mut self) {
+        if let Self::Objects(ObjectBackup { holding: Some(holding), .. }) = self {
+            holding.0 = None;
+        }
     }
 
     /// Names its cut and no other.

@@ -58,12 +58,19 @@ pub enum Op {
         #[n(0)]
         folder: String,
     },
+    /// Answered [`Reply::Stored`], whether or not the object was there. No ledger is asked this.
+    #[n(5)]
+    Delete {
+        /// It is never needed again, since the request may be repeated at any later time.
+        #[n(0)]
+        name: String,
+    },
 }
 
 /// The answer to an [`Op`].
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Reply {
-    /// The object is durable.
+    /// The object is durable, or its deletion.
     #[n(0)]
     Stored,
     /// The content, if there is such an object.
@@ -92,6 +99,10 @@ impl MemoryStore {
         match op {
             Op::Put { name, bytes } => {
                 self.0.insert(name.clone(), bytes.clone());
+                Reply::Stored
+            }
+            Op::Delete { name } => {
+                self.0.remove(name);
                 Reply::Stored
             }
             Op::Get { name } => Reply::Object(self.0.get(name).cloned()),

@@ -1,11 +1,10 @@
 //! Writing a shard's base: its rows, and apart from them its history with an index.
 
-use lanternpost_backup::Claim;
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{ShardId, Writes};
 use lanternpost_store::Moment;
 
-use crate::format::{Base, BaseLink, Run, Segment, part_name};
+use crate::format::{Base, BaseLink, Lead, Run, Segment, part_name};
 use crate::objects::{Span, hash, put};
 use crate::{Error, Objects};
 
@@ -14,7 +13,7 @@ pub(crate) const PART_BYTES: usize = 8 << 20;
 
 pub(crate) struct BaseWriter<'a> {
     objects: &'a dyn Objects,
-    owner: (ShardId, Claim),
+    owner: (ShardId, Lead),
     moment: Moment,
     base: Base,
     /// For a copy: see [`BaseLink::moved_bytes`].
@@ -25,7 +24,7 @@ impl<'a> BaseWriter<'a> {
     /// Begins the base of a shard at `moment`, with `history` that is stored already.
     pub fn new(
         objects: &'a dyn Objects,
-        owner: (ShardId, Claim),
+        owner: (ShardId, Lead),
         moment: Moment,
         history: Vec<Segment>,
     ) -> Self {
@@ -43,7 +42,7 @@ impl<'a> BaseWriter<'a> {
         }
         if !records.is_empty() {
             let (mut object, index) = runs(&Writes { records, ..Writes::default() });
-            let name = part_name("history", self.owner, &object);
+            let name = part_name("history", self.owner, self.moment.commands, &object);
             let runs = Span::of(&name, 0, &object);
             let index = Span::append(&name, &mut object, &cbor::to_vec(&index));
             bytes += object.len();
@@ -57,6 +56,7 @@ impl<'a> BaseWriter<'a> {
     pub async fn finish(
         mut self,
         parent: Option<&BaseLink>,
+        serial: u64,
         at_ms: u64,
     ) -> Result<BaseLink, Error> {
         let own: u64 = self.base.rows.iter().map(|it| it.bytes).sum();
@@ -72,6 +72,7 @@ impl<'a> BaseWriter<'a> {
         Ok(BaseLink {
             span,
             until: self.moment.commands,
+            serial,
             at_ms,
             folds,
             row_bytes,
@@ -81,7 +82,8 @@ impl<'a> BaseWriter<'a> {
     }
 
     async fn store(&self, kind: &str, content: Vec<u8>) -> Result<Span, Error> {
-        let span = Span::of(&part_name(kind, self.owner, &content), 0, &content);
+        let span =
+            Span::of(&part_name(kind, self.owner, self.moment.commands, &content), 0, &content);
         put(self.objects, &span.object, content.into()).await.map(|()| span)
     }
 }

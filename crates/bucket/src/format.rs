@@ -14,6 +14,12 @@ use crate::objects::{Span, hash};
 
 /// The folder of the cuts that were copied to a store.
 pub const CUTS: &str = "backup/cuts/";
+/// That of the pieces of files.
+pub(crate) const FILES: &str = "backup/files/";
+/// It has an empty object for each writer of packs.
+pub(crate) const WRITERS: &str = "backup/writers/";
+/// The kinds of objects that a base has or names.
+pub(crate) const PARTS: [&str; 3] = ["rows", "history", "bases"];
 
 /// Who writes a shard. A later claim outranks any term, since an old majority's log may be longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -22,6 +28,18 @@ pub(crate) struct Lead {
     pub claim: Claim,
     #[n(1)]
     pub term: u64,
+}
+
+impl Lead {
+    /// A name by which the latest sorts first.
+    pub fn reversed(self) -> String {
+        format!("{}-{:016x}", self.claim.reversed(), !self.term)
+    }
+
+    /// How the names of the parts begin that it writes at a count of commands. The latest sorts last.
+    pub fn at(self, commands: u64) -> String {
+        format!("{}-{:016x}-{commands:016x}", self.claim, self.term)
+    }
 }
 
 /// One state of a shard, and what a restore must know before it has loaded that.
@@ -78,6 +96,20 @@ pub(crate) struct Head {
     pub tail: Option<Span>,
 }
 
+impl Head {
+    /// Orders the heads of one shard.
+    pub fn rank(&self) -> (Lead, u64, u64) {
+        (self.lead, self.stamp.moment.commands, self.base.serial)
+    }
+
+    /// Takes a later base of the same leader, unless that is past its layers.
+    pub fn catch_up(&mut self, base: &BaseLink) {
+        if base.serial > self.base.serial && base.until <= self.stamp.moment.commands {
+            self.base = base.clone();
+        }
+    }
+}
+
 /// What a shard gained in about a second. It may repeat earlier writes, so it fits any state from
 /// `since` to `until`, which count the shard's commands.
 #[derive(Encode, Decode)]
@@ -126,6 +158,9 @@ pub(crate) struct BaseLink {
     /// How much of the shard had moved off the disks before the first of those. They have none of that.
     #[n(6)]
     pub moved_bytes: u64,
+    /// How many bases the shard had before it.
+    #[n(7)]
+    pub serial: u64,
 }
 
 /// An object of records, in the order of their logs and positions.
@@ -168,15 +203,36 @@ pub(crate) struct Pointer {
     pub writer: u64,
 }
 
-/// What ends a pack: the writer's heads that are later than their pointers.
-pub(crate) type PackHeads = Vec<(ShardId, Head)>;
+/// What ends a pack.
+#[derive(Encode, Decode)]
+pub(crate) struct PackEnd {
+    /// The writer's heads that are later than their pointers.
+    #[n(0)]
+    pub heads: Vec<(ShardId, Head)>,
+    /// The count of commands at which each shard's layers end, in this pack and all before it.
+    #[n(1)]
+    pub reach: Vec<(ShardId, u64)>,
+}
+
+/// It has an empty object for each leader that has looked for the shard's head.
+pub(crate) fn leads(shard: ShardId) -> String {
+    format!("backup/leads/{shard:05}/")
+}
 
 pub(crate) fn pointers(shard: ShardId) -> String {
     format!("backup/heads/{shard:05}/")
 }
 
 pub(crate) fn packs(writer: u64) -> String {
-    format!("backup/packs/{writer:016x}/")
+    packs_of(&writer_name(writer))
+}
+
+pub(crate) fn writer_name(writer: u64) -> String {
+    format!("{writer:016x}")
+}
+
+pub(crate) fn packs_of(writer_name: &str) -> String {
+    format!("backup/packs/{writer_name}/")
 }
 
 /// The latest sorts first. Some stores read a whole folder to list one name, so none has over 4,096.
@@ -186,20 +242,33 @@ pub(crate) fn pack_name(writer: u64, number: u64) -> String {
 
 /// The latest sorts first.
 pub(crate) fn pointer_name(shard: ShardId, pointer: &Pointer) -> String {
-    let Head { lead, stamp, base, .. } = &pointer.head;
-    let counts = [lead.term, stamp.moment.commands, base.until].map(|it| format!("{:016x}", !it));
-    let (claim, hash) = (lead.claim.reversed(), hash(&cbor::to_vec(pointer)));
-    format!("{}{claim}-{}-{hash:.16}", pointers(shard), counts.join("-"))
+    let ((lead, commands, serial), hash) = (pointer.head.rank(), hash(&cbor::to_vec(pointer)));
+    format!("{}{}-{:016x}-{:016x}-{hash:.16}", pointers(shard), lead.reversed(), !commands, !serial)
 }
 
-/// That of an object of rows, of history, or of a base.
-pub(crate) fn part_name(kind: &str, (shard, claim): (ShardId, Claim), content: &[u8]) -> String {
-    format!("backup/{kind}/{shard:05}/{claim}/{:.32}", hash(content))
+/// The folder of one of the [`PARTS`].
+pub(crate) fn parts(kind: &str, shard: ShardId) -> String {
+    format!("backup/{kind}/{shard:05}/")
+}
+
+/// No later base has a part of the same name, so a late DELETE can't take that.
+pub(crate) fn part_name(
+    kind: &str,
+    (shard, lead): (ShardId, Lead),
+    commands: u64,
+    content: &[u8],
+) -> String {
+    format!("{}{}-{:.32}", parts(kind, shard), lead.at(commands), hash(content))
+}
+
+/// Whether a part, without its folder, is of no leader. Its cut may be yet to come.
+pub(crate) fn is_imported(part: &str) -> bool {
+    part.rsplit('-').nth(2).is_none_or(|term| term.bytes().all(|it| it == b'0'))
 }
 
 /// Where a backup has a piece of a file.
 pub(crate) fn piece_name(piece: &PieceName) -> String {
-    format!("backup/files/{}", piece.path())
+    format!("{FILES}{}", piece.path())
 }
 
 /// An object that says that the cluster had lost the piece.
@@ -220,14 +289,14 @@ where
     content.and_then(|it| cbor::from_slice(&it).ok()).ok_or_else(|| Error::Damaged(name.into()))
 }
 
-/// Ends a pack with its heads, and then with their length.
-pub(crate) fn end_pack(name: &str, mut layers: Vec<u8>, heads: &PackHeads) -> Bytes {
-    let heads = seal(name, heads);
-    layers.extend(heads.iter().chain(&(heads.len() as u64).to_be_bytes()));
+/// Adds a pack's end, and then the length of that.
+pub(crate) fn end_pack(name: &str, mut layers: Vec<u8>, end: &PackEnd) -> Bytes {
+    let end = seal(name, end);
+    layers.extend(end.iter().chain(&(end.len() as u64).to_be_bytes()));
     layers.into()
 }
 
-pub(crate) fn heads_of_pack(name: &str, pack: Option<Bytes>) -> Result<PackHeads, Error> {
+pub(crate) fn end_of_pack(name: &str, pack: Option<Bytes>) -> Result<PackEnd, Error> {
     let end = pack.and_then(|pack| {
         let (rest, length) = pack.split_last_chunk()?;
         let start = rest.len().checked_sub(u64::from_be_bytes(*length).try_into().ok()?)?;

@@ -2,8 +2,8 @@
 
 use lanternpost_replica::ShardId;
 
-use crate::format::{self, Head, Pointer};
-use crate::objects::get;
+use crate::format::{self, Head, Lead, Pointer};
+use crate::objects::{all, get, put};
 use crate::receipts::{Newest, newest, put_with_receipt};
 use crate::{Error, Objects};
 
@@ -20,10 +20,13 @@ pub(crate) async fn find(
         let pack = newest(objects, &format::packs(writer)).await?;
         let lost = latest.lost.or(pack.lost);
         if let Some(pack) = pack.found {
-            let heads = format::heads_of_pack(&pack, get(objects, &pack).await?)?;
+            let heads = format::end_of_pack(&pack, get(objects, &pack).await?)?.heads;
             let own = heads.into_iter().find(|it| it.0 == shard).map(|it| it.1);
-            let rank = |it: &Head| (it.lead, it.stamp.moment.commands, it.base.until);
-            if let Some(later) = own.filter(|it| rank(it) > rank(&head)) {
+            if let Some(mut later) = own.filter(|it| it.rank() > head.rank()) {
+                // The pack may have been on its way during a fold, and its base is then trimmed.
+                if later.lead == head.lead {
+                    later.catch_up(&head.base);
+                }
                 return Ok(Newest { found: Some(later), lost });
             }
         }
@@ -33,6 +36,19 @@ pub(crate) async fn find(
             return Ok(Newest { found: Some(head), lost: latest.lost.or(lost) });
         }
     }
+}
+
+/// Tells trimming of a leader that is about to look for the head, and of whose packs it will write.
+pub(crate) async fn announce(
+    objects: &dyn Objects,
+    (shard, lead): (ShardId, Lead),
+    writer: u64,
+) -> Result<(), Error> {
+    let names = [
+        format!("{}{}", format::leads(shard), lead.reversed()),
+        format!("{}{}", format::WRITERS, format::writer_name(writer)),
+    ];
+    all(Vec::from_iter(names.iter().map(|it| put(objects, it, Default::default())))).await.map(drop)
 }
 
 pub(crate) async fn point(

@@ -11,19 +11,27 @@
 //! | `heads` | Finding how far a shard is backed up |
 //! | `contents`, `bases`, `pieces` | Reading a shard; writing its base; its files |
 //! | `cut` | One state of the whole cluster: finding, checking, copying and restoring it |
+//! | `old` | Copying and checking old history |
+//! | `trimming` | Deleting what no head leads to |
 //! | `service` | A node's part |
 
 mod bases;
 mod contents;
 mod cut;
 mod format;
+#[doc(hidden)]
+pub mod fuzzing;
 mod heads;
 mod objects;
+pub mod old;
 mod pieces;
 mod receipts;
 mod service;
+mod trimming;
 
+use contents::Contents;
 pub use cut::{Cut, Findings, Import, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
-pub use service::{BucketService, BucketStatus, Config, Pace, Site};
+pub use service::{BucketService, BucketStatus, Config, Pace, Site, Upkeep};
+pub use trimming::Hold;

@@ -90,12 +90,17 @@ impl Span {
         span
     }
 
+    pub fn is_in(&self, object: &[u8]) -> bool {
+        let rest = object.get(self.offset as usize..).unwrap_or_default();
+        rest.get(..self.bytes as usize).is_some_and(|it| hash(it) == self.hash)
+    }
+
     pub fn damaged(&self) -> Error {
         Error::Damaged(self.object.clone())
     }
 
     pub async fn read(&self, objects: &dyn Objects) -> Result<Bytes, Error> {
-        let range = self.offset..self.offset + self.bytes;
+        let range = self.offset..self.offset.saturating_add(self.bytes);
         let found = read_range(objects, &self.object, range).await?;
         found.filter(|it| hash(it) == self.hash).ok_or_else(|| self.damaged())
     }
@@ -119,7 +124,7 @@ async fn object(objects: &dyn Objects, op: Op) -> Result<Option<Bytes>, Error> {
     }
 }
 
-async fn read_range(
+pub(crate) async fn read_range(
     objects: &dyn Objects,
     name: &str,
     range: Range<u64>,
@@ -127,8 +132,9 @@ async fn read_range(
     object(objects, Op::Read { name: name.into(), start: range.start, end: range.end }).await
 }
 
+/// An empty object is what a power cut has left.
 pub(crate) async fn has(objects: &dyn Objects, name: &str) -> Result<bool, Error> {
-    Ok(read_range(objects, name, 0..1).await?.is_some())
+    Ok(read_range(objects, name, 0..1).await?.is_some_and(|it| !it.is_empty()))
 }
 
 pub(crate) async fn get(objects: &dyn Objects, name: &str) -> Result<Option<Bytes>, Error> {
@@ -145,6 +151,20 @@ pub(crate) async fn first(objects: &dyn Objects, folder: &str) -> Result<Option<
         return Err(Error::Failed("the store's answer makes no sense".into()));
     };
     Ok(names.first().map(|name| format!("{folder}{name}")))
+}
+
+/// The names in `folder` that sort after `after`, in order, and both without the folder.
+pub(crate) async fn list(
+    objects: &dyn Objects,
+    folder: &str,
+    after: &str,
+) -> Result<Vec<String>, Error> {
+    let op = Op::List { folder: folder.into(), after: after.into() };
+    let Reply::Names(mut names) = ask(objects, op).await? else {
+        return Err(Error::Failed("the store's answer makes no sense".into()));
+    };
+    names.sort_unstable();
+    Ok(names)
 }
 
 /// The results of `jobs`, in order. It ends at the first failure.

@@ -14,7 +14,7 @@ pub(crate) struct Newest<T> {
     pub lost: Option<String>,
 }
 
-const RECEIPTS: &str = "receipts/";
+pub(crate) const RECEIPTS: &str = "receipts/";
 
 /// Stores the receipt of an object that is stored.
 pub(crate) fn put_receipt(name: &str) -> Op {

@@ -19,6 +19,7 @@ pub mod pieces;
 pub mod signals;
 
 use lanternpost_app::fuzzing as notes;
+use lanternpost_bucket::fuzzing as buckets;
 use lanternpost_node::fuzzing as gateways;
 use lanternpost_replica::fuzzing;
 use rand::SeedableRng;
@@ -51,6 +52,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "peers", check: fuzzing::check_peers, seeds: fuzzing::peers_seeds },
     Target { name: "gateways", check: gateways::check, seeds: gateways::seeds },
     Target { name: "notes", check: notes::check, seeds: notes::seeds },
+    Target { name: "buckets", check: buckets::check, seeds: buckets::seeds },
 ];
 
 fn rng() -> ChaCha8Rng {

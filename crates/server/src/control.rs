@@ -46,6 +46,8 @@ pub enum Order {
     Ledger(LedgerOrder),
     /// After the reply, the connection is a [link](crate::ledger::link). From version 6.
     HoldLedger(Holder),
+    /// Asks for a shard's segments of old history, from this number on. From version 6.
+    OldSegments(ShardId, u64),
 }
 
 /// An operator's word on the ledger.
@@ -83,6 +85,8 @@ pub enum Reply {
     Done,
     /// Where the pinned shard stands.
     Pinned(lanternpost_node::backup::Pin),
+    /// A shard's state, and the next few of its segments.
+    OldSegments(lanternpost_store::OldHistory, Vec<lanternpost_store::OldSegment>),
     /// No node has the piece.
     Lost,
     /// The bucket lists the piece and fails to read it, which may be damage or an outage.

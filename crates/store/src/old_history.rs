@@ -4,7 +4,7 @@
 //! on the disks until the segment is *dropped*. Every replica checks for itself that the time for that has
 //! come. `journal/old-history.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
@@ -267,6 +267,8 @@ impl Dropping {
 pub struct OldSegments {
     state: OldHistory,
     segments: BTreeMap<u64, OldSegment>,
+    /// What later commands have stored, and have dropped.
+    later: (Vec<OldSegment>, BTreeSet<ObjectId>),
 }
 
 impl OldSegments {
@@ -281,6 +283,18 @@ impl OldSegments {
         }
     }
 
+    /// Takes a command that came after the rows. It counts even if the shard has refused it.
+    pub fn see_command(&mut self, bytes: &[u8]) {
+        let Ok((_, crate::Command::OldHistory { step, .. })) = crate::Command::decode(bytes) else {
+            return;
+        };
+        match step {
+            HistoryStep::Stored(_, segment, _) => self.later.0.push(segment),
+            HistoryStep::Drop(it) => self.later.1.extend(it.runs.first().map(|run| run.object)),
+            _ => {}
+        }
+    }
+
     /// How far the shard had come.
     pub fn state(&self) -> &OldHistory {
         &self.state
@@ -288,7 +302,9 @@ impl OldSegments {
 
     /// Those whose records the shard no longer has, so that a backup of it needs them.
     pub fn dropped(&self) -> impl Iterator<Item = &OldSegment> {
-        self.segments.range(..self.state.dropped).map(|(_, segment)| segment)
+        let waiting = self.segments.range(self.state.dropped..).map(|it| it.1).chain(&self.later.0);
+        let later = waiting.filter(|it| self.later.1.contains(&it.id));
+        self.segments.range(..self.state.dropped).map(|it| it.1).chain(later)
     }
 }
 

@@ -69,7 +69,9 @@ impl Backup {
             (self.manifest.version == 1).then(|| files::read_text(&self.dir.join(MANIFEST)));
         // After the messages, so that it has every change that they depend on.
         LedgerFolder::all(&self.dir)?.iter().try_for_each(|ledger| ledger.copy_into(to))?;
-        let (era, copy) = (self.latest_era(), Self { dir: to.into(), ..self });
+        let (era, from) = (self.latest_era(), self.dir.clone());
+        let copy = Self { dir: to.into(), ..self };
+        copy.gather_old_history(&from)?;
         if era != copy.latest_era() {
             copy.note_restore(era)?;
         }

@@ -8,6 +8,7 @@ use lanternpost_files::PieceName;
 use lanternpost_replica::{Disk, Restore};
 use lanternpost_server::ledger::Store;
 
+use super::old_history::objects_in;
 use super::{Backup, Pieces, make_folder, read_latest};
 use crate::ledger_store::LedgerStore;
 
@@ -49,6 +50,7 @@ impl Backup {
             at_ms: self.manifest.taken_at_s * 1000,
             leaves_files_out: coverage.is_empty() && !pieces.exist(),
         };
-        Ok(import.write((loaded, later), piece, to)?)
+        let cut = import.write((loaded, later), piece, to)?;
+        Ok(cut.gather_old_history(&objects_in(&self.dir)?, to).map(|()| cut)?)
     }
 }

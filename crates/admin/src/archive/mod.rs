@@ -7,6 +7,7 @@
 //! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
 //! | `files/` | The [pieces] of files, with a list for each shard. The manifest says only how far those reach. |
+//! | `backup/old/` | [Old history](old_history), as the bucket has it. The shards' rows name it. |
 //! | `ledger-N/` | The cluster's [ledger], if this folder keeps it. The manifest does not name it. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
 //! | `addresses.json` | Where the nodes last were. It may be missing. |
@@ -23,6 +24,7 @@ mod ledger;
 mod legacy;
 mod log;
 mod needed;
+mod old_history;
 mod pieces;
 mod writer;
 
@@ -185,7 +187,8 @@ pub struct BackupSummary {
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub(crate) fn verify_backup(dir: &Path) -> Result<BackupSummary> {
-    let summary = verify_with(dir, |file| file.verify(dir))?;
+    let mut summary = verify_with(dir, |file| file.verify(dir))?;
+    summary.bytes += read_latest(dir, Backup::verify_old_history)?;
     let ledgers = LedgerFolder::all(dir)?;
     if !ledgers.is_empty() {
         let records = read_latest(dir, Backup::last_records)?;

@@ -257,6 +257,7 @@ impl Writer {
         if self.dir.join(lanternpost_server::pieces::FOLDER).exists() {
             super::Pieces::share_with(kept)?;
         }
+        super::old_history::share_with(kept)?;
         let folder = File::open(kept)?;
         folder.sync_all()?;
         self.saved.save(&folder, kept)?;

@@ -136,6 +136,14 @@ enum Command {
         after_help = "Example:\n  lanternpost cluster history https://s3.example.com/chat --region eu-1 --credentials s3.key"
     )]
     History(super::history::Moving),
+    /// Put back the old history that `status` says the bucket has lost, from a backup in another store
+    Mend {
+        /// The backup's folder, or its bucket as https://HOST/BUCKET
+        #[arg(value_name = "DIR|BUCKET")]
+        backup: PathBuf,
+        #[command(flatten)]
+        key: ledger::BucketKey,
+    },
     /// Give up a stopped follower or a lost ledger for good, so that nothing waits for it
     RetireBackup {
         /// Its folder or bucket, as `cluster status` names it
@@ -251,10 +259,9 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
-                    && status
-                        .bucket_backup
-                        .as_ref()
-                        .is_none_or(|it| it.state != BackupState::Stopped)
+                    && status.bucket_backup.as_ref().is_none_or(|it| {
+                        it.state != BackupState::Stopped && it.lost_objects + it.mending_shards == 0
+                    })
                     && status.old_history.iter().all(|it| it.cause.is_none())
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
@@ -314,6 +321,12 @@ impl ClusterArgs {
             }
             Command::Ledger(naming) => naming.run(&self.operator, json)?,
             Command::History(moving) => moving.run(&self.operator, json)?,
+            Command::Mend { backup, key } => {
+                key.keep(backup, &self.operator)?;
+                let count = open()?.mend_history(&BackupPlace::find(backup, &self.operator)?)?;
+                let text = format!("{count} objects are back, and no other is known to be lost.");
+                say(json, json!({"status": "done", "mended_objects": count}), text)?;
+            }
             Command::RetireBackup { dir } => {
                 let operator = open()?;
                 let status = operator.status()?;

@@ -22,6 +22,7 @@ use rustls::ClientConfig;
 use super::backup_pieces::PieceCopier;
 use super::headway::Headway;
 use super::ledger_links::LedgerLinks;
+use super::old_copies::{OldCopier, OldCopies};
 use super::whereabouts::Whereabouts;
 use super::{BackupEvent, Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
@@ -101,6 +102,12 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<BackupSummary> {
         self.drive(dir, Goal::Once, tell)?;
+        // A segment is named before it is dropped, so this finds all that the cut needs.
+        let status = self.status()?;
+        if status.old_history.is_some() {
+            let copied = OldCopier::new(dir, false)?.pass(self, &status);
+            copied.context("the backup lacks old history; run it again to go on")?;
+        }
         let backup = Backup::open(dir)?;
         backup.add_pieces(backup.summary(), Pieces::size)
     }
@@ -177,6 +184,9 @@ impl Operator {
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
+        let old = (goal == Goal::Follow)
+            .then(|| Self::open(&self.dir).map(|own| OldCopies::start(own, dir, &status)))
+            .transpose()?;
         let (mut is_ready, mut owes_ready, mut awaited_ledger) = (false, false, None);
         loop {
             let addresses = Vec::from_iter(driver.follower.addresses().cloned());
@@ -209,7 +219,11 @@ impl Operator {
                 driver.note_files_caught_up()?;
                 owes_ready = true;
             }
-            if !driver.lacks_unreadable() && std::mem::take(&mut owes_ready) {
+            let old_trouble = old.as_ref().and_then(OldCopies::trouble);
+            if !driver.lacks_unreadable()
+                && old.iter().all(OldCopies::is_whole)
+                && std::mem::take(&mut owes_ready)
+            {
                 awaited_ledger = links
                     .as_ref()
                     .map(|it| Self::open(&self.dir).map(|own| it.watch(own)))
@@ -228,9 +242,11 @@ impl Operator {
             let lags = lags
                 || has_cut && file_lag >= Some(FILES_LATE)
                 || is_ready && driver.lacks_unreadable();
+            let old_trouble = old_trouble.filter(|_| !lags);
+            let lags = lags || old_trouble.is_some();
             if std::mem::replace(&mut is_behind, lags) != lags {
                 let event = if lags {
-                    BackupEvent::Behind(driver.trouble())
+                    BackupEvent::Behind(old_trouble.unwrap_or_else(|| driver.trouble()))
                 } else {
                     BackupEvent::CaughtUp
                 };

@@ -23,6 +23,14 @@ pub struct BucketBackupStatus {
     pub uncopied_shards: usize,
     /// What has last gone wrong on some node.
     pub cause: Option<String>,
+    /// How many objects the running nodes have found lost or damaged there.
+    pub damaged_objects: u64,
+    /// How many shards are being copied again for that reason.
+    pub mending_shards: usize,
+    /// How many of the objects are old history that has yet to be put back.
+    pub lost_objects: usize,
+    /// Why what is no longer needed there is not deleted.
+    pub untrimmed: Option<String>,
 }
 
 impl BucketBackupStatus {
@@ -52,7 +60,18 @@ impl BucketBackupStatus {
             None if cause.is_some() => BackupState::Stopped,
             _ => BackupState::Behind,
         };
-        Some(Self { place: choice.place.clone(), state, age_ms, uncopied_shards, cause })
+        let upkeep = || all.clone().map(|it| &it.upkeep);
+        Some(Self {
+            place: choice.place.clone(),
+            state,
+            age_ms,
+            uncopied_shards,
+            cause,
+            damaged_objects: upkeep().map(|it| it.damaged).sum(),
+            mending_shards: upkeep().map(|it| it.mending.len()).sum(),
+            lost_objects: upkeep().map(|it| it.lost).sum(),
+            untrimmed: upkeep().find_map(|it| it.untrimmed.clone()),
+        })
     }
 }
 
@@ -69,6 +88,21 @@ impl fmt::Display for BucketBackupStatus {
         match self.age_ms {
             Some(ms) => write!(f, ": a restore would lose the last {:.1} s", ms as f64 / 1e3),
             None => write!(f, ": {} shards have yet to catch up", self.uncopied_shards),
+        }?;
+        if self.damaged_objects > 0 {
+            write!(f, "\nthe bucket has lost or damaged {} objects; ", self.damaged_objects)?;
+            match (self.lost_objects, self.mending_shards) {
+                (0, 0) => write!(f, "they are mended, but check the store"),
+                (0, shards) => write!(f, "{shards} shards are being copied again"),
+                (lost, _) => write!(
+                    f,
+                    "{lost} are old history, which is out of reach until a follower or \
+                     `cluster mend BACKUP` puts it back"
+                ),
+            }?;
         }
+        self.untrimmed.iter().try_for_each(|why| {
+            write!(f, "\nthe bucket is not trimmed ({why}); its key must be allowed to delete")
+        })
     }
 }

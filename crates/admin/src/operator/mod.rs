@@ -22,6 +22,7 @@ mod ledger;
 mod ledger_links;
 mod ledger_status;
 mod line;
+mod old_copies;
 mod old_history;
 mod restore;
 mod roster;

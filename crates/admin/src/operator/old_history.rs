@@ -58,18 +58,23 @@ impl OldHistoryStatus {
         let HistoryPolicy { place, wait_ms: keep_ms, .. } = policies.clone().next()?.clone();
         let choice = reports.clone().filter_map(|it| it.ledger.choice.as_ref()).max();
         let cause = reports.clone().find_map(|it| it.old_history.trouble.clone());
+        let is_followed = reports.clone().any(|it| it.followers.iter().any(|it| it.1));
+        let is_durable = policies.clone().any(|it| it.is_durable);
         let state = if cause.is_some() {
             OldHistoryState::OutOfReach
         } else if choice.is_none_or(|it| it.backup().is_none() || it.place != place) {
             OldHistoryState::NotBackedUp
-        } else if all.values().any(|it| it.holdup == Some(Holdup::NotCopied)) {
+        } else if all.values().any(|it| {
+            it.holdup == Some(Holdup::NotCopied)
+                || !is_durable && !is_followed && it.state.waiting_bytes > 0
+        }) {
             OldHistoryState::NotCopied
         } else {
             OldHistoryState::Moving
         };
         Some(Self {
             state,
-            is_durable: policies.clone().any(|it| it.is_durable),
+            is_durable,
             keep_ms,
             moved_bytes: all.values().map(|it| it.moved_bytes).sum(),
             waiting_bytes: all.values().map(|it| it.state.waiting_bytes).sum(),

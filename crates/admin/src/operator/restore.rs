@@ -62,7 +62,7 @@ impl Operator {
         sites: &[Site],
         RestoreOptions { give_up_files, give_up_messages, off, without_ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
-        let backup = BackupPlace::find(backup, &self.dir)?.open()?;
+        let mut backup = BackupPlace::find(backup, &self.dir)?.open()?;
         backup.check_authority(&self.credentials.authority)?;
         let (_, latest_era) = backup.eras();
         let _lock = lock(&self.dir)?;
@@ -118,6 +118,7 @@ impl Operator {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ledger: ledger.clone(), ..token })
         };
+        backup.keep_held();
         let is_whole = ledger.sealed.as_ref().is_some_and(|(it, _)| it.is_whole);
         Ok(Restoring {
             tokens: founders.iter().map(issue).collect::<Result<_>>()?,

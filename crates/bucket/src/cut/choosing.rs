@@ -1,14 +1,16 @@
 //! Which cut is the latest. Eras and counts of commands decide that, and no clock does.
 
+use std::collections::BTreeSet;
+
 use futures_executor::block_on;
 use lanternpost_replica::INDEX_ERA_SHIFT;
 use lanternpost_wire::era_rank;
 
 use super::Cut;
 use crate::format::{self, CUTS, Head};
-use crate::objects::{all, get};
+use crate::objects::{all, first, get};
 use crate::receipts::{Newest, newest, put_with_receipt};
-use crate::{Error, Objects, heads};
+use crate::{Contents, Error, Objects, heads};
 
 /// Orders two states of one shard. A count of commands begins with the count of its era.
 fn rank(Head { stamp, .. }: &Head) -> (u64, u64, u64) {
@@ -69,6 +71,21 @@ impl Cut {
         let lost = lost.map(|name| format!("the object {name} is missing"));
         cut.shortfall = lost.or(passed_over.map(Into::into)).or(cut.shortfall);
         Ok(cut)
+    }
+
+    /// The name of the latest that was copied to `objects`, and those of all that it leads to.
+    pub(crate) async fn needs_of_copied(
+        objects: &dyn Objects,
+    ) -> Result<(Option<String>, BTreeSet<String>), Error> {
+        let (name, mut needs) = (first(objects, CUTS).await?, BTreeSet::new());
+        if let Some(name) = &name {
+            let cut: Self = format::unseal(name, get(objects, name).await?)?;
+            for head in &cut.heads {
+                let contents = Contents::of(objects, head).await?;
+                needs.extend(contents.spans().map(|it| it.object.clone()));
+            }
+        }
+        Ok((name, needs))
     }
 
     /// Fails if its store was given later messages than it has.

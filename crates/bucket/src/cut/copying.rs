@@ -2,17 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures_executor::block_on;
 use lanternpost_files::PieceName;
-use lanternpost_store::OldSegment;
 
 use super::Cut;
 use crate::contents::Contents;
 use crate::format::{Files, loss_name, piece_name};
 use crate::objects::{Span, all, get, has, put};
 use crate::pieces::read_piece;
-use crate::{Error, Objects};
+use crate::{Error, Objects, old};
 
 /// What a check has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,9 +42,7 @@ impl Cut {
         self.for_each_shard(objects, |shard, contents| {
             let sizes = block_on(all(self.spans(shard, contents).cloned().map(size)))?;
             found.bytes += sizes.iter().sum::<u64>();
-            let old = contents.old_segments(objects)?;
-            let check = |it| async move { read_old(objects, shard, it).await.map(|_| it.bytes) };
-            found.bytes += block_on(all(old.iter().map(check)))?.iter().sum::<u64>();
+            found.bytes += old::verify(shard, &contents.old_segments(objects)?, objects)?;
             let names = self.piece_names(objects, (shard, contents))?;
             if self.head(shard).stamp.files == Files::LeftOut {
                 found.pieces_left_out += names.len();
@@ -80,7 +76,7 @@ impl Cut {
             let names =
                 BTreeSet::from_iter(self.spans(shard, contents).map(|it| it.object.clone()));
             block_on(all(names.into_iter().map(copy)))?;
-            copy_old(shard, contents.old_segments(from)?, from, to)?;
+            old::copy(shard, &contents.old_segments(from)?, from, to)?;
             if self.head(shard).stamp.files != Files::LeftOut {
                 let pieces = self.piece_names(from, (shard, contents))?;
                 block_on(all(pieces.into_iter().map(copy_piece)))?;
@@ -92,33 +88,13 @@ impl Cut {
 
     /// Gives its own store, `to`, the old history that is still elsewhere.
     pub fn gather_old_history(&self, from: &dyn Objects, to: &dyn Objects) -> Result<(), Error> {
-        self.for_each_shard(to, |shard, it| copy_old(shard, it.old_segments(to)?, from, to))
+        self.for_each_shard(to, |shard, it| old::copy(shard, &it.old_segments(to)?, from, to))
     }
 
     fn spans<'a>(&'a self, shard: u16, contents: &'a Contents) -> impl Iterator<Item = &'a Span> {
         let later = self.later.iter().filter(move |it| it.shard == shard).map(|it| &it.content);
         contents.spans().chain(later)
     }
-}
-
-fn copy_old(
-    shard: u16,
-    segments: Vec<OldSegment>,
-    from: &dyn Objects,
-    to: &dyn Objects,
-) -> Result<(), Error> {
-    let copy = |segment: OldSegment| async move {
-        match has(to, &segment.name(shard)).await? {
-            true => Ok(()),
-            false => put(to, &segment.name(shard), read_old(from, shard, &segment).await?).await,
-        }
-    };
-    block_on(all(segments.into_iter().map(copy))).map(drop)
-}
-
-async fn read_old(objects: &dyn Objects, shard: u16, segment: &OldSegment) -> Result<Bytes, Error> {
-    let name = segment.name(shard);
-    get(objects, &name).await?.filter(|it| segment.is_content(it)).ok_or(Error::Damaged(name))
 }
 
 /// `None` if the cluster had lost it.

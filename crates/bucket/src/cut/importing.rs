@@ -40,6 +40,7 @@ impl Import {
     ) -> Result<Cut, Error> {
         let Self { authority, version, eras: (era, latest_era), at_ms, leaves_files_out } = self;
         let (claim, mut heads) = (Claim::above(None, latest_era, 0, 0), Vec::new());
+        let lead = Lead { claim, term: 0 };
         let shards = loaded.shards().count() as u16;
         for shard in 0..shards {
             let missing = || Error::Failed(format!("shard {shard} was not loaded"));
@@ -53,17 +54,17 @@ impl Import {
             let moment = machine.moment();
             let stamp = Stamp { moment, ledger, version, era, shards, at_ms, files };
             let export = loaded.export(shard)?.ok_or_else(missing)?;
-            let mut writer = BaseWriter::new(to, (shard, claim), moment, Vec::new());
+            let mut writer = BaseWriter::new(to, (shard, lead), moment, Vec::new());
             for page in export.pages(Default::default(), PART_BYTES) {
                 block_on(writer.add(page?))?;
             }
-            let base = block_on(writer.finish(None, at_ms))?;
-            heads.push(Head { lead: Lead { claim, term: 0 }, stamp, base, tail: None });
+            let base = block_on(writer.finish(None, 0, at_ms))?;
+            heads.push(Head { lead, stamp, base, tail: None });
         }
         let mut cut = Cut { authority: Some(authority), ..Cut::of(heads) };
         for (shard, records) in later.records {
             for record in records {
-                let content = Span::of(&part_name("rows", (shard, claim), &record), 0, &record);
+                let content = Span::of(&part_name("rows", (shard, lead), 0, &record), 0, &record);
                 block_on(put(to, &content.object, record))?;
                 cut.later.push(LaterRecord { shard, content, tier: Tier::Groups });
             }

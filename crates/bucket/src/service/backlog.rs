@@ -2,20 +2,24 @@
 //!
 //! Followers keep a few seconds too, so that a new leader can go on from the last one's head.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_node::Time;
 use lanternpost_replica::{ShardId, Tapped};
+use lanternpost_store::OldSegment;
 
 use super::site::{Leading, Look, Opening};
-use super::{BucketStatus, Pace};
+use super::upkeep::Recent;
+use super::{BucketStatus, Pace, Upkeep};
 use crate::format::{BaseLink, Files, Head, Lead, Stamp};
 use crate::objects::Span;
 
 /// For how many packs' time a replica keeps writes that the bucket may have already.
 const KEPT_PACKS: u64 = 15;
+/// How many of a shard's lost segments are asked for at once.
+const MOST_WANTED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -29,6 +33,14 @@ pub(super) struct State {
     /// How many tracks and segments have been begun.
     begun: u64,
     pub trouble: Option<String>,
+    /// Where each shard's layers end in all packs so far, stored or not.
+    pub reach: BTreeMap<ShardId, u64>,
+    /// Whether a pack is due even if no shard has news.
+    pub needs_pack: bool,
+    /// What has yet to be looked at again, oldest first.
+    pub recent: VecDeque<Recent>,
+    pub upkeep: Upkeep,
+    pub last_damage: Option<(String, u64)>,
 }
 
 #[derive(Default)]
@@ -46,6 +58,12 @@ pub(super) struct Backlog {
     pub is_dropping: bool,
     /// The latest head that a pack has, until a pointer has it too.
     pub unpointed: Option<Head>,
+    /// Objects that may be its own, and may be lost.
+    pub suspects: BTreeSet<String>,
+    /// Those that are, until a copy has done without them.
+    pub spoiled: BTreeSet<String>,
+    /// Its lost segments of old history, by number.
+    pub lost: BTreeMap<u64, OldSegment>,
     /// When the last look was whose writes a restore would have.
     saved_ms: Option<u64>,
     /// The Unix time of the last look at which the shard had no later writes anywhere, or 0.
@@ -72,8 +90,8 @@ pub(super) struct Track {
     pub tail: Option<Span>,
     /// `None` while the shard is being copied.
     pub base: Option<BaseLink>,
-    /// Whether a pointer leads readers to this writer.
-    pub is_pointed_at: bool,
+    /// The number of the base in the last pointer that leads readers to this writer.
+    pub pointed_at: Option<u64>,
     /// The latest state of which a pack or a pointer has a head.
     pub published: Option<Stamp>,
     /// [`State::packed_bytes`] at the last fold.
@@ -121,12 +139,29 @@ impl Backlog {
         !self.is_dropping && moved_bytes.saturating_sub(base.moved_bytes) > base.history_bytes / 3
     }
 
+    /// The track's head, while readers find that.
+    pub fn saved_head(&self) -> Option<Head> {
+        let track = self.track.as_ref().filter(|it| it.published == Some(it.stamp))?;
+        track.head().filter(|it| track.pointed_at == Some(it.base.serial))
+    }
+
+    /// Has the shard copied again, without this object.
+    pub fn spoil(&mut self, name: String) {
+        (self.track, self.saved_ms) = (None, None);
+        self.spoiled.insert(name);
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = (&u64, &OldSegment)> {
+        self.lost.iter().take(MOST_WANTED)
+    }
+
     pub fn forget_progress(&mut self) {
+        (self.suspects, self.spoiled, self.lost) = Default::default();
         (self.track, self.saved_ms, self.is_dropping) = (None, None, false);
     }
 
     fn note_saved(&mut self) {
-        let is_saved = |it: &&Track| it.is_pointed_at && it.published == Some(it.stamp);
+        let is_saved = |it: &&Track| it.pointed_at.is_some() && it.published == Some(it.stamp);
         self.saved_ms =
             self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
@@ -223,7 +258,7 @@ impl State {
                 .and_then(|it| it.current_ms),
             tail: head.and_then(|it| it.tail.clone()),
             base: head.map(|it| it.base.clone()),
-            is_pointed_at: false,
+            pointed_at: None,
             published: None,
             folded_at_bytes,
         });
@@ -231,9 +266,17 @@ impl State {
     }
 
     pub fn status(&self, now_ms: u64) -> BucketStatus {
-        let mut status = BucketStatus { trouble: self.trouble.clone(), ..BucketStatus::default() };
+        let mut status = BucketStatus {
+            trouble: self.trouble.clone(),
+            upkeep: self.upkeep.clone(),
+            ..BucketStatus::default()
+        };
         for (shard, backlog) in &self.shards {
             let Some(Leading { stamp, .. }) = backlog.leading else { continue };
+            let Upkeep { mending, lost, wanted, .. } = &mut status.upkeep;
+            mending.extend((!backlog.spoiled.is_empty()).then_some(shard));
+            wanted.extend(backlog.wanted().map(|it| (*shard, *it.1)));
+            *lost += backlog.lost.len();
             match backlog.saved_ms.filter(|_| stamp.files != Files::Copying) {
                 Some(at_ms) => _ = status.ages_ms.insert(*shard, now_ms.saturating_sub(at_ms)),
                 None => status.uncopied.push(*shard),

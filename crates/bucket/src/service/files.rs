@@ -56,7 +56,7 @@ impl BucketService {
         }
     }
 
-    async fn copy_piece(
+    pub(super) async fn copy_piece(
         &self,
         files: &Arc<FileService>,
         target: &Target,

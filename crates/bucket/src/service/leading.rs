@@ -68,7 +68,7 @@ impl BucketService {
         let pointer = Pointer { head, writer: target.writer };
         // A line does not fail.
         heads::point(&Line(self, target), shard, &pointer).await.ok();
-        self.state().shard(shard).unpointed.take_if(|it| it.stamp == pointer.head.stamp);
+        self.state().shard(shard).unpointed.take_if(|it| it.rank() <= pointer.head.rank());
     }
 }
 
@@ -76,6 +76,8 @@ impl Leader<'_> {
     /// The track that goes on from the bucket's head, if the backlog reaches that.
     async fn take_over(&mut self) -> Option<u64> {
         let (service, shard) = (self.service, self.shard);
+        // A line does not fail.
+        heads::announce(&self.line, (shard, self.lead), self.line.1.writer).await.ok();
         let found = heads::find(&self.line, shard).await;
         let head = found.inspect_err(|error| service.note_trouble(error.to_string())).ok()?.found?;
         if head.lead > self.lead {
@@ -101,7 +103,11 @@ impl Leader<'_> {
         let Some(head) = self.head_once(id, |_, _| true).await else { return Ok(None) };
         service.point(self.line.1, shard, head.clone()).await;
         service.change(|state| {
-            state.shard(shard).track(id).into_iter().for_each(|it| it.is_pointed_at = true);
+            let backlog = state.shard(shard);
+            if let Some(track) = backlog.track(id) {
+                track.pointed_at = Some(head.base.serial);
+                backlog.spoiled.clear();
+            }
             state.shard(shard).publish(id, &head);
             state.trouble = None;
         });
@@ -136,7 +142,7 @@ impl Leader<'_> {
     async fn fold(&mut self, id: u64, head: &Head) -> Result<(), Error> {
         let (line, part_bytes) = (self.line, self.service.config.pace.part_bytes);
         let mut layers = Loader::new(Contents::of_tail(&line, head).await?.tail, part_bytes as u64);
-        let owner = (self.shard, self.lead.claim);
+        let owner = (self.shard, self.lead);
         let mut writer = BaseWriter::new(&line, owner, head.stamp.moment, Vec::new());
         while let Some(writes) = layers.next(&line).await? {
             writer.add(writes).await?;
@@ -156,7 +162,7 @@ impl Leader<'_> {
         let kept = self.base.as_ref().filter(|_| !history.is_empty());
         let moved_bytes = kept.map_or(export.moved_bytes, |it| it.moved_bytes);
         let mut pages = export.pages(ends, service.config.pace.part_bytes);
-        let mut writer = BaseWriter::new(&line, (shard, self.lead.claim), moment, history);
+        let mut writer = BaseWriter::new(&line, (shard, self.lead), moment, history);
         writer.moved_bytes = moved_bytes;
         while let Some((writes, rest)) = self.next_page(pages).await? {
             pages = rest;
@@ -172,7 +178,9 @@ impl Leader<'_> {
         let is_kept = |it: &&BaseLink| !self.service.state().shard(self.shard).has_shed(it);
         let Some(base) = self.base.as_ref().filter(is_kept) else { return Ok(Default::default()) };
         let mut history = Contents::of_base(&self.line, &base.span).await?.history;
-        let (mut shared, mut most) = (0, history.len());
+        let spoiled = self.service.state().shard(self.shard).spoiled.clone();
+        let sound = history.iter().take_while(|it| !spoiled.contains(&it.runs.object)).count();
+        let (mut shared, mut most) = (0, sound);
         while shared < most {
             let middle = (shared + most).div_ceil(2);
             match self.service.has_passed(self.shard, history[middle - 1].moment).await {
@@ -195,16 +203,18 @@ impl Leader<'_> {
         parent: Option<&BaseLink>,
     ) -> Result<(), Error> {
         let at_ms = self.service.state().time.unix_ms;
-        let base = writer.finish(parent, at_ms).await?;
+        let serial = self.base.as_ref().map_or(0, |it| it.serial + 1);
+        let base = writer.finish(parent, serial, at_ms).await?;
         self.base = Some(base.clone());
         // A copy may be ahead of the layers, and the last head must stay until they have reached it.
         let adopt = |state: &mut State| {
             let packed_bytes = state.packed_bytes;
-            match state.shard(self.shard).track(id) {
-                Some(track) if track.end() < base.until => return None,
-                Some(it) => (it.base, it.folded_at_bytes) = (Some(base.clone()), packed_bytes),
-                None => {}
-            }
+            let backlog = state.shard(self.shard);
+            let Some(track) = backlog.track(id) else { return Some(()) };
+            (track.end() >= base.until).then_some(())?;
+            (track.base, track.folded_at_bytes) = (Some(base.clone()), packed_bytes);
+            // A pointer with this base may land, and so the last one under this lead must have it.
+            backlog.unpointed = track.head();
             Some(())
         };
         self.service.until(adopt).await;

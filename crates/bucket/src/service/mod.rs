@@ -10,6 +10,8 @@
 //! | `leading` | Taking a shard over, folding its layers, and copying it |
 //! | `moving` | Moving its old history off the disks |
 //! | `witness` | Stopping a shard that lacks what the bucket has |
+//! | `scrub` | Reading all of a shard back, and mending it |
+//! | `upkeep` | Noticing what a power cut of the store has taken, and trimming |
 //! | `files` | Copying the pieces of its files |
 
 mod backlog;
@@ -18,7 +20,9 @@ mod leading;
 mod line;
 mod moving;
 mod packing;
+mod scrub;
 mod site;
+mod upkeep;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -34,6 +38,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use self::backlog::State;
 pub use self::site::Site;
 use self::site::Target;
+pub use self::upkeep::Upkeep;
 use crate::bases::PART_BYTES;
 use crate::objects::AT_ONCE;
 
@@ -66,6 +71,16 @@ pub struct Pace {
     pub backlog_bytes: usize,
     /// How much may hold the latest packs, which spares the folds their reads.
     pub cache_bytes: usize,
+    /// By when a store has synced an object, or lost it. It is looked at again then.
+    pub settle_ms: u64,
+    /// The least time from the start of one scrub of a shard to the next.
+    pub scrub_ms: u64,
+    /// The pause after each of the scrub's reads, to which one at `scrub_bytes_per_s` is added.
+    pub scrub_gap_ms: u64,
+    /// How fast a node's scrub reads, at most.
+    pub scrub_bytes_per_s: u64,
+    /// For how long an object is not needed before it is deleted, and so the time between two trimmings.
+    pub trim_ms: u64,
     /// How much of a conversation must be able to move off the disks before any does.
     pub least_log_bytes: usize,
 }
@@ -79,6 +94,11 @@ impl Default for Pace {
             part_bytes: PART_BYTES,
             backlog_bytes: 128 << 20,
             cache_bytes: 64 << 20,
+            settle_ms: 60_000,
+            scrub_ms: 7 * 24 * 3_600_000,
+            scrub_gap_ms: 250,
+            scrub_bytes_per_s: 8 << 20,
+            trim_ms: 3_600_000,
             least_log_bytes: 8 << 10,
         }
     }
@@ -93,6 +113,8 @@ pub struct BucketStatus {
     pub uncopied: Vec<ShardId>,
     /// What has last gone wrong.
     pub trouble: Option<String>,
+    /// What its scrub and its trimming have done.
+    pub upkeep: Upkeep,
 }
 
 /// Backs one node's shards up.
@@ -103,6 +125,8 @@ pub struct BucketService {
     /// One shard is copied at a time.
     copy_turn: Semaphore,
     piece_turns: Semaphore,
+    /// The scrubs of all shards make one request at a time.
+    scrub_turn: Semaphore,
     segment_turns: Semaphore,
 }
 
@@ -111,7 +135,15 @@ impl BucketService {
     pub fn new(config: Config) -> Arc<Self> {
         let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Semaphore::new(1));
         let [piece_turns, segment_turns] = [AT_ONCE, moving::SEGMENTS_AT_ONCE].map(Semaphore::new);
-        Arc::new(Self { config, state, changed, copy_turn, piece_turns, segment_turns })
+        Arc::new(Self {
+            config,
+            state,
+            changed,
+            copy_turn,
+            scrub_turn: Semaphore::new(1),
+            piece_turns,
+            segment_turns,
+        })
     }
 
     /// Writes to whichever bucket the cluster names, for good.
@@ -120,7 +152,8 @@ impl BucketService {
             if let Some(target) = self.target().await {
                 let tend = |shard| join(self.keep(&target, shard), self.witness(&target, shard));
                 let shards = join_all((0..target.shards).map(tend));
-                select(pin!(self.pack(&target)), pin!(shards)).await;
+                let upkeep = join(self.look_again(&target), self.trim(&target));
+                select(pin!(self.pack(&target)), pin!(join(shards, upkeep))).await;
                 *self.state() = State::default();
                 self.end_taps().await;
             }
@@ -139,6 +172,7 @@ impl BucketService {
             let lead = self.until(|state| state.shard(shard).lead()).await;
             let work = join(self.lead(target, shard, lead), self.copy_files(target, shard));
             let work = join(work, self.move_history(target, shard));
+            let work = join(work, self.scrub(target, shard, lead.term));
             let end = self.until(|state| (state.shard(shard).lead() != Some(lead)).then_some(()));
             select(pin!(end), pin!(work)).await;
             self.hand_over(target, shard).await;

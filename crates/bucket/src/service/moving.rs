@@ -75,8 +75,11 @@ impl Mover<'_> {
                 .change(|it| it.shard(self.shard).is_dropping &= holdup.is_none_or(is_soon));
             match holdup {
                 Some(Holdup::Waiting(ms)) => self.service.sleep(ms.min(self.resting_ms())).await,
-                Some(Holdup::NotCopied) => self.service.sleep(self.resting_ms()).await,
-                None => self.drop(segment, times).await?,
+                None if policy.is_durable || self.service.is_followed().await => {
+                    self.drop(segment, times).await?
+                }
+                // The folder that had the copy may be lost.
+                Some(Holdup::NotCopied) | None => self.service.sleep(self.resting_ms()).await,
             }
         }
         Ok(state.dropped < state.stored)

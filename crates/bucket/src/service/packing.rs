@@ -14,7 +14,7 @@ use super::BucketService;
 use super::backlog::{Backlog, Batch, State};
 use super::line::Line;
 use super::site::Target;
-use crate::format::{self, Head, Layer, Stamp};
+use crate::format::{self, Head, Layer, PackEnd, Stamp};
 use crate::objects::Span;
 use crate::receipts::put_receipt;
 
@@ -73,20 +73,26 @@ impl State {
         self.shards.iter().filter_map(|(shard, it)| it.step(*shard, room_bytes)).collect()
     }
 
-    fn pack_heads(&self, steps: &[Step]) -> format::PackHeads {
+    fn pack_end(&mut self, steps: &[Step]) -> PackEnd {
+        for step in steps {
+            let until = self.reach.entry(step.shard).or_default();
+            *until = step.stamp.moment.commands.max(*until);
+        }
         let head = |(shard, backlog): (&ShardId, &Backlog)| {
             let new = steps.iter().find(|it| it.shard == *shard).and_then(|it| it.head.as_ref());
             Some((*shard, new.or(backlog.unpointed.as_ref())?.clone()))
         };
-        self.shards.iter().filter_map(head).collect()
+        let reach = self.reach.iter().map(|(shard, until)| (*shard, *until)).collect();
+        PackEnd { heads: self.shards.iter().filter_map(head).collect(), reach }
     }
 
     fn note_pack(&mut self, steps: Vec<Step>, pack: (String, Bytes), cache_bytes: usize) {
-        for Step { shard, track: id, batches, stamp, tail, head, .. } in steps {
+        for Step { shard, track: id, batches, stamp, tail, mut head, .. } in steps {
             let backlog = self.shard(shard);
             let Some(track) = backlog.track(id) else { continue };
             (track.stamp, track.tail) = (stamp, tail);
             track.seen_ms = batches.iter().map(|it| it.current_ms).fold(track.seen_ms, Option::max);
+            head.iter_mut().zip(&track.base).for_each(|(head, base)| head.catch_up(base));
             head.iter().for_each(|head| backlog.publish(id, head));
             backlog.unpointed = head.or(backlog.unpointed.take());
         }
@@ -96,7 +102,7 @@ impl State {
         while bytes > cache_bytes {
             bytes -= self.cache.pop_front().map_or(bytes, |it| it.1.len());
         }
-        self.trouble = None;
+        (self.trouble, self.needs_pack) = (None, false);
     }
 }
 
@@ -120,7 +126,8 @@ impl BucketService {
     /// `None` once `rest` has ended. A further pack within that time is for a failure, a backlog or a new track.
     async fn next_steps(&self, rest: Pin<&mut impl Future>) -> Option<Vec<Step>> {
         let steps = |state: &mut State| {
-            Some(state.steps(self.config.pace.part_bytes)).filter(|it| !it.is_empty())
+            Some(state.steps(self.config.pace.part_bytes))
+                .filter(|it| !it.is_empty() || state.needs_pack)
         };
         match select(rest, pin!(self.until(steps))).await {
             Either::Left(_) => None,
@@ -138,7 +145,7 @@ impl BucketService {
                 number += 1;
                 let (name, mut layers) = (format::pack_name(target.writer, number), Vec::new());
                 steps.iter_mut().for_each(|step| step.write(&name, &mut layers));
-                let bytes = format::end_pack(&name, layers, &self.state().pack_heads(&steps));
+                let bytes = format::end_pack(&name, layers, &self.state().pack_end(&steps));
                 let put = Op::Put { name: name.clone(), bytes: bytes.clone() };
                 let line = Line(self, target);
                 if line.try_once(put, failures).await.is_some()

@@ -161,6 +161,11 @@ impl BucketService {
         .concat()
     }
 
+    /// Whether some follower has spoken lately.
+    pub(super) async fn is_followed(&self) -> bool {
+        !self.visit(|node| node.followers().iter().any(|it| it.1).then_some(())).await.is_empty()
+    }
+
     pub(super) async fn end_taps(&self) {
         let end = |node: &mut Node| {
             node.host_mut().end_taps();

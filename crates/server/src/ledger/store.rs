@@ -60,6 +60,7 @@ impl Store {
                 Op::Read { name, start, end } => {
                     timeout(PATIENCE, self.get(&name, Some(start..end))).await??
                 }
+                Op::Delete { name } => timeout(PATIENCE, self.delete(&name)).await??,
                 Op::First { folder } => timeout(PATIENCE, self.first(&folder)).await??,
                 Op::List { folder, after } => self.list(&folder, &after).await?,
             };
@@ -73,14 +74,31 @@ impl Store {
         stored.map(|_| Reply::Stored).map_err(io::Error::other)
     }
 
+    async fn delete(&self, name: &str) -> io::Result<Reply> {
+        match self.objects.delete(&name.into()).await {
+            Err(Error::NotFound { .. }) if self.folder.is_some() => Ok(Reply::Stored),
+            result => s3::unless_absent(result).map(|_| Reply::Stored),
+        }
+    }
+
     /// An object is missing only if the store says so.
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Reply> {
+        let start = range.as_ref().map(|it| it.start);
         let options = GetOptions::new().with_range(range);
         let read = async { self.objects.get_opts(&name.into(), options).await?.bytes().await };
         match read.await {
             Err(Error::NotFound { .. }) if self.folder.is_some() => Ok(Reply::Object(None)),
+            Err(Error::Generic { .. }) if self.ends_by(name, start).await => {
+                Ok(Reply::Object(Some(Bytes::new())))
+            }
             result => s3::unless_absent(result).map(Reply::Object),
         }
+    }
+
+    /// A store refuses a range past the end, and a power cut may leave an object empty.
+    async fn ends_by(&self, name: &str, start: Option<u64>) -> bool {
+        let Some(start) = start else { return false };
+        self.objects.head(&name.into()).await.is_ok_and(|it| it.size <= start)
     }
 
     /// A bucket lists in order, and a folder does not.

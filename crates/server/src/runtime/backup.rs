@@ -8,6 +8,7 @@ use lanternpost_files::{PieceName, Task};
 use lanternpost_node::Node;
 use lanternpost_node::backup::{Answering, Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
+use lanternpost_store::{OldHistory, OldSegment};
 use lanternpost_wire::{Answer, Denial, Failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::spawn_blocking;
@@ -17,6 +18,18 @@ use super::Shared;
 use super::input::{visit_lanes, visit_shard};
 use super::peer_check::Own;
 use crate::control::{MAX_LINE_BYTES, Reply};
+
+/// How many segments of old history one reply has. The follower copies those side by side.
+const PAGE_SEGMENTS: usize = 16;
+
+pub(super) async fn old_segments(shared: &Shared, shard: ShardId, first: u64) -> Result<Reply> {
+    let page = move |node: &mut Node| {
+        node.host_mut().read(shard, |_, kv| {
+            Reply::OldSegments(OldHistory::load(kv), OldSegment::page(first, PAGE_SEGMENTS, kv))
+        })
+    };
+    visit_shard(shared, shard, page).await?.with_context(|| format!("it can't read shard {shard}"))
+}
 
 /// What an operator's connection is to be sent after the reply.
 #[derive(Default)]

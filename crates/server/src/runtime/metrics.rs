@@ -52,6 +52,7 @@ impl Timings {
 pub(super) async fn render(shared: &Shared) -> Result<String> {
     let report = health::report(shared).await?;
     let stats = input::visit(shared, |node| node.stats()).await?;
+    let upkeep = &report.bucket_backup.upkeep;
     let slowest_follower_ms = input::visit(shared, |node| node.slowest_follower_ms()).await?;
     let (status, counters) = (&report.status, &shared.counters);
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
@@ -132,6 +133,12 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
         ("backup_bucket_age_seconds", "How much a restore from the bucket would lose of the shards that it leads.", report.bucket_backup.ages_ms.values().max().map_or(0, |ms| ms / 1000)),
         ("backup_bucket_uncopied_shards", "Shards that it leads, and has yet to back up to the bucket.", report.bucket_backup.uncopied.len() as u64),
+        ("bucket_scrubbed_bytes", "What its scrub has read from the bucket since it started.", upkeep.checked_bytes),
+        ("bucket_damaged_objects", "Objects that it has found lost or damaged there since it started.", upkeep.damaged),
+        ("bucket_mending_shards", "Shards that it copies to the bucket again for that reason.", upkeep.mending.len() as u64),
+        ("bucket_lost_objects", "Objects of old history that are lost there, and have yet to be put back.", upkeep.lost as u64),
+        ("bucket_deleted_objects", "Objects that it has trimmed from the bucket since it started.", upkeep.deleted),
+        ("bucket_trimming_fails", "Whether its last trimming has failed.", upkeep.untrimmed.is_some().into()),
         ("backup_files_behind", "Whether a follower lacks files that it should have by now.", report.backup_lacks_files.into()),
         ("ledger_named", "Whether the cluster has a ledger.", report.ledger.choice.iter().any(|it| !it.is_retired).into()),
         ("ledger_incomplete_shards", "Shards led here whose changes are not all in a ledger.", of_ledger(|it| it.stage != LedgerStage::Whole)),

@@ -87,6 +87,9 @@ async fn obey(
         Order::Export(shard, reader, cut) => {
             return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
+        Order::OldSegments(shard, first) => {
+            return super::backup::old_segments(shared, shard, first).await;
+        }
         Order::Piece(name) => return backup.piece(shared, name).await,
         Order::FilesBehind(yes) => {
             *shared.backup_lacked_files.lock().await = yes.then(Instant::now)

@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use lanternpost_backup::{Choice, MemoryStore, Op, Reply};
-use lanternpost_bucket::{BucketService, Config, Cut, Error, Objects, Pace, Site};
+use lanternpost_bucket::{BucketService, Config, Cut, Error, Hold, Objects, Pace, Site, Upkeep};
 use lanternpost_files::{PieceDisk, Runtime};
 use lanternpost_node::Node;
 use lanternpost_replica::{DiskError, Restore, ShardId, Writes};
 use lanternpost_store::Shard;
 use lanternpost_wire::NodeId;
+use rand::RngExt;
 
 use super::files::{Effects, Files};
 use super::{BUCKET, World};
@@ -101,6 +102,11 @@ impl World {
         assert!(self.await_bucket_backup(60_000), "the bucket has {:?}", self.bucket_ages_ms());
     }
 
+    /// The pace at which the nodes back up.
+    pub fn bucket_pace(&self) -> Pace {
+        self.bucket_pace.unwrap_or_default()
+    }
+
     /// Puts back each node's note of the ledger, which lies beside its data, to before the backup began.
     pub fn forget_bucket_backup(&mut self) {
         let notes = self.nodes.values_mut().flat_map(|it| &mut it.ledger_note);
@@ -134,13 +140,37 @@ impl World {
         ages_ms
     }
 
+    /// What each running node's scrub and trimming have done.
+    pub fn bucket_upkeep(&self) -> Vec<Upkeep> {
+        let running = self.nodes.values().flat_map(|it| &it.process);
+        running.flat_map(|it| &it.files.bucket).map(|it| it.status(0).upkeep).collect()
+    }
+
+    /// Cuts the bucket's power in `ms`. Most of what the backup is given until then is lost, or is left empty.
+    pub fn cut_bucket_power_after(&mut self, ms: u64) {
+        let synced = self.ledger_store(BUCKET).clone();
+        self.after(ms, move |world| {
+            world.note(format_args!("the bucket's power is cut"));
+            let is_unsynced = |it: &&String| it.contains("backup/") && !synced.0.contains_key(*it);
+            for name in
+                Vec::from_iter(world.ledger_store(BUCKET).0.keys().filter(is_unsynced).cloned())
+            {
+                match (world.rng.random_range(0..5), &mut world.ledger_store(BUCKET).0) {
+                    (0, _) => {}
+                    (1 | 2, objects) => _ = objects.remove(&name),
+                    (_, objects) => _ = objects.insert(name, Default::default()),
+                }
+            }
+        });
+    }
+
     /// What the bucket holds at this moment.
     pub fn bucket_now(&mut self) -> Result<BucketCopy, Error> {
         let objects = Arc::new(Mutex::new(self.ledger_store(BUCKET).clone()));
         Ok(BucketCopy { cut: Cut::latest(&*objects)?, objects })
     }
 
-    /// Begins to read the bucket's latest cut over a node's way to it, while the cluster goes on.
+    /// Begins to hold and read the bucket's latest cut over a node's way to it, while the cluster goes on.
     pub fn find_cut(
         &mut self,
         via: NodeId,
@@ -151,7 +181,11 @@ impl World {
         else {
             return;
         };
-        let find = async move { Cut::find(&reach).await.map(found) };
+        let hold = Hold::new(self.unix_ms(), self.rng.random());
+        let find = async move {
+            reach.run(hold.begin()).await.map_err(Error::Failed)?;
+            Cut::find(&reach).await.map(found)
+        };
         self.spawn_file_task(via, find.map(drop).boxed());
         self.poll_files(via);
     }

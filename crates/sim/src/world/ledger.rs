@@ -24,9 +24,9 @@ const TIMEOUT_MS: u64 = 5_000;
 pub struct LedgerWeather {
     /// The chance that a request, or its answer, is late.
     pub late: f64,
-    /// The chance that a request fails. A PUT that has failed may still land, long after.
+    /// The chance that a request fails. A PUT or DELETE that has failed may still land, long after.
     pub failed: f64,
-    /// The chance that a PUT lands again, long after.
+    /// The chance that one of those lands again, long after.
     pub repeated: f64,
     /// The longest delay of a request. That of a stray PUT is ten times as long.
     pub late_ms: u64,
@@ -184,21 +184,23 @@ impl World {
         let answer = move |world: &mut Self, delay_ms, result: Result<Reply, &'static str>| {
             world.after(delay_ms, move |world| done(world, result.map_err(String::from)))
         };
-        let (weather, is_put) = (self.ledger_weather, matches!(op, Op::Put { .. }));
+        let (weather, is_write) =
+            (self.ledger_weather, matches!(op, Op::Put { .. } | Op::Delete { .. }));
         let kind = match op {
             Op::Put { .. } => "PUT",
+            Op::Delete { .. } => "DELETE",
             Op::Get { .. } | Op::Read { .. } => "GET",
             Op::List { .. } | Op::First { .. } => "LIST",
         };
         *self.ledgers.requests.entry(kind).or_default() += 1;
         if self.ledgers.cut_off.contains(&id) {
             return answer(self, TIMEOUT_MS, Err("it did not answer"));
-        } else if let Some(held) = self.ledgers.held.as_mut().filter(|_| is_put) {
+        } else if let Some(held) = self.ledgers.held.as_mut().filter(|_| is_write) {
             held.push((place, op));
             return answer(self, 1, Err("it did not answer"));
         }
         let has_failed = self.chance(weather.failed);
-        if is_put && self.chance(if has_failed { 0.5 } else { weather.repeated }) {
+        if is_write && self.chance(if has_failed { 0.5 } else { weather.repeated }) {
             let delay_ms = self.rng.random_range(0..=10 * weather.late_ms);
             let (place, op) = (place.clone(), op.clone());
             self.after(delay_ms, move |world| _ = world.reach_ledger(&place, &op));

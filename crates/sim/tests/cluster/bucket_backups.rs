@@ -10,7 +10,7 @@ use lanternpost_wire::{Failure, Outage};
 
 use crate::files::{save, scene};
 
-fn chatting(seed: u64, shards: u16, pace: Pace) -> (World, [Who; 2]) {
+pub fn chatting(seed: u64, shards: u16, pace: Pace) -> (World, [Who; 2]) {
     let mut world = World::with(seed, Setup { shards, ..Setup::default() });
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.say(ada, "@bob", "first");
@@ -19,7 +19,7 @@ fn chatting(seed: u64, shards: u16, pace: Pace) -> (World, [Who; 2]) {
 }
 
 /// How many objects of each kind the backup has, and their size.
-fn objects(world: &mut World) -> BTreeMap<String, (usize, usize)> {
+pub fn objects(world: &mut World) -> BTreeMap<String, (usize, usize)> {
     let mut kinds = BTreeMap::<String, (usize, usize)>::new();
     for (name, bytes) in &world.ledger_store(BUCKET).0 {
         if let Some((kind, _)) = name.strip_prefix("backup/").and_then(|it| it.split_once('/')) {
@@ -30,12 +30,12 @@ fn objects(world: &mut World) -> BTreeMap<String, (usize, usize)> {
     kinds
 }
 
-fn caught_up(world: &mut World) -> BucketCopy {
+pub fn caught_up(world: &mut World) -> BucketCopy {
     assert!(world.await_bucket_backup(60_000), "{:?}", world.bucket_ages_ms());
     world.bucket_now().expect("the bucket has every shard")
 }
 
-fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) -> Vec<String> {
+pub fn restored_texts(world: &mut World, copy: &BucketCopy, [ada, bob]: [Who; 2]) -> Vec<String> {
     [ada, bob].into_iter().for_each(|who| world.crash(who));
     assert!(world.restore_from_bucket(copy, true));
     world.run_for(3_000);

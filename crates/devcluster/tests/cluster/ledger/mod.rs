@@ -3,6 +3,7 @@
 mod backups;
 mod churn;
 mod disasters;
+mod old_history;
 mod operating;
 mod returns;
 mod stores;

@@ -31,7 +31,9 @@ async fn keeps_objects(store: &Store) {
     let read = |(name, start, end): (&str, _, _)| Op::Read { name: name.into(), start, end };
     let reads = [("1/all-else/12", 2, 5), ("1/all-else/12", 9, 99), ("2/all/1", 0, 1)].map(read);
     let firsts = ["1/all/", "1/all-else/", "2/"].map(|it| Op::First { folder: it.into() });
-    let later = [&others[..], &afters, &gets, &reads, &firsts];
+    let past_ends = [("1/all-else/12", 13, 14), ("1/all-else/1", 0, 1)].map(read);
+    let deletes = ["1/all/0000", "2/all/1"].map(|it| Op::Delete { name: it.into() });
+    let later = [&others[..], &afters, &gets, &reads, &past_ends, &firsts, &deletes, &first];
     for ops in [&first[..]].into_iter().chain(puts.chunks(16)).chain(later) {
         let replies = futures_util::future::join_all(ops.iter().map(|op| store.run(op.clone())));
         for (op, reply) in ops.iter().zip(replies.await) {

@@ -1,7 +1,5 @@
 //! The same story with no follower. The nodes back up to a bucket, whose requests are late, repeated and lost.
 
-use std::collections::BTreeMap;
-
 use lanternpost_bucket::Pace;
 use lanternpost_wire::NodeId;
 use rand::RngExt;
@@ -13,6 +11,8 @@ use crate::{BUCKET, BucketCopy, LedgerWeather, Weather, World, with_old_history}
 
 /// How long a new leader may take to say that its shard is not idle, as its deposed one still thinks.
 const TAKEOVER_MS: u64 = 300;
+/// In stories with so short a time to settle, the bucket's power is cut.
+const SETTLE_MS: u64 = 2_000;
 
 pub(in crate::run) fn play(seed: u64, moves_history: bool) -> Checked<Passed> {
     let mut story = Story::new(seed, Kind::Bucket { moves_history });
@@ -21,7 +21,7 @@ pub(in crate::run) fn play(seed: u64, moves_history: bool) -> Checked<Passed> {
         old_history::count(&mut story.world, &mut story.marks);
     }
     story.devices.iter().for_each(|who| story.world.crash(*who));
-    if story.world.chance(0.4) {
+    if story.has_power_cuts() || story.world.chance(0.4) {
         story.check_equal()?;
     }
     let (lost_ms, ages_ms) = (story.world.now_ms(), story.world.bucket_ages_ms());
@@ -67,6 +67,10 @@ pub(super) fn begin(world: &mut World, is_mild: bool, moves_history: bool) {
     }
     let [late, failed, repeated] =
         [0.3, 0.2, 0.3].map(|most| most * pick(&[0, 3, 10]) as f64 / 10.0);
+    pace.trim_ms = pick(&[20, 1_000, 3_600_000]) as u64;
+    pace.settle_ms =
+        pick(&[500, SETTLE_MS as usize, 60_000]) as u64 + u64::from(moves_history || is_mild);
+    (pace.scrub_ms, pace.scrub_gap_ms) = (pick(&[3_000, 3_600_000]) as u64, 5);
     let late_ms = pick(&[20, 200, 1_000]) as u64;
     if moves_history {
         pace = old_history::with_small_segments(world, pace);
@@ -82,7 +86,25 @@ pub(super) fn begin(world: &mut World, is_mild: bool, moves_history: bool) {
 }
 
 impl Story {
+    fn has_power_cuts(&self) -> bool {
+        self.world.bucket_pace().settle_ms == SETTLE_MS
+    }
+
+    /// A reader's hold ends all trimming, so stories that trim have few.
     pub(super) fn read_bucket(&mut self) {
+        if self.has_power_cuts() {
+            if self.world.chance(0.1) {
+                self.mark("the bucket's power was cut");
+                self.world.cut_bucket_power_after(SETTLE_MS / 4);
+            }
+            return;
+        } else if self.world.bucket_pace().trim_ms < Pace::default().trim_ms {
+            let whole = self.world.bucket_now().and_then(|it| it.cut.check_links(&*it.objects));
+            assert!(whole.is_ok(), "P1: {whole:?}");
+            if !self.world.chance(0.02) {
+                return;
+            }
+        }
         let (ids, cuts) = (self.world.node_ids(), self.cuts.clone());
         let via = ids[self.world.rng.random_range(0..ids.len())];
         let wait_ms = *[0, 30, 200].choose(&mut self.world.rng).unwrap_or(&0);
@@ -142,13 +164,9 @@ impl Story {
     }
 
     fn count_objects(&mut self) {
-        let mut bases = BTreeMap::<String, u64>::new();
-        for name in self.world.ledger_store(BUCKET).0.keys() {
-            let folder = name.strip_prefix("backup/bases/").and_then(|it| it.rsplit_once('/'));
-            folder
-                .into_iter()
-                .for_each(|(folder, _)| *bases.entry(folder.into()).or_default() += 1);
-        }
-        self.marks.insert("a shard got a further base", bases.values().map(|it| it - 1).sum());
+        let store = &self.world.ledger_store(BUCKET).0;
+        let bases = store.keys().filter(|it| it.starts_with("backup/bases/")).count() as u64;
+        self.marks.insert("a shard got a further base", bases.saturating_sub(self.shards.into()));
+        self.marks.insert("an object was deleted", self.world.bucket_requests("DELETE") as u64);
     }
 }

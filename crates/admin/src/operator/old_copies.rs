@@ -1,0 +1,202 @@
+//! Old history in a second store: copying it there, and putting back what the bucket has lost.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_bucket::{Objects, old};
+use lanternpost_node::{Inquiry, ShardOldHistory};
+use lanternpost_replica::ShardId;
+use lanternpost_server::control::{Order, Reply};
+use lanternpost_server::ledger::{Access, Place, Store};
+use lanternpost_store::{HistoryStep, Holdup, OldHistory, OldSegment};
+
+use super::{ClusterStatus, Line, ORDER_TIMEOUT, Operator};
+use crate::BackupPlace;
+use crate::ledger_store::LedgerStore;
+
+/// How long a follower rests between two passes, with old history and without.
+const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
+/// How long the nodes may take to see that an object is back.
+const MENDING: Duration = Duration::from_secs(120);
+
+/// Copies the segments that the shards name to a backup's folder.
+pub(super) struct OldCopier {
+    folder: LedgerStore,
+    /// A single backup may be deleted unnoticed, so no shard is told of its copies.
+    follows: bool,
+    shards: BTreeMap<ShardId, Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The shard's state at the last whole pass.
+    seen: OldHistory,
+    /// The folder has this dropped segment, and all before it.
+    last: Option<(u64, OldSegment)>,
+}
+
+/// How a follower's last pass has ended. `None` during the first.
+#[derive(Clone, Default)]
+pub(super) struct OldCopies(Arc<Mutex<Option<Result<(), String>>>>);
+
+impl OldCopies {
+    /// Copies on a thread of its own, until this is dropped. There may be nothing to do as of `status`.
+    pub fn start(operator: Operator, dir: &Path, status: &ClusterStatus) -> Self {
+        let (mut copier, mut has_any) = (None, status.old_history.is_some());
+        let copies = Self(Arc::new(Mutex::new((!has_any).then_some(Ok(())))));
+        let (outcome, dir) = (Arc::downgrade(&copies.0), dir.to_owned());
+        std::thread::spawn(move || {
+            while outcome.strong_count() > 0 {
+                // A cluster that does not answer is for the follower itself to report.
+                if let Ok(status) = operator.status() {
+                    has_any |= status.old_history.is_some();
+                    let mut pass = || {
+                        let own = copier.take().map_or_else(|| OldCopier::new(&dir, true), Ok)?;
+                        copier.insert(own).pass(&operator, &status)
+                    };
+                    let result = if has_any { pass() } else { Ok(()) };
+                    if let Some(outcome) = outcome.upgrade() {
+                        *outcome.lock().unwrap_or_else(PoisonError::into_inner) =
+                            Some(result.map_err(|it| format!("{it:#}")));
+                    }
+                }
+                std::thread::sleep(if has_any { REST.0 } else { REST.1 });
+            }
+        });
+        copies
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.outcome() == Some(Ok(()))
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.outcome()?.err().map(|why| format!("it lacks old history ({why})"))
+    }
+
+    fn outcome(&self) -> Option<Result<(), String>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+impl OldCopier {
+    pub fn new(dir: &Path, follows: bool) -> Result<Self> {
+        let folder = LedgerStore::new(Store::in_folder(dir)?)?;
+        Ok(Self { folder, follows, shards: BTreeMap::new() })
+    }
+
+    /// Does all that it can, and fails unless the folder then has every segment that has been dropped.
+    pub fn pass(&mut self, operator: &Operator, status: &ClusterStatus) -> Result<()> {
+        let Some(summary) = &status.old_history else { return Ok(()) };
+        let bucket = operator.open_history(&summary.place)?;
+        let mut outcome = Ok(());
+        for node in &status.nodes {
+            let mut line = None;
+            for (shard, now) in node.report.iter().flat_map(|it| &it.old_history.shards) {
+                let ShardOldHistory { state, holdup, .. } = now;
+                let seen = &self.shards.entry(*shard).or_default().seen;
+                if seen != state || *holdup == Some(Holdup::NotCopied) {
+                    let mut copy = || {
+                        let call = || operator.call(&node.info.addr, ORDER_TIMEOUT);
+                        let own = line.take().map_or_else(call, Ok)?;
+                        self.copy_shard(*shard, line.insert(own), &bucket)
+                    };
+                    outcome = outcome.and(copy());
+                }
+            }
+        }
+        // Status goes on saying what can't be put back.
+        if self.follows {
+            put_back(status, &self.folder, &bucket).ok();
+        }
+        let unseen =
+            status.shards - self.shards.values().filter(|it| it.seen.policy.is_some()).count();
+        outcome?;
+        ensure!(unseen == 0, "{unseen} shards have no leader, or have missed `cluster history`");
+        Ok(())
+    }
+
+    fn copy_shard(&mut self, shard: ShardId, line: &mut Line, bucket: &dyn Objects) -> Result<()> {
+        let Self { folder, follows, shards } = self;
+        let progress = shards.entry(shard).or_default();
+        // After a loss, the shard may have given the same numbers to other segments.
+        if let Some((number, last)) = progress.last
+            && page(line, shard, number)?.1.first().is_none_or(|it| it.id != last.id)
+        {
+            progress.last = None;
+        }
+        let (mut first, mut outcome) = (progress.last.map_or(0, |it| it.0 + 1), Ok(()));
+        loop {
+            let (state, segments) = page(line, shard, first)?;
+            if segments.is_empty() {
+                return outcome.map(|()| progress.seen = state);
+            }
+            let count = (state.dropped.saturating_sub(first) as usize).min(segments.len());
+            let (dropped, waiting) = segments.split_at(count);
+            outcome = outcome.and(old::copy(shard, dropped, bucket, folder).map_err(Into::into));
+            if let Some(last) = dropped.last().filter(|_| outcome.is_ok()) {
+                progress.last = Some((first + count as u64 - 1, *last));
+            }
+            // The disks still have these, and the shard stores again any that the bucket has lost.
+            old::copy(shard, waiting, bucket, folder).ok();
+            let copied = (first + count as u64..).zip(waiting).filter(|(_, it)| {
+                *follows && !it.is_copied && old::verify(shard, &[**it], folder).is_ok()
+            });
+            let steps = copied.map(|(number, it)| HistoryStep::Copied(number, it.id));
+            let words = Vec::from_iter(steps.map(|step| Inquiry::OldHistory(shard, step)));
+            if !words.is_empty() {
+                line.ask(&Order::Inquire(words))?;
+            }
+            first += segments.len() as u64;
+        }
+    }
+}
+
+fn page(line: &mut Line, shard: ShardId, first: u64) -> Result<(OldHistory, Vec<OldSegment>)> {
+    match line.ask(&Order::OldSegments(shard, first))? {
+        Reply::OldSegments(state, segments) => Ok((state, segments)),
+        _ => bail!("the node's answer does not fit the question"),
+    }
+}
+
+/// Gives `bucket` what the nodes have found it to lack.
+fn put_back(status: &ClusterStatus, backup: &dyn Objects, bucket: &dyn Objects) -> Result<()> {
+    let reports = status.nodes.iter().flat_map(|it| &it.report);
+    let wanted = reports.flat_map(|it| &it.bucket_backup.upkeep.wanted);
+    let outcomes = wanted.map(|(shard, segment)| old::replace(*shard, segment, backup, bucket));
+    Ok(Vec::from_iter(outcomes).into_iter().collect::<Result<(), _>>()?)
+}
+
+impl Operator {
+    /// Puts back, from `backup`, the objects of old history that the nodes have found lost or damaged.
+    /// Returns how many there were.
+    pub fn mend_history(&self, backup: &BackupPlace) -> Result<usize> {
+        let (objects, mut status) = (backup.objects()?, self.status()?);
+        let place =
+            status.old_history.as_ref().context("the cluster keeps no history in a bucket")?;
+        let bucket = self.open_history(&place.place)?;
+        let lost = |it: &ClusterStatus| it.bucket_backup.as_ref().map_or(0, |it| it.lost_objects);
+        let (count, mut least, mut moved) = (lost(&status), usize::MAX, Instant::now());
+        while lost(&status) > 0 {
+            if lost(&status) < least {
+                (least, moved) = (lost(&status), Instant::now());
+                put_back(&status, &*objects, &bucket)
+                    .with_context(|| format!("can't mend it all from {backup}"))?;
+            }
+            ensure!(moved.elapsed() < MENDING, "{least} objects are still lost; repeat this");
+            std::thread::sleep(Duration::from_millis(500));
+            status = self.status()?;
+        }
+        Ok(count)
+    }
+
+    fn open_history(&self, place: &str) -> Result<LedgerStore> {
+        let access = Access::load(&self.dir, &Place::parse(place))?;
+        self.open_ledger(&access.with_context(|| {
+            format!("the operator's folder has no key to {place}; copy that folder here again")
+        })?)
+    }
+}
