@@ -31,3 +31,22 @@ fn sleeper() {
 fn compaction() {
     holds("compaction", "0.002");
 }
+
+/// Times and shares of bytes mean nothing at this size.
+#[test]
+fn old_history() {
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternpost-lab"))
+        .args(["--json", "scenario", "old-history", "--scale", "0.002"])
+        .output()
+        .unwrap();
+    let findings: serde_json::Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    assert_eq!(output.status.success(), findings["violations"] == 0);
+    for claim in [
+        "every member reads every saved message, once and in order",
+        "old history is whole once the bucket is back",
+        "real devices show every message of their year, in order",
+    ] {
+        assert_eq!(findings["checks"][claim], true, "{claim}");
+    }
+}

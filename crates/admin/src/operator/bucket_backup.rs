@@ -35,7 +35,7 @@ impl Operator {
     }
 
     /// Has the nodes back up beside the ledger that has just been named there.
-    pub(super) fn back_up_beside_ledger(&self, access: &Access) -> Result<()> {
+    pub fn back_up_beside_ledger(&self, access: &Access) -> Result<()> {
         let is_named = |it: &ClusterStatus| it.ledger.live() == Some(access.place());
         self.wait(STUCK, |it| (!is_named(it)).then(|| it.ledger.to_string()))?;
         let status = self.status()?;

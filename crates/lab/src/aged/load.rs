@@ -81,17 +81,17 @@ pub(super) async fn measure(
     Ok(())
 }
 
-struct Pager {
-    cluster: ClusterFile,
+pub(crate) struct Pager {
+    pub cluster: ClusterFile,
     /// Each node's folder of history.
-    histories: Arc<[PathBuf]>,
-    readers: Vec<Secrets>,
-    chats: Vec<Vec<(ChatId, u64)>>,
+    pub histories: Arc<[PathBuf]>,
+    pub readers: Vec<Secrets>,
+    pub chats: Vec<Vec<(ChatId, u64)>>,
 }
 
 impl Pager {
     /// The time that each page took, refusals included. Each is of a random place in the year.
-    async fn run(self, crowd: Arc<Crowd>, seed: u64) -> Result<Vec<Micros>> {
+    pub async fn run(self, crowd: Arc<Crowd>, seed: u64) -> Result<Vec<Micros>> {
         let (clock, ends_us) = (&crowd.stage.clock, &crowd.stage.schedule.phase_ends_us);
         let (mut holders, mut chats) = (Vec::new(), Vec::new());
         for (nth, (reader, own)) in self.readers.iter().zip(&self.chats).enumerate() {

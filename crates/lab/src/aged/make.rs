@@ -27,12 +27,15 @@ const ENTRIES_PER_SAVE: usize = 100_000;
 const SET_UP_FLUSH_MS: u64 = 100;
 
 #[derive(clap::Args)]
-pub(super) struct MakeArgs {
+pub(crate) struct MakeArgs {
     /// Where the cluster is kept. It takes about 350 bytes for each record and node.
     dir: PathBuf,
     /// How many entries each node holds.
     #[arg(long, default_value_t = 5_000_000)]
     records: u64,
+    /// Gives each conversation only this share of its entries.
+    #[arg(skip = 1.0)]
+    share: f64,
     /// Three nodes, each with every shard, in place of one.
     #[arg(long)]
     three_nodes: bool,
@@ -54,6 +57,11 @@ pub(super) struct MakeArgs {
 type Circle = (Secrets, Vec<Secrets>);
 
 impl MakeArgs {
+    /// Three nodes, with a `share` of a year that has so many `records`.
+    pub fn part_of_year(dir: PathBuf, records: u64, share: f64, shards: u16) -> Self {
+        Self { dir, records, share, three_nodes: true, shards, readers: 2, contacts: 8, seed: 1 }
+    }
+
     pub async fn run(self) -> Result<Findings> {
         let is_empty = fs::read_dir(&self.dir).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_empty, "{} is not empty", self.dir.display());
@@ -144,7 +152,7 @@ impl MakeArgs {
             conversations.push(Conversation::made_up(&mut store.replicas, &mut rng)?);
         }
         let weights: Vec<_> = conversations.iter().map(|_| year::weight(&mut rng)).collect();
-        let scale = self.records as f64 / weights.iter().sum::<f64>();
+        let scale = self.share * self.records as f64 / weights.iter().sum::<f64>();
         let start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 - YEAR_MS;
         let year = |_| Year::new(ChaCha8Rng::from_rng(&mut rng), start_ms);
         let mut years: Vec<_> = (0..self.shards).map(year).collect();

@@ -88,7 +88,7 @@ impl MeasureArgs {
         let (before, began) = (figures(cluster)?, Instant::now());
         let mut readers = Vec::new();
         for (reader, chats) in aged.readers.iter().enumerate() {
-            readers.push(self.catch_up(reader, chats, &mut found).await?);
+            readers.push(catch_up(&self.dir, reader, chats, &mut found).await?);
         }
         let messages = aged.readers.iter().flatten().map(|(_, count)| *count as f64).sum::<f64>();
         found.note("messages_read", messages);
@@ -116,35 +116,34 @@ impl MeasureArgs {
         cluster.stop_all()?;
         Ok(found)
     }
+}
 
-    /// Wakes a reader, and checks every message that it shows.
-    async fn catch_up(
-        &self,
-        reader: usize,
-        chats: &[(ChatId, u64)],
-        found: &mut Findings,
-    ) -> Result<(Client, TempDir)> {
-        let home = TempDir::with_prefix_in("reader-", &self.dir)?;
-        let mut options = Aged::reader(&self.dir, reader, home.path())?;
-        options.config.keep_messages = Some(0);
-        // For each conversation, how many messages were right, and how many were not.
-        let shown =
-            Arc::new(Mutex::new(BTreeMap::from_iter(chats.iter().map(|it| (it.0, (0, 0))))));
-        let counts = shown.clone();
-        let client = Client::open(options, move |event| {
-            if let Event::Chat(ChatEvent::Message(message)) = event
-                && let Some((right, wrong)) = counts.lock().get_mut(&message.chat)
-            {
-                let is_right = message.content.text() == Some(&Aged::text(message.chat, *right));
-                *if is_right { right } else { wrong } += 1;
-            }
-        })?;
-        let client = client.with_timeout(PATIENCE);
-        client.sync().await?;
-        let is_whole = chats.iter().all(|(chat, count)| shown.lock()[chat] == (*count, 0));
-        found.check("real devices show every message of their year, in order", is_whole);
-        Ok((client, home))
-    }
+/// Wakes a reader, and checks every message that it shows.
+pub(crate) async fn catch_up(
+    dir: &Path,
+    reader: usize,
+    chats: &[(ChatId, u64)],
+    found: &mut Findings,
+) -> Result<(Client, TempDir)> {
+    let home = TempDir::with_prefix_in("reader-", dir)?;
+    let mut options = Aged::reader(dir, reader, home.path())?;
+    options.config.keep_messages = Some(0);
+    // For each conversation, how many messages were right, and how many were not.
+    let shown = Arc::new(Mutex::new(BTreeMap::from_iter(chats.iter().map(|it| (it.0, (0, 0))))));
+    let counts = shown.clone();
+    let client = Client::open(options, move |event| {
+        if let Event::Chat(ChatEvent::Message(message)) = event
+            && let Some((right, wrong)) = counts.lock().get_mut(&message.chat)
+        {
+            let is_right = message.content.text() == Some(&Aged::text(message.chat, *right));
+            *if is_right { right } else { wrong } += 1;
+        }
+    })?;
+    let client = client.with_timeout(PATIENCE);
+    client.sync().await?;
+    let is_whole = chats.iter().all(|(chat, count)| shown.lock()[chat] == (*count, 0));
+    found.check("real devices show every message of their year, in order", is_whole);
+    Ok((client, home))
 }
 
 async fn rest(cluster: &LocalCluster, found: &mut Findings) -> Result<()> {
@@ -199,7 +198,7 @@ fn rebuild(cluster: &mut LocalCluster, found: &mut Findings) -> Result<()> {
 }
 
 /// Starts it, and gives the bytes that the others copied and the time until the cluster was whole.
-fn return_of_last_node(cluster: &mut LocalCluster) -> Result<(f64, Duration)> {
+pub(crate) fn return_of_last_node(cluster: &mut LocalCluster) -> Result<(f64, Duration)> {
     let copied = |cluster: &LocalCluster| {
         let reports = cluster.status()?.nodes.into_iter().filter_map(|node| node.report);
         anyhow::Ok(reports.map(|report| report.status.copied_bytes as f64).sum::<f64>())

@@ -21,10 +21,13 @@ use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
+pub(crate) use self::load::Pager;
+pub(crate) use self::make::MakeArgs;
+pub(crate) use self::measure::{catch_up, return_of_last_node};
 use crate::commands::Output;
 
 const MANIFEST: &str = "aged.json";
-const MB: f64 = 1e6;
+pub(crate) const MB: f64 = 1e6;
 const PATIENCE: Duration = Duration::from_secs(3_600);
 
 /// Makes a store that holds a year of history, or measures one.

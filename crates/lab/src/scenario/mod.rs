@@ -1,6 +1,7 @@
 //! The hard cases that Lanternpost is built to survive, each on real node processes.
 
 mod compaction;
+mod old_history;
 pub(crate) mod probe;
 mod race;
 mod sleeper;
@@ -48,29 +49,37 @@ enum Scenario {
     Compaction,
     /// New devices open a group of 1,000 that has had 10,000 changes of members.
     Turnover,
+    /// 5 GB and then 10 GB of history move to a bucket, before an outage, a rebuild and a restore.
+    OldHistory,
 }
 
 impl ScenarioArgs {
     /// Says whether everything held.
     pub async fn run(self, out: Output) -> Result<bool> {
         ensure!((0.001..=10.0).contains(&self.scale), "--scale must be from 0.001 to 10");
-        let mut nodes = Local::start(&std::env::current_exe()?, None, NODES, |options| {
-            // It writes a lifetime of facts in a minute or two.
-            if matches!(self.scenario, Scenario::Compaction) {
-                options.load.account_signatures_per_s = u32::MAX;
-            }
-            // One admin writes years of key records in minutes.
-            if matches!(self.scenario, Scenario::Turnover) {
-                let limits = &mut options.accounts;
-                (limits.total_bytes, limits.burst_bytes) = (1 << 40, 1 << 40);
-            }
-        })?;
+        let program = std::env::current_exe()?;
+        let nodes = || {
+            Local::start(&program, None, NODES, |options| {
+                // It writes a lifetime of facts in a minute or two.
+                if matches!(self.scenario, Scenario::Compaction) {
+                    options.load.account_signatures_per_s = u32::MAX;
+                }
+                // One admin writes years of key records in minutes.
+                if matches!(self.scenario, Scenario::Turnover) {
+                    let limits = &mut options.accounts;
+                    (limits.total_bytes, limits.burst_bytes) = (1 << 40, 1 << 40);
+                }
+            })
+        };
         let scale = Scale(self.scale);
         let findings = match self.scenario {
-            Scenario::Race => race::run(&nodes, scale).await?,
-            Scenario::Sleeper => sleeper::run(&nodes, scale).await?,
-            Scenario::Turnover => turnover::run(&nodes, scale).await?,
-            Scenario::Compaction => compaction::run(&mut nodes, scale, self.other_accounts).await?,
+            Scenario::Race => race::run(&nodes()?, scale).await?,
+            Scenario::Sleeper => sleeper::run(&nodes()?, scale).await?,
+            Scenario::Turnover => turnover::run(&nodes()?, scale).await?,
+            Scenario::OldHistory => old_history::run(scale).await?,
+            Scenario::Compaction => {
+                compaction::run(&mut nodes()?, scale, self.other_accounts).await?
+            }
         };
         out.print(&findings)?;
         Ok(findings.violations == 0)
@@ -90,27 +99,33 @@ impl Scale {
 #[derive(Default, Serialize)]
 pub(crate) struct Findings {
     pub violations: usize,
-    checks: BTreeMap<&'static str, bool>,
-    figures: BTreeMap<&'static str, f64>,
+    checks: BTreeMap<String, bool>,
+    figures: BTreeMap<String, f64>,
 }
 
 impl Findings {
-    pub fn check(&mut self, claim: &'static str, holds: bool) {
+    pub fn check(&mut self, claim: impl Into<String>, holds: bool) {
         self.violations += usize::from(!holds);
-        *self.checks.entry(claim).or_insert(true) &= holds;
+        *self.checks.entry(claim.into()).or_insert(true) &= holds;
     }
 
     /// Keeps three decimals.
-    pub fn note(&mut self, name: &'static str, figure: f64) {
-        self.figures.insert(name, (figure * 1e3).round() / 1e3);
+    pub fn note(&mut self, name: impl Into<String>, figure: f64) {
+        self.figures.insert(name.into(), (figure * 1e3).round() / 1e3);
+    }
+
+    /// Takes those of a part, whose figures get its `name` before theirs.
+    fn add(&mut self, name: &str, part: Self) {
+        part.checks.into_iter().for_each(|(claim, holds)| self.check(claim, holds));
+        part.figures.into_iter().for_each(|(own, it)| self.note(format!("{name}_{own}"), it));
     }
 
     fn count(&mut self, name: &'static str, count: usize) {
-        self.figures.insert(name, count as f64);
+        self.figures.insert(name.into(), count as f64);
     }
 
     fn time(&mut self, name_ms: &'static str, us: Micros) {
-        self.figures.insert(name_ms, us as f64 / 1e3);
+        self.figures.insert(name_ms.into(), us as f64 / 1e3);
     }
 
     /// Applies the checker that every run gets.
