@@ -8,3 +8,106 @@ One machine of 32 vCPUs holds an eighth of that. The whole has 4 million sockets
 It also has what an eighth lacks: each node has a link to each of 320 fronts, and a dead node's devices and shards go to 23 others. Only many machines can show that.
 
 Before it, a few machines at the same density are to say how many packets a machine can pass, since that decides their size.
+
+## How it was run
+
+`two-million-online` has 1.12 million lean accounts, a third of the usual size, with 2.06 million devices online. Each has its own sockets and both handshakes, and all but one in 200 are [light](../crates/lab/README.md#light-devices).
+A send has 4.4 live deliveries, but a return has missed two or three messages, where the target's has missed fifty. There was no old history, backup or ledger.
+
+The 24 nodes had 8 vCPUs each, two lanes, 256 shards and `memory_mib = 4096`. **That is 192 vCPUs, and the goal allows 48.** 320 fronts and 320 generators shared 160 machines of 3 vCPUs.
+
+**These are poor machines for delays.** All traffic goes through a tunnel on one thread, which with its helpers costs about 27 µs for each packet, and is full at about 100,000 packets a second.
+Their hosts withheld 14 to 42 of the nodes' 192 vCPUs, and up to 60% of the worst machine. The same sum took twice as long at p99 as at p50.
+
+| Between the nodes' machines, ms | p50 | p99 |
+|---|---|---|
+| A bare round trip, with no device | 5.4 | 96 |
+| While accounts were made | 13 | 109 |
+| At the peak, with the tunnels full | 50 | 414 |
+| A write of 4 KiB with its sync | 0.9 | 17 |
+
+## The limits
+
+**Delay.** A message crosses from its front to a gateway, to the leader, to a follower and back, to the reader's home and to its front. That is six crossings, or three round trips, and one sync.
+On these machines at rest it comes to **17 ms** for a typical message. One round trip alone has a p99 of 96 ms, so no code could show a p99 under about **110 ms** here. A return needs three round trips to its node and one to a shard, or 22 ms.
+With round trips of 0.2 ms, both would be under 2 ms.
+
+**The nodes' CPU.** This is calculated from what can't be left out.
+
+| | Each | A second | Cores |
+|---|---|---|---|
+| A send: one signature, three logs and applies, and ten packets each way at 5 µs | 250 µs | 10,400 | 2.6 |
+| A return: two handshakes and two sign-ins | 300 µs | 3,100 | 0.9 |
+| A ping, with links that batch | 5 µs | 172,000 | 0.9 |
+| **All** | | | **4.4** |
+
+## The first run: it collapsed twice
+
+The programs were those of `687a86e5`. **No phase was valid or judged.**
+
+### With fronts on machines of their own
+
+There were no sends yet, and 7,000 devices came online a second. **At 1.42 million the crowd collapsed, and did not come back.** In 6 s a node went from hearing 315 fronts to 63.
+Two minutes later it had 108 connections of its 160,000, and three quarters of its CPU were idle. One front that we watched opened no tunnel in 36 s, and failed 650 handshakes a second.
+Its machine had 24,000 sockets whose callers had already hung up. One generators' machine had 53,000 dials open for about 17,000 devices. All 160 machines were full.
+
+We read the chain from counts, and did not test its links. Noise demotes a node, whose devices all move. That burst fills the fronts' tunnels, so beats come late, and the nodes call most fronts lost.
+Every device then dials again, several times at once, and the fronts serve those who have waited longest, and have left.
+
+### With two fronts beside each two generators
+
+Now only the traffic between fronts and nodes crossed the network, which leaves out two of a message's crossings. 2 million devices came online. The tables are of this try.
+
+| Phase | Limit | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|---|
+| Making the accounts, s | | 378 | 388 | 407 | Its host withheld over half of its time. All others waited for the nodes' busiest lanes. |
+| Reading each account's conversations, s | | 106 | 121 | 174 | The host again. The lab keeps only 3,200 open. |
+| Connecting, s | 172, the lab's pace | 187 | 199 | 551 | It had begun to collapse. A few such machines missed the start. |
+| Failover after the death | 0.02 s | Could not be told from the other moves | | | |
+| All return at once | 13 s on 48 cores | Never | | | The crowd collapsed. |
+| The drain | | Cut off at 300 s | | | |
+
+The times below are of the 154 generators that reported, with 993,000 devices. We gave the machines back before the others had. **All are void:** the generators' p99 lag was over 4 s.
+
+| In seconds | Saved: p50; p99 | Shown: p50; p99 | A return: p50; p99 | Failover: p50; p99 |
+|---|---|---|---|---|
+| The limit here | 0.012; 0.11 | 0.017; 0.11 | 0.022; 0.12 | |
+| The first second of sends | 0.26; 1.4 | 0.31; 2.2 | 0.96; 59 | 0.96; 64 |
+| No fault, from 30 s | 4.4; 80 | 35; 246 | 56; 246 | 64; 471 |
+| A node dies and returns | 1.3; 95 | 76; 216 | 80; 207 | 83; never |
+| 35,000 sends a second | 0.96; 103 | 91; never | 56; 113 | 67; never |
+
+The nodes kept saving 9,000 to 12,000 sends a second, and 27,000 in the burst. It was the readers who were missing. We left out the late node and the zone.
+
+| Cores of all nodes' machines | No device | 2 million, no sends | The peak | The storm |
+|---|---|---|---|---|
+| Links to fronts (`edge`) | 6.1 | 19.9 | 20.5 | 18.3 |
+| Gateways (`core`) | 0 | 15.2 | 19.7 | 0.9 |
+| Shards (`hub`, `lane`) | 3.4 | 14.7 | 24.2 | 13.3 |
+| Handshakes (`front`) | 1.9 | 7.0 | 10.9 | 13.7 |
+| Reading, log, flushes | 0 | 2.3 | 9.7 | 2.9 |
+| **The nodes' processes; the limit is 4.4** | **11** | **58** | **84** | **50** |
+| The machines' tunnel and its helpers | 25 | 44 | 46 | 44 |
+| Withheld by the hosts | 42 | 26 | 14 | 28 |
+| Waiting for the disk | 0.2 | 0.2 | 1.4 | 0.9 |
+| Idle | 114 | 65 | 46 | 74 |
+| Packets a second, in and out, thousands | | 1,450 | 1,680 | 1,170 |
+| Calls a second, thousands; those refused | 0 | 86; 0.1 | 156; 44 | 11; 0 |
+| Failed handshakes a second, thousands | 0 | 0.5 | 19 | 72 |
+| Devices in line, thousands | 0 | 6 | 860 | 0 |
+
+At the peak, the fronts took 134 cores and the generators 160, a third of each in the kernel or more. Their threads waited three to seven times as long for a CPU as they ran.
+
+**The machines were busy, but not with messages.** With no send at all, the nodes took two thirds of what they took at the peak.
+
+1. **Demotions never let the crowd rest.** Four to six nodes were demoted at all times, and others every few seconds. Each gives up about 200,000 connections, so 540,000 devices were always away from home.
+   A front had opened two tunnels for each that it held. A moved device makes two handshakes, signs in twice, misses the caches, and may wait in line.
+2. **A device without a standby pings every second,** and not every fifteenth. Devices got 2.4 times the bare answers that calm would bring.
+3. **A link sends a packet for nearly every frame.** There are 7,680 links, so each has too little traffic to batch by chance. Their beats alone take 6 cores.
+4. **Each beat repeats the list of lost fronts.** When we had killed all 320, the nodes sent 1 GB a second and spent 22 cores on it. So the more fronts are lost, the later the others' beats come.
+5. **Dialling feeds itself.** We paused seven eighths of the generators, which left the nodes idle. A machine with 12,900 devices and two fronts stayed collapsed all the same.
+
+The checker counted 2.1 million `missing` and 2,609 `diverged`, since the drain never ended. It also found one `unsent`. Its offer was refused just as the lab closed its sender, and a light device that ran on showed it 30 s later.
+The lab counts the error of a closed device as a refusal, which it is not. We take that for the cause, though the record lacks that offer's reason. Light devices now stop first.
+
+**The lab had a fault too.** It stopped its devices one after another, and on a full machine each waited for all the others' turns. So a collapsed run took minutes more to report, if it ever did.

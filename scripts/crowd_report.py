@@ -201,7 +201,7 @@ def main() -> int:
             f"Phase {nth + 1}, {span.start} to {span.stop} s: saves and connects a second"
             f" {figures(rates)}, {live:.1f} live, {sum(it['refused'] for it in phases)} refused"
         )
-        print_times(times, roles["generator"], span)
+        print_times(times, [it for it in machines if it.reports], span)
         for group in roles.values():
             print_machines(group, start + span.start, start + span.stop)
     for second in range(span.stop if args.seconds else 0):

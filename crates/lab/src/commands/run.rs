@@ -12,6 +12,7 @@ use lanternpost_client::Failover;
 use lanternpost_devcluster::Ports;
 use lanternpost_wire::ClusterFile;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::{FailoverArg, Output, cpus, generate_on};
 use crate::dormant::{Dormant, circles};
@@ -387,6 +388,11 @@ impl Run<'_> {
         };
         let start = start.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
         crowd.start(&mut fleet, start).await?;
+        if self.generators == 1 {
+            let (mut told, cut_short) =
+                (signal(SignalKind::user_defined1())?, crowd.cut_short.clone());
+            tokio::spawn(async move { told.recv().await.inspect(|()| cut_short.cancel()) });
+        }
         let mut record = driver::conclude(&crowd, &mut fleet, servers, crowd.play()).await?;
         record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
         signals.map(|counts| out.print(counts)).transpose()?;

@@ -20,6 +20,7 @@ use lanternpost_client::{Config, Failover, JournalPool, Options, Shaping};
 use lanternpost_wire::ClusterFile;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::operate::{catch_up, persist};
@@ -32,7 +33,7 @@ use crate::nodes::Servers;
 use crate::record::{self, Record};
 use crate::report::Spread;
 use crate::schedule::Schedule;
-use crate::watch::watch;
+use crate::watch::{Watched, watch};
 use crate::workload::Workload;
 use crate::{DeviceNo, Micros, SECOND_US, User};
 
@@ -46,6 +47,8 @@ static JOURNALS: LazyLock<JournalPool> = LazyLock::new(JournalPool::default);
 pub struct Crowd {
     /// The schedule, the clock and the ids.
     pub stage: Arc<Stage>,
+    /// Ends the phases and the drain at once. What had yet to arrive then counts as missing.
+    pub cut_short: CancellationToken,
     puppets: BTreeMap<DeviceNo, Arc<Puppet>>,
     people: BTreeMap<User, Person>,
     pub(crate) light: Option<LightCrowd>,
@@ -103,9 +106,16 @@ pub async fn conclude(
     nodes: &mut dyn Servers,
     playing: JoinHandle<()>,
 ) -> Result<Record> {
-    let watched = watch(nodes, &crowd.stage.schedule, &crowd.stage.clock).await?;
-    playing.await?;
-    crowd.drain(fleet).await?;
+    let mut watched = Watched::default();
+    let whole = async {
+        watched = watch(nodes, &crowd.stage.schedule, &crowd.stage.clock).await?;
+        playing.await?;
+        crowd.drain(fleet).await
+    };
+    match crowd.cut_short.run_until_cancelled(whole).await {
+        Some(outcome) => outcome?,
+        None => tracing::warn!("the run was cut short, so what was on its way counts as missing"),
+    }
     let mut record = crowd.finish(fleet).await?;
     if fleet.is_first() {
         watched.add_to(&mut record, nodes);
@@ -178,9 +188,10 @@ impl Crowd {
             );
             people.entry(planned.user).or_default().devices.push(device);
         }
-        let (record, chores, offset, own_steps) = Default::default();
+        let (cut_short, record, chores, offset, own_steps) = Default::default();
         Ok(Arc::new(Self {
             stage,
+            cut_short,
             puppets,
             people,
             light,
@@ -230,7 +241,12 @@ impl Crowd {
         let Stage { schedule, clock, .. } = &*self.stage;
         // No device stops until all have caught up, since one may need another's help.
         fleet.barrier().await?;
-        let mut record = std::mem::take(&mut *self.record.lock());
+        // An operation that has outlasted the drain still writes there.
+        let mut record = self.record.lock().clone();
+        // Before the real devices, whose open sends then fail, and may yet be saved.
+        if let Some(light) = &self.light {
+            light.finish(&mut record).await;
+        }
         futures_util::future::join_all(self.puppets.values().map(|puppet| puppet.close())).await;
         for puppet in self.puppets.values().filter(|puppet| puppet.progress.borrow().member) {
             record.devices.push(puppet.take_log());
@@ -239,9 +255,6 @@ impl Crowd {
         for reason in self.puppets.values().flat_map(|it| std::mem::take(&mut *it.refusals.lock()))
         {
             *record.run.refusals.entry(reason).or_default() += 1;
-        }
-        if let Some(light) = &self.light {
-            light.finish(&mut record).await;
         }
         log_lag(&record.sends, &schedule.phase_ends_us);
         record.run.answers = self.stage.tally.totals();

@@ -53,6 +53,9 @@ impl Crowd {
         let mut latest = HashMap::<User, JoinHandle<()>>::new();
         for &Step { at_us, ref action } in own() {
             std::thread::sleep(clock.until(at_us));
+            if self.cut_short.is_cancelled() {
+                return;
+            }
             if self.light.as_ref().is_some_and(|light| light.act(action, at_us)) {
                 continue;
             }

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{Options, Shaping};
 use lanternpost_wire::ClusterFile;
@@ -187,8 +188,8 @@ impl LightCrowd {
     /// Stops the devices, and adds their logs to `record`.
     pub async fn finish(&self, record: &mut Record) {
         record.run.light_devices = self.slots.len();
-        for slot in self.slots.values() {
-            let mut device = slot.take(self.commons()).await;
+        // All at once, since on a full machine each would wait for every other's turn.
+        for mut device in join_all(self.slots.values().map(|it| it.take(self.commons()))).await {
             record.sends.append(&mut device.outbox.sends);
             for reason in device.outbox.refusals {
                 *record.run.refusals.entry(reason).or_default() += 1;
