@@ -79,6 +79,6 @@ A model review looked for an honest message that the rule would hide, and found 
 
 ## A chain end for a member
 
-A device signed whatever chain end the store asked for. One for a member has readers hold back all that this member writes afterwards, and it outlasts the lie. A device now signs none for a device that its facts call a member.
+A device signed whatever chain end the store asked for. Readers accept none for a member, so they hold back all that its signer writes afterwards, and that outlasts the lie. A device now signs none for a device that its facts call a member.
 It still signs one for a device that it has never heard of, since an honest store asks for that after a link was lost. So a store that also hides a link can still get one.
 The test is `no_device_ends_the_chain_of_a_member_because_the_store_asks`.

@@ -72,6 +72,8 @@ fn bare(word: &str) -> &str {
 fn words(text: &str) -> impl Iterator<Item = &str> {
     let ends_link =
         |it: char| it.is_whitespace() || ",)]}>«»".contains(it) || it >= '\u{2000}' && it != '＠';
+    // Most texts have no sign at all, which is quick to see.
+    let text = if text.contains('@') || text.contains('＠') { text } else { &text[..0] };
     text.split(ends_link).flat_map(around_link).flat_map(words_of_run)
 }
 

@@ -135,7 +135,7 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
                 false => then(env, status),
             };
         }
-        // A member's chain end would have readers hold back all that it writes afterwards.
+        // Readers accept no chain end for a member, and would hold back all that follows it.
         let members =
             Vec::from_iter(removal.cuts.extract_if(.., |it| journal.is_member(it.device)));
         let next_ms = (pause_ms * 3 / 2).min(LAST_POLL_MS);

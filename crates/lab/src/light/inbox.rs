@@ -141,6 +141,10 @@ impl<'a> Inbox<'a> {
     pub fn take(&mut self, device: &mut Device, stored: Stored) {
         match self.ledger.chats.get(&stored.entry.chat) {
             Some(&chat) => {
+                // A real device holds each author apart, and so asks for all their facts together.
+                if !stored.entry.is_marker() {
+                    self.knows(device, stored.entry.account, stored.entry.epoch);
+                }
                 let waiting = &mut self.raise(chat, stored.seq, self.gap_us).waiting;
                 if let Some(copy) = waiting.insert(stored.seq, stored) {
                     self.check_repeat(device, &copy);
