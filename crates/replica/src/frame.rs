@@ -58,7 +58,7 @@ pub(crate) enum Item {
     #[n(5)]
     Cluster(#[n(0)] Box<(Charter, ClusterMap)>),
     #[n(6)]
-    Admin(#[n(0)] u64, #[n(1)] Admin),
+    Admin(#[n(0)] u64, #[n(1)] Admin, #[n(2)] Option<minicbor::bytes::ByteVec>),
     #[n(7)]
     AdminAnswer(#[n(0)] u64, #[n(1)] Result<(), AdminError>),
     #[n(8)]

@@ -87,7 +87,7 @@ pub use ids::{
 pub use job::{Done, Job, JobQueue};
 pub use kv::{History, HistoryError, Kv, Load, Loaded, Tapped};
 pub use lane::{LANES_VERSION, Lane};
-pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState};
+pub use map::{Admin, AdminError, ClusterMap, Lanes, Member, NodeInfo, NodeState, SignatureCheck};
 pub use moved::{Fetched, MOVED_KEYS, ObjectId, Run, RunRecords};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};

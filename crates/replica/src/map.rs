@@ -301,6 +301,16 @@ pub enum Admin {
     JoinWithLanes(#[n(0)] NodeInfo, #[n(1)] Lanes),
 }
 
+impl Admin {
+    /// What an operator signs, for the cluster that was founded in `era`.
+    pub fn signed_bytes(&self, era: u64) -> Vec<u8> {
+        lanternpost_cbor::to_vec(&(era, self))
+    }
+}
+
+/// Whether the second is an operator's signature on the first.
+pub type SignatureCheck = Box<dyn Fn(&[u8], &[u8]) -> bool + Send + Sync>;
+
 /// Why an [`Admin`] request failed.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, Encode, Decode,
@@ -326,6 +336,12 @@ pub enum AdminError {
     #[error("the list of nodes has just changed; repeat the command")]
     #[n(4)]
     Overtaken,
+    /// No operator has signed the request.
+    #[error(
+        "the change lacks a current operator's signature; upgrade this program if it is older than the nodes"
+    )]
+    #[n(5)]
+    Unsigned,
 }
 
 #[cfg(test)]

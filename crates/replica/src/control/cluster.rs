@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::bytes::ByteVec;
 use rand::RngExt;
 
 use super::{Context, NodeControl, Order};
@@ -17,12 +18,14 @@ use crate::{
 };
 
 const ADMIN_TIMEOUT_MS: u64 = 10_000;
+/// The first version in which the map's leader asks for an operator's signature.
+const SIGNATURES_VERSION: crate::Version = 6;
 
 /// How many maps are remembered, so that a node that returns gets back the shards that it still has.
 const EARLIER_MAPS: usize = 64;
 
-/// Operators' requests that are still open, by token, with their deadlines.
-pub(super) type Wishes = BTreeMap<u64, (Admin, u64)>;
+/// Operators' requests that are still open, by token, with their signatures and deadlines.
+pub(super) type Wishes = BTreeMap<u64, (Admin, Option<ByteVec>, u64)>;
 
 impl Disk {
     /// Whether a restore has filled it, and has finished.
@@ -63,9 +66,14 @@ impl NodeControl {
         nodes
     }
 
-    pub fn admin(&mut self, cx: &mut Context<impl Machine>, request: Admin) -> Token {
+    pub fn admin(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        request: Admin,
+        signature: Option<ByteVec>,
+    ) -> Token {
         let token = cx.shared.token();
-        self.wishes.insert(token.0, (request, self.now_ms + ADMIN_TIMEOUT_MS));
+        self.wishes.insert(token.0, (request, signature, self.now_ms + ADMIN_TIMEOUT_MS));
         token
     }
 
@@ -111,16 +119,22 @@ impl NodeControl {
             Some(lanes) => Admin::JoinWithLanes(me.clone(), lanes),
             None => Admin::Join(me.clone()),
         };
-        let join = (!is_listed).then(|| (0, (request(), u64::MAX)));
-        for (token, (request, deadline_ms)) in self.wishes.clone().into_iter().chain(join) {
+        let join = (!is_listed).then(|| (0, (request(), None, u64::MAX)));
+        for (token, (request, signature, deadline_ms)) in
+            self.wishes.clone().into_iter().chain(join)
+        {
             match self.leader(MAP_GROUP) {
                 _ if self.now_ms >= deadline_ms => {
                     self.end_wish(cx, token, Err(AdminError::TimedOut))
                 }
-                Some(node) if node == self.me() => self.take_admin(cx, node, token, &request),
-                Some(node) => {
-                    cx.shared.outboxes.send(&self.links, node, &Item::Admin(token, request))
+                Some(node) if node == self.me() => {
+                    self.take_admin(cx, node, token, &request, signature.as_ref())
                 }
+                Some(node) => cx.shared.outboxes.send(
+                    &self.links,
+                    node,
+                    &Item::Admin(token, request, signature),
+                ),
                 None => {}
             }
         }
@@ -237,14 +251,21 @@ impl NodeControl {
         from: NodeId,
         token: u64,
         request: &Admin,
+        signature: Option<&ByteVec>,
     ) {
-        if matches!(request, Admin::Join(node) | Admin::JoinWithLanes(node, _) if node.id != from) {
-            return;
-        }
-        let result = match self.map_to_change(cx).map(|map| map.after(request)) {
-            None => return,
-            Some(Ok(Some(next))) => return self.propose_map(cx, &next),
-            Some(outcome) => outcome.map(|_| ()),
+        let Some(map) = self.map_to_change(cx) else { return };
+        let is_allowed = match (request, &self.signature_check) {
+            (Admin::Join(node) | Admin::JoinWithLanes(node, _), _) if node.id != from => return,
+            (Admin::Join(_) | Admin::JoinWithLanes(..), _) => true,
+            (_, Some(check)) if self.active_version >= SIGNATURES_VERSION => {
+                signature.is_some_and(|it| check(&request.signed_bytes(map.era), it))
+            }
+            _ => true,
+        };
+        let result = match map.after(request) {
+            _ if !is_allowed => Err(AdminError::Unsigned),
+            Ok(Some(next)) => return self.propose_map(cx, &next),
+            outcome => outcome.map(|_| ()),
         };
         if from == self.me() {
             self.end_wish(cx, token, result);

@@ -72,6 +72,7 @@ pub(crate) struct NodeControl {
     pub next_tick_ms: u64,
     pub ticks: u64,
     wishes: Wishes,
+    pub signature_check: Option<crate::SignatureCheck>,
     earlier_maps: VecDeque<ClusterMap>,
     map_changed_ms: u64,
     /// On the map's leader: why nodes that are overdue are not replaced.
@@ -174,6 +175,7 @@ impl NodeControl {
             next_tick_ms: 0,
             ticks: 0,
             wishes: Wishes::default(),
+            signature_check: None,
             earlier_maps: VecDeque::new(),
             map_changed_ms: 0,
             holds: Vec::new(),

@@ -277,7 +277,17 @@ impl<M: Machine> Host<M> {
 
     /// Asks, from any node, for a change to the list of nodes. It ends in [`Event::AdminDone`](crate::Event::AdminDone).
     pub fn admin(&mut self, request: Admin) -> Token {
-        self.control(|it, cx| it.admin(cx, request))
+        self.signed_admin(request, None)
+    }
+
+    /// The same, with an operator's signature on [`Admin::signed_bytes`].
+    pub fn signed_admin(&mut self, request: Admin, signature: Option<Vec<u8>>) -> Token {
+        self.control(|it, cx| it.admin(cx, request, signature.map(Into::into)))
+    }
+
+    /// From version 6, has it refuse every change that fails `check`, but a node's own joining.
+    pub fn require_signatures(&mut self, check: crate::SignatureCheck) {
+        self.control.signature_check = Some(check);
     }
 
     /// The number that was drawn when its cluster was founded.

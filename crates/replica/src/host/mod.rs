@@ -260,8 +260,8 @@ impl<M: Machine> Host<M> {
             }
             // Until it has heard of the cluster, it can't tell which replicas it should have.
             _ if self.control.cluster.is_none() => {}
-            Item::Admin(token, request) => {
-                self.control(|it, cx| it.take_admin(cx, from, token, &request))
+            Item::Admin(token, request, signature) => {
+                self.control(|it, cx| it.take_admin(cx, from, token, &request, signature.as_ref()))
             }
             Item::AdminAnswer(token, result) => {
                 self.control(|it, cx| it.end_wish(cx, token, result))

@@ -1,6 +1,6 @@
 //! What hosts say of disks that hang, replicas that lag, and data that was set aside.
 
-use lanternpost_replica::{NodeId, NodeState, Role};
+use lanternpost_replica::{Admin, NodeId, NodeState, Role};
 
 use crate::world::World;
 
@@ -144,10 +144,22 @@ fn a_restarted_node_counts_as_catching_up_until_it_has_its_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a node's own word removed another")]
-fn known_issue_a_node_cannot_remove_another_without_the_operator() {
-    let mut world = World::serving(1, 4, 4, 3);
-    world.host(4).admin(lanternpost_replica::Admin::Remove(1));
+fn a_node_cannot_remove_another_without_the_operator() {
+    let mut world = World::new(1, 4, 4, 3).serving_in(6);
+    // A signature's stand-in is what it signs.
+    let signed = |request: Admin, era| Some(request.signed_bytes(era));
+    for id in 1..=4 {
+        world.host(id).require_signatures(Box::new(|bytes, signature| bytes == signature));
+    }
+    for id in 1..=4 {
+        for request in [Admin::Drain(1), Admin::Remove(1)] {
+            for signature in [None, signed(Admin::Drain(2), 0), signed(request.clone(), 7)] {
+                world.host(id).signed_admin(request.clone(), signature);
+            }
+        }
+    }
     world.run(3_000);
-    assert!(state(&mut world, 1) != NodeState::Removed, "a node's own word removed another");
+    assert_eq!(state(&mut world, 1), NodeState::Active, "a node's own word removed another");
+    world.host(4).signed_admin(Admin::Remove(1), signed(Admin::Remove(1), 0));
+    world.run_until(3_000, |world| state(world, 1) == NodeState::Removed);
 }
