@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_backup::{Choice, LedgerId, Mark, Reply, Survey};
 use lanternpost_replica::{ClusterMap, NodeState};
-use lanternpost_wire::{NodeId, Retired};
+use lanternpost_wire::{NodeId, Retired, Successor};
 
 use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
 
@@ -18,6 +18,8 @@ const PAUSE_MS: u64 = 1_000;
 pub(crate) struct Removals {
     /// Those that the map lacked when they were heard of.
     pub lost: BTreeSet<NodeId>,
+    /// The authority that has replaced the first, once this node trusts no other.
+    pub authority: Option<Successor>,
     /// Those that this ledger has been seen to hold.
     marked: Option<(LedgerId, BTreeSet<NodeId>)>,
     /// A mark has been written since.
@@ -33,6 +35,7 @@ impl Removals {
             era: map.era,
             below: map.nodes.keys().next().copied().unwrap_or(0),
             nodes: removed.map(|(id, _)| id).chain(&self.lost).copied().collect(),
+            authority: self.authority.clone(),
         }
     }
 

@@ -1,10 +1,12 @@
 //! TLS that trusts one cluster's current nodes, and no one else. Devices and fronts use it.
 
 use std::io;
+use std::time::Duration;
 
-use lanternpost_wire::{AuthorityKey, Certified, NodeId, Retired};
-use rustls::client::Resumption;
-use rustls::pki_types::TrustAnchor;
+use lanternpost_wire::{AuthorityKey, Certified, NodeId, Retired, Successor};
+use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
 
 /// The subject of every cluster's authority, in DER.
@@ -15,13 +17,7 @@ const KEY_PREFIX: &[u8] =
 
 /// Settings that trust the authority with this key, and offer these protocols.
 pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
-    let anchor = TrustAnchor {
-        subject: SUBJECT.into(),
-        subject_public_key_info: [KEY_PREFIX, &key.0].concat().into(),
-        name_constraints: None,
-    };
-    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = provider();
     // Offered P-384, a node takes it. That costs more than all the rest of a handshake, and adds
     // nothing to the strength of a P-256 certificate.
     provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
@@ -36,7 +32,7 @@ pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("what is left of the provider speaks TLS 1.3")
-        .with_root_certificates(RootCertStore { roots: vec![anchor] })
+        .with_root_certificates(roots(key))
         .with_no_client_auth();
     config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
     config.resumption = Resumption::disabled();
@@ -47,9 +43,35 @@ pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
 /// not show that a node is still in the cluster.
 pub fn current_node(connection: &rustls::CommonState, retired: &Retired) -> io::Result<NodeId> {
     let cert = connection.peer_certificates().and_then(<[_]>::first);
+    let cert = cert.filter(|cert| retired.authority.iter().all(|it| has_issued(it, cert)));
     let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
     match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
         Some(node) if !retired.contains(node) => Ok(node.id),
         _ => Err(io::Error::other(rustls::Error::from(CertificateError::Revoked))),
     }
+}
+
+/// The first authority stands behind its successors, and so behind any that its thief has made up.
+fn has_issued(authority: &Successor, cert: &CertificateDer<'_>) -> bool {
+    let (Ok(key), Ok(cert)) = (authority.key.parse(), ParsedCertificate::try_from(cert)) else {
+        return false;
+    };
+    // Its certificates hold from then on, and the handshake has checked them by the clock.
+    let at = UnixTime::since_unix_epoch(Duration::ZERO);
+    let algorithms = provider().signature_verification_algorithms.all;
+    verify_server_cert_signed_by_trust_anchor(&cert, &roots(key), &[], at, algorithms).is_ok()
+}
+
+fn roots(key: AuthorityKey) -> RootCertStore {
+    let anchor = TrustAnchor {
+        subject: SUBJECT.into(),
+        subject_public_key_info: [KEY_PREFIX, &key.0].concat().into(),
+        name_constraints: None,
+    };
+    RootCertStore { roots: vec![anchor] }
+}
+
+#[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+fn provider() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
 }

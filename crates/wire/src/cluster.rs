@@ -107,17 +107,34 @@ pub struct Retired {
     /// The nodes of this era that have been removed.
     #[n(2)]
     pub nodes: BTreeSet<NodeId>,
+    /// If the first authority has been replaced, only this one's certificates count.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Successor>,
+}
+
+/// An authority that has replaced the one in the cluster's file. The later of two is the greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct Successor {
+    /// How many came before it.
+    #[n(0)]
+    pub generation: u8,
+    /// Its [`AuthorityKey`], as a link writes one.
+    #[n(1)]
+    pub key: String,
 }
 
 impl Retired {
     /// Adds what a node says. One that is behind, or from before a restore, takes nothing back.
-    pub fn add(&mut self, heard: Self) {
+    pub fn add(&mut self, mut heard: Self) {
+        let authority = self.authority.take().max(heard.authority.take());
         if era_rank(heard.era) > era_rank(self.era) {
             *self = heard;
         } else if heard.era == self.era {
             self.below = self.below.max(heard.below);
             self.nodes.extend(heard.nodes);
         }
+        self.authority = authority;
     }
 
     /// Whether `node` is among them. One of a later era is not, whatever its number.
@@ -206,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_node_is_retired_by_its_removal_or_by_a_restore() {
-        let retired = Retired { era: 7, below: 4, nodes: [5].into() };
+        let retired = Retired { era: 7, below: 4, nodes: [5].into(), authority: None };
         for (id, era, is_retired) in [
             (4, Some(7), false),
             (5, Some(7), true),
@@ -231,6 +248,17 @@ mod tests {
         assert!(!retired.contains(node(later)));
         retired.add(Retired { era: later, below: 4, ..Retired::default() });
         assert!(retired.contains(node(earlier)) && !retired.contains(node(later)));
+    }
+
+    #[test]
+    fn no_list_brings_a_replaced_authority_back() {
+        let second = Some(Successor { generation: 2, key: "a".into() });
+        let mut retired = Retired { authority: second.clone(), ..Retired::default() };
+        for (era, authority) in [(0, None), (9, Some(Successor { generation: 1, key: "b".into() }))]
+        {
+            retired.add(Retired { era, authority, ..Retired::default() });
+            assert_eq!((retired.era, &retired.authority), (era, &second));
+        }
     }
 
     #[test]

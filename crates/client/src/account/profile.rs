@@ -1,8 +1,10 @@
 //! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
 
+use std::collections::BTreeSet;
+
 use lanternpost_identity::{AccountId, FullFact, HolderKeys};
-use lanternpost_wire::{ClusterFile, NodeId, NodeList, Retired};
-use serde::{Deserialize, Serialize};
+use lanternpost_wire::{ClusterFile, NodeId, NodeList, Retired, Successor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Account;
 use super::code::LinkCode;
@@ -25,11 +27,21 @@ pub(super) struct Profile {
     /// The last command that took its turn to sign up, link or recover.
     #[serde(skip)]
     pub(super) enrolling: Option<CommandId>,
-    /// The nodes that the cluster has said to accept no longer.
+    /// The nodes that the cluster has said to accept no longer. Its authority has a row of its own.
+    #[serde(serialize_with = "save_retired", deserialize_with = "load_retired")]
     retired: Retired,
     /// The way in to go back to if the next sign-up, link or recovery fails.
     #[serde(skip)]
     fallback: Option<ClusterFile>,
+}
+
+fn save_retired<S: Serializer>(it: &Retired, to: S) -> Result<S::Ok, S::Error> {
+    (it.era, it.below, &it.nodes).serialize(to)
+}
+
+fn load_retired<'a, D: Deserializer<'a>>(from: D) -> Result<Retired, D::Error> {
+    let (era, below, nodes) = <(u64, NodeId, BTreeSet<NodeId>)>::deserialize(from)?;
+    Ok(Retired { era, below, nodes, authority: None })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,7 +91,7 @@ impl Profile {
         if cx.db.get::<u8>(&key).is_some_and(|format| format > FORMAT) {
             return Err(Error::Upgrade);
         }
-        let profile = cx.db.get(&key).unwrap_or_else(|| Self {
+        let mut profile = cx.db.get(&key).unwrap_or_else(|| Self {
             format: FORMAT,
             keys: HolderKeys::generate(&mut cx.rng),
             cluster: None,
@@ -90,12 +102,17 @@ impl Profile {
             enrolling: None,
             fallback: None,
         });
+        profile.retired.authority = cx.db.get(&Table::Authority.key()).flatten();
         cx.session.set_zones(profile.zones.clone());
         Ok(profile)
     }
 
     pub(super) fn save(&self, cx: &mut Ctx) {
         cx.db.put(Table::Profile.key(), self);
+        let key = Table::Authority.key();
+        if cx.db.get::<Option<Successor>>(&key).flatten() != self.retired.authority {
+            cx.db.put(key, &self.retired.authority);
+        }
     }
 
     pub(super) fn set_stage(&mut self, cx: &mut Ctx, stage: Stage) {

@@ -122,7 +122,7 @@ impl Findings {
         let why = faults?.pop()?;
         if *why == CertificateError::Revoked {
             return Some(Error::refused(
-                "the nodes that answer were removed, or are from before a restore; ask the operator for a new cluster.json, and run `device use-cluster` with it",
+                "the nodes that answer were removed, or are from before a restore or a new authority; ask the operator for a new cluster.json, and run `device use-cluster` with it",
             ));
         }
         Some(Error::refused(format!(

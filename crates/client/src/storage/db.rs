@@ -117,6 +117,8 @@ pub(crate) enum Table {
     Warnings = 162,
     /// One row or none: when a recovery began, until it has made this device a member.
     Takeover = 163,
+    /// One row or none: the authority that has replaced the cluster's first.
+    Authority = 231,
 }
 
 impl Table {
@@ -140,6 +142,7 @@ impl Table {
                 | Self::Subscribed
                 | Self::Warnings
                 | Self::Takeover
+                | Self::Authority
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

@@ -110,7 +110,7 @@ impl Node {
     }
 
     /// Refuses these nodes from now on, although the map may lack their removal.
-    pub(super) fn learn_removals(&mut self, nodes: &[NodeId]) {
+    pub fn learn_removals(&mut self, nodes: &[NodeId]) {
         if self.removals.learn(node_of_host(self.links.me), self.host.map(), nodes) {
             tracing::warn!(nodes = ?self.removals.lost, "the map lacks removals, which still count");
             self.links.send_to_peers(&PeerMessage::Removed(nodes.into()));
@@ -118,6 +118,14 @@ impl Node {
             self.is_snapshot_stale = true;
             self.tell_cores_once(|| gateway::Event::MapChanged);
             self.outputs.push_back(Output::MapChanged);
+        }
+    }
+
+    /// Has the first lane tell devices and fronts to accept only this authority's nodes.
+    pub fn set_authority(&mut self, authority: Option<lanternpost_wire::Successor>) {
+        if std::mem::replace(&mut self.removals.authority, authority) != self.removals.authority {
+            self.is_snapshot_stale = true;
+            self.tell_cores_once(|| gateway::Event::MapChanged);
         }
     }
 
