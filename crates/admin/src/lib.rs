@@ -16,6 +16,7 @@ pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus,
     FollowerStatus, InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus,
-    OldHistoryState, OldHistoryStatus, Operator, RestoreOptions, Restoring, Risk, Site,
+    OldHistoryState, OldHistoryStatus, Operator, OperatorInfo, RestoreOptions, Restoring, Risk,
+    Site, Spread,
 };
 pub use restore::restore;

@@ -7,6 +7,7 @@
 //! ```
 
 pub mod attachments;
+pub mod audit;
 pub mod commands;
 pub mod device;
 pub mod entries;
@@ -38,6 +39,7 @@ pub struct Target {
 /// Every target.
 pub const TARGETS: &[Target] = &[
     Target { name: "attachments", check: attachments::check, seeds: attachments::seeds },
+    Target { name: "audit", check: audit::check, seeds: audit::seeds },
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "pieces", check: pieces::check, seeds: pieces::seeds },
     Target { name: "signals", check: signals::check, seeds: signals::seeds },

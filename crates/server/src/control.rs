@@ -18,8 +18,10 @@ pub const MAX_LINE_BYTES: u64 = 8 << 20;
 pub enum Order {
     /// Answered [`Reply::Report`].
     Report,
-    /// Change the list of nodes.
+    /// Change the list of nodes. From version 6 it must be signed.
     Change(Admin),
+    /// The same, with the operator's signature on [its digest](crate::audit::change_digest).
+    SignedChange(Admin, Vec<u8>),
     /// Found the cluster, on this [`Report::founding_disk`].
     Found(u32),
     /// Keep this for the coming `TrustDisk`. Its closures add to this connection's earlier ones. From version 5.
@@ -48,6 +50,18 @@ pub enum Order {
     HoldLedger(Holder),
     /// Asks for a shard's segments of old history, from this number on. From version 6.
     OldSegments(ShardId, u64),
+    /// Answered [`Reply::Digests`].
+    AuditDigests,
+    /// The caller's lines in these parts of the audit log. Answered [`Reply::Lines`].
+    SwapAudit(Vec<u8>, Vec<String>),
+    /// Log this, which the operator has done with her folder alone.
+    Note(String),
+    /// Draw a key, for this connection's next order. Answered [`Reply::PublicKey`].
+    DrawKey,
+    /// Use that key, with these certificates, and go on trusting the outgoing authority.
+    UseKey(String),
+    /// Trust only the authority that has issued the node's certificate, and close what others opened.
+    DropOutgoingAuthority,
 }
 
 /// An operator's word on the ledger.
@@ -93,8 +107,29 @@ pub enum Reply {
     Unreadable,
     /// Why the order was not carried out.
     Failed(String),
+    /// That of each part of the audit log.
+    Digests(Vec<u64>),
+    /// The lines that the caller lacks in those parts.
+    Lines(Vec<String>),
+    /// In PEM.
+    PublicKey(String),
     /// One for each inquiry, and the node's default limits.
     Outcomes(Vec<Result<Outcome, Failure>>, AccountLimits),
+}
+
+/// How a node's copy of the audit log stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AuditStatus {
+    /// The digest of the part that decides who counts.
+    pub standing: u64,
+    /// Whether its disk has all of that part.
+    pub is_saved: bool,
+    /// Whether it has seen all of that part in the ledger.
+    pub is_in_ledger: bool,
+    /// Whether a replacement of the authority is unfinished there.
+    pub is_between_authorities: bool,
+    /// The operators whose followers are connected.
+    pub followers: Vec<String>,
 }
 
 /// What a node says of itself.
@@ -158,6 +193,9 @@ pub struct Report {
     /// Whether a follower has just said that it lacks files.
     #[serde(default)]
     pub backup_lacks_files: bool,
+    /// Its audit log. A node of 0.5.0 has none.
+    #[serde(default)]
+    pub audit: Option<AuditStatus>,
     /// Its replicas and peers.
     pub status: Status,
     /// The number that was drawn when its cluster was founded.

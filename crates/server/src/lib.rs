@@ -2,6 +2,7 @@
 //!
 //! A binary that runs a node should make [`Allocator`] its global allocator.
 
+pub mod audit;
 pub mod control;
 mod count_file;
 pub mod counter;

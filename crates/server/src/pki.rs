@@ -1,26 +1,30 @@
 //! The cluster's certificates, and the TLS settings that follow from them.
 //!
-//! One authority signs all. Its key stays with the operator, so no node can mint a certificate. The
-//! names in a certificate say what its holder is: a given node of a given era, or an operator.
+//! One authority signs all. Its key is on no node, so no node can mint a certificate. The names in a
+//! certificate say what its holder is: a given node of a given era, or a given operator.
+
+mod authority;
+mod keys;
+mod name;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_crypto::{Hash, OperatorKey, Secret};
-use lanternpost_node::InvitationKeys;
-use lanternpost_wire::{Certified, TLS_SERVER_NAME};
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
-};
+use lanternpost_crypto::{Hash, OperatorKey};
+use lanternpost_wire::{AuthorityKey, Certified, TLS_SERVER_NAME};
+use rcgen::KeyPair;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 
+pub use self::authority::Authority;
+pub use self::keys::Keys;
+pub use self::name::OperatorName;
 use crate::files;
 
 /// The ALPN name of the protocol between nodes. It never changes, since their frames name versions.
@@ -35,46 +39,62 @@ const AUTHORITY_CERT: &str = "authority.crt";
 pub const AUTHORITY_KEY: &str = "authority.key";
 const CERT: &str = "tls.crt";
 const KEY: &str = "tls.key";
+/// New credentials, until they have replaced both of those files.
+const RENEWAL: &str = "renewal.json";
 
-/// What a certificate says that its holder is.
-#[derive(Clone, Copy, Debug)]
-pub enum Holder {
-    /// A node of the cluster.
-    AnyNode,
-    /// Its operator.
-    Operator,
+/// The name in every node's certificate.
+pub fn node_name() -> ServerName<'static> {
+    ServerName::try_from(TLS_SERVER_NAME).expect("it is a valid DNS name")
 }
 
-impl Holder {
-    /// The name in such a holder's certificate.
-    pub fn name(self) -> ServerName<'static> {
-        let name = match self {
-            Self::AnyNode => TLS_SERVER_NAME,
-            Self::Operator => "operator.lanternpost.invalid",
-        };
-        ServerName::try_from(name).expect("these are valid DNS names")
-    }
-
-    /// Whether the other end of a finished handshake proved that it is this.
-    pub fn is_behind(self, connection: &CommonState) -> bool {
-        let cert = connection.peer_certificates().and_then(<[_]>::first);
-        cert.and_then(|cert| ParsedCertificate::try_from(cert).ok())
-            .is_some_and(|cert| rustls::client::verify_server_name(&cert, &self.name()).is_ok())
-    }
-}
-
-/// The node that the other end of a finished handshake proved to be.
-pub(crate) fn node_behind(connection: &CommonState) -> Option<Certified> {
+/// The node whose certificate the other end of a finished handshake has shown.
+pub fn node_behind(connection: &CommonState) -> Option<Certified> {
     certified(connection.peer_certificates()?.first()?)
 }
 
 fn certified(cert: &CertificateDer<'_>) -> Option<Certified> {
+    Certified::from_names(dns_names(cert)?.iter().map(String::as_str))
+}
+
+/// The name and the public key in an operator's certificate.
+pub(crate) fn operator_in(cert: &CertificateDer<'_>) -> Option<(OperatorName, AuthorityKey)> {
+    OperatorName::from_dns_name(dns_names(cert)?.first()?).zip(public_key(cert).ok())
+}
+
+fn dns_names(cert: &CertificateDer<'_>) -> Option<Vec<String>> {
     let (_, cert) = x509_parser::parse_x509_certificate(cert).ok()?;
     let names = &cert.subject_alternative_name().ok()??.value.general_names;
-    Certified::from_names(names.iter().filter_map(|name| match name {
-        GeneralName::DNSName(name) => Some(*name),
+    let text = |name: &GeneralName| match name {
+        GeneralName::DNSName(name) => Some(name.to_string()),
         _ => None,
-    }))
+    };
+    Some(names.iter().filter_map(text).collect())
+}
+
+fn public_key(cert: &CertificateDer<'_>) -> Result<AuthorityKey> {
+    let (_, cert) = x509_parser::parse_x509_certificate(cert)?;
+    Ok(AuthorityKey(cert.public_key().subject_public_key.data[..].try_into()?))
+}
+
+/// At least one certificate.
+fn parse_chain(text: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let chain: Vec<_> =
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
+    ensure!(!chain.is_empty(), "it holds no certificate");
+    Ok(chain)
+}
+
+/// Each block of PEM that has this label.
+fn blocks(text: &str, label: &str) -> Vec<String> {
+    let all = pem::parse_many(text).unwrap_or_default();
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    all.iter().filter(|it| it.tag() == label).map(|it| pem::encode_config(it, config)).collect()
+}
+
+fn roots(authority: &str) -> Result<RootCertStore> {
+    let (mut roots, damaged) = (RootCertStore::empty(), format!("{AUTHORITY_CERT} is damaged"));
+    roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).context(damaged)?)?;
+    Ok(roots)
 }
 
 /// Fails if `dir` holds a key or certificate, other than those of `own`.
@@ -94,65 +114,6 @@ pub fn ensure_no_keys(dir: &Path, own: Option<&Credentials>) -> Result<()> {
     Ok(())
 }
 
-/// The key that signs a cluster's certificates.
-pub struct Authority {
-    cert: String,
-    issuer: Issuer<'static, KeyPair>,
-}
-
-impl Authority {
-    /// Makes a new authority in an operator's folder.
-    pub fn create(dir: &Path) -> Result<Self> {
-        let key = new_key()?;
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Lanternpost cluster");
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        files::write(&dir.join(AUTHORITY_KEY), &key.serialize_pem())?;
-        files::publish(&dir.join(AUTHORITY_CERT), &params.self_signed(&key)?.pem())?;
-        Self::load(dir)
-    }
-
-    /// Reads it from an operator's folder.
-    pub fn load(dir: &Path) -> Result<Self> {
-        let cert = files::read_text(&dir.join(AUTHORITY_CERT))?;
-        let key = KeyPair::from_pem(&files::read_text(&dir.join(AUTHORITY_KEY))?)?;
-        Ok(Self { issuer: Issuer::from_ca_cert_pem(&cert, key)?, cert })
-    }
-
-    /// Signs a digest, which is too short to be taken for a certificate.
-    pub fn sign(&self, digest: &Hash) -> Result<Vec<u8>> {
-        Ok(rcgen::SigningKey::sign(self.issuer.key(), &digest.0)?)
-    }
-
-    /// A new key and certificate for the operator.
-    pub fn issue_operator(&self) -> Result<Credentials> {
-        let name = Holder::Operator.name().to_str().into_owned();
-        self.issue(vec![name], vec![ExtendedKeyUsagePurpose::ClientAuth])
-    }
-
-    /// A new key and certificate for a node.
-    pub fn issue_node(&self, node: Certified) -> Result<Credentials> {
-        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-        let names = node.names().chain([TLS_SERVER_NAME.into()]).collect();
-        self.issue(names, vec![ClientAuth, ServerAuth])
-    }
-
-    fn issue(&self, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<Credentials> {
-        let subject = names[0].clone();
-        let mut params = CertificateParams::new(names)?;
-        params.distinguished_name.push(DnType::CommonName, subject);
-        params.extended_key_usages = uses;
-        // RFC 5280 requires it, and strict clients such as Python's insist.
-        params.use_authority_key_identifier_extension = true;
-        // A machine whose clock has lost its power believes that it is 1970.
-        params.not_before = rcgen::date_time_ymd(1970, 1, 1);
-        let key = new_key()?;
-        let cert = params.signed_by(&key, &self.issuer)?.pem();
-        Ok(Credentials { authority: self.cert.clone(), cert, key: key.serialize_pem() })
-    }
-}
-
 #[allow(
     deprecated,
     reason = "`ring` has no post-quantum key exchange, but messages are sealed with one"
@@ -162,15 +123,16 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 }
 
 /// P-256, which every TLS library takes, and which signs a handshake faster than Ed25519 in `ring`.
-fn new_key() -> Result<KeyPair> {
+pub(crate) fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
-/// A key, its certificate and the authority's certificate, all in PEM.
+/// A key, its certificates and the first authority's certificate, all in PEM.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Credentials {
-    /// The authority's certificate, in PEM.
+    /// The first authority's certificate, which names the cluster for good.
     pub authority: String,
+    /// The holder's own, and then those of any later authorities, newest first.
     cert: String,
     key: String,
 }
@@ -178,6 +140,9 @@ pub struct Credentials {
 impl Credentials {
     /// Reads them from a folder.
     pub fn load(dir: &Path) -> Result<Self> {
+        if dir.join(RENEWAL).exists() {
+            return files::read_json(&dir.join(RENEWAL));
+        }
         let read = |file| files::read_text(&dir.join(file));
         Ok(Self { authority: read(AUTHORITY_CERT)?, cert: read(CERT)?, key: read(KEY)? })
     }
@@ -189,26 +154,81 @@ impl Credentials {
         files::write(&dir.join(KEY), &self.key)
     }
 
+    /// Puts them in place of a folder's own, all at once.
+    fn replace_in(&self, dir: &Path) -> Result<()> {
+        files::write_json(&dir.join(RENEWAL), self)?;
+        self.save(dir)?;
+        std::fs::remove_file(dir.join(RENEWAL))?;
+        Ok(lanternpost_replica::sync_path(dir)?)
+    }
+
+    /// The same, and has the folder trust only their own authority.
+    pub fn install(&self, dir: &Path) -> Result<()> {
+        self.replace_in(dir)?;
+        keys::forget_outgoing(dir)
+    }
+
+    /// Those of the same node, with a key that it has drawn, and the certificates for that.
+    pub(crate) fn with_key(&self, key: &KeyPair, cert: String) -> Result<Self> {
+        let new = Self { authority: self.authority.clone(), cert, key: key.serialize_pem() };
+        let (was, is) = (certified(&self.certificate()?), certified(&new.certificate()?));
+        let fits =
+            |(was, is): (Certified, Certified)| was == is || was.era.is_none() && was.id == is.id;
+        ensure!(was.zip(is).is_some_and(fits), "the certificate is for another node");
+        Ok(new)
+    }
+
+    /// The holder's certificate, and those of the authorities since the first.
+    pub fn chain(&self) -> Result<Vec<CertificateDer<'static>>> {
+        parse_chain(&self.cert).context(format!("{CERT} is damaged"))
+    }
+
+    /// The certificate of the authority that has issued them, in PEM.
+    pub fn issuer(&self) -> String {
+        blocks(&self.cert, "CERTIFICATE").into_iter().nth(1).unwrap_or(self.authority.clone())
+    }
+
+    /// That authority's public key.
+    pub fn issuer_key(&self) -> Result<AuthorityKey> {
+        public_key(&parse_chain(&self.issuer())?[0])
+    }
+
+    /// Whether this authority has issued them.
+    pub fn are_issued_by(&self, authority: &Authority) -> Result<bool> {
+        Ok(self.issuer_key()? == public_key(&parse_chain(authority.certificate())?[0])?)
+    }
+
+    /// The holder's public key.
+    pub fn public_key(&self) -> Result<AuthorityKey> {
+        public_key(&self.certificate()?)
+    }
+
+    /// The holder's name, if that is an operator.
+    pub fn operator(&self) -> Option<OperatorName> {
+        Some(operator_in(&self.certificate().ok()?)?.0)
+    }
+
+    /// Signs a digest, which is too short to be taken for a part of a handshake.
+    pub fn sign(&self, digest: &Hash) -> Result<Vec<u8>> {
+        Ok(rcgen::SigningKey::sign(&KeyPair::from_pem(&self.key)?, &digest.0)?)
+    }
+
+    fn certified_key(&self) -> Result<CertifiedKey> {
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes());
+        let key = key.context(format!("{KEY} is damaged"))?;
+        CertifiedKey::from_der(self.chain()?, key, &provider())
+            .context(format!("{KEY} does not fit {CERT}"))
+    }
+
     /// The holder's own certificate.
     pub fn certificate(&self) -> Result<CertificateDer<'static>> {
         CertificateDer::from_pem_slice(self.cert.as_bytes()).context(format!("{CERT} is damaged"))
     }
 
-    /// What checks the invitations that its authority has signed, in a cluster with this key.
-    pub fn invitation_keys(&self, shared: Secret) -> Result<InvitationKeys> {
-        let key = self.operator_key()?;
-        let is_signed = move |digest: &Hash, signature: &[u8]| key.verify(digest, signature);
-        Ok(InvitationKeys { shared, is_signed: Arc::new(is_signed) })
-    }
-
-    /// The public key of its authority.
+    /// The public key of the first authority, with which devices check an account's closing.
     pub fn operator_key(&self) -> Result<OperatorKey> {
-        let damaged = || format!("{AUTHORITY_CERT} is damaged");
-        let der =
-            CertificateDer::from_pem_slice(self.authority.as_bytes()).with_context(damaged)?;
-        let (_, cert) = x509_parser::parse_x509_certificate(&der).with_context(damaged)?;
-        let point = cert.public_key().subject_public_key.data[..].try_into();
-        Ok(OperatorKey::P256(point.with_context(damaged)?))
+        let key = parse_chain(&self.authority).and_then(|it| public_key(&it[0]));
+        Ok(OperatorKey::P256(key.context(format!("{AUTHORITY_CERT} is damaged"))?.0))
     }
 
     /// The era that a node's certificate names.
@@ -224,18 +244,22 @@ impl Credentials {
         let oid = x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
         Ok(cert.get_extension_unique(&oid)?.is_some())
     }
+}
 
+impl Keys {
     /// Settings for a node's one port. Devices bring no certificate; nodes and operators do.
-    pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
-        let (roots, chain, key) = self.parse()?;
-        let provider = provider();
+    ///
+    /// One of a replaced authority gets through the handshake, so that its holder can be told why it
+    /// is refused. Ask [`Keys::trusts`] before believing it.
+    pub fn server_config(self: &Arc<Self>) -> Result<Arc<ServerConfig>> {
+        let (roots, provider) = (roots(&self.credentials().authority)?, provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
             .allow_unauthenticated()
             .build()?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(chain, key)?;
+            .with_cert_resolver(self.clone());
         config.alpn_protocols = [
             PEER_PROTOCOL,
             FILES_PROTOCOL,
@@ -253,27 +277,14 @@ impl Credentials {
     }
 
     /// Settings for calling a node, as another node or as an operator.
-    pub fn client_config(&self, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
-        let (roots, chain, key) = self.parse()?;
+    pub fn client_config(self: &Arc<Self>, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
+            .dangerous()
+            .with_custom_certificate_verifier(self.clone())
+            .with_client_cert_resolver(self.clone());
         config.alpn_protocols = vec![protocol.into()];
         Ok(Arc::new(config))
-    }
-
-    fn parse(
-        &self,
-    ) -> Result<(RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-        let damaged = |file| format!("{file} is damaged");
-        let mut roots = RootCertStore::empty();
-        roots.add(
-            CertificateDer::from_pem_slice(self.authority.as_bytes())
-                .context(damaged(AUTHORITY_CERT))?,
-        )?;
-        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).context(damaged(KEY))?;
-        Ok((roots, vec![self.certificate()?], key))
     }
 }
 
@@ -284,15 +295,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_certificate_holds_by_a_clock_that_was_reset_or_is_centuries_ahead() -> Result<()> {
+    fn a_certificate_of_the_last_authority_holds_by_a_clock_that_was_reset_or_is_centuries_ahead()
+    -> Result<()> {
         let dir = tempfile::tempdir()?;
         let node = Certified { id: 1, era: Some(0) };
-        let (roots, chain, _) = Authority::create(dir.path())?.issue_node(node)?.parse()?;
+        let mut authority = Authority::create(dir.path())?;
+        let roots = roots(authority.certificate())?;
+        while let Ok(next) = authority.create_successor(&dir.path().join(AUTHORITY_KEY)) {
+            authority = next;
+        }
+        let chain = authority.issue_node(node)?.chain()?;
+        assert_eq!(chain.len(), 7);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?;
         for now_s in [0, 1000 * 365 * 24 * 60 * 60] {
             let now = UnixTime::since_unix_epoch(std::time::Duration::from_secs(now_s));
-            verifier.verify_client_cert(&chain[0], &[], now)?;
+            verifier.verify_client_cert(&chain[0], &chain[1..], now)?;
         }
         Ok(())
     }

@@ -62,6 +62,8 @@ pub struct TokenLedger {
     pub sealed: Option<(Sealed, String)>,
     /// If a restore is from a backup of objects: its encoded cut, and the way to it if it is in a bucket.
     pub cut: Option<(Vec<u8>, Option<Access>)>,
+    /// Lines of the audit log, so that the node refuses revoked keys from its first moment.
+    pub audit: Vec<String>,
 }
 
 /// What the founders of a restored cluster start from.
@@ -119,6 +121,7 @@ impl Token {
             .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
         self.credentials.save(dir)?;
         self.invitation_key.save(dir)?;
+        crate::audit::append(dir, &self.ledger.audit)?;
         // A backup's bucket may have old history, which the node reads from there.
         let of_backup = self.ledger.cut.iter().flat_map(|(_, access)| access);
         of_backup.chain(&self.ledger.access).try_for_each(|access| access.save(dir))?;

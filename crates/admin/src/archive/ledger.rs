@@ -58,7 +58,7 @@ impl LedgerFolder {
         make().with_context(|| format!("can't keep a ledger in {}", backup.display()))
     }
 
-    pub(super) fn all(backup: &Path) -> Result<Vec<Self>> {
+    pub fn all(backup: &Path) -> Result<Vec<Self>> {
         let identity = |entry: fs::DirEntry| {
             u64::from_str_radix(entry.file_name().to_str()?.strip_prefix(PREFIX)?, 16).ok()
         };

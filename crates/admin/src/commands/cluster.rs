@@ -28,9 +28,12 @@ const LOSSY: &str = "Without the ledger, shards that wait begin a quarantine: th
 /// Found, inspect, grow and shrink a cluster
 #[derive(Args, Debug)]
 pub struct ClusterArgs {
-    /// The operator's folder: the cluster's authority and the operator's credentials
+    /// The operator's folder, with the operator's credentials
     #[arg(long, global = true, env = "LANTERNPOST_OPERATOR", default_value = "operator")]
     operator: PathBuf,
+    /// The authority's key, for `token`, `restore`, `account close`, `operator add` and `authority` [default: authority.key in the operator's folder]
+    #[arg(long, global = true, env = "LANTERNPOST_AUTHORITY", value_name = "FILE")]
+    authority: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -69,6 +72,8 @@ enum Command {
     Front(super::front::Address),
     #[command(flatten)]
     People(super::accounts::Command),
+    #[command(flatten)]
+    Operators(super::operators::Command),
     /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas and files
     Status {
         // It keeps a loss that no one can mend from hiding later faults. It is off so that a loss is
@@ -214,7 +219,10 @@ impl Patience {
 impl ClusterArgs {
     /// Runs the command.
     pub fn run(self, json: bool) -> Result<ExitCode> {
-        let open = || Operator::open(&self.operator);
+        let open = || {
+            let operator = Operator::open(&self.operator)?;
+            anyhow::Ok(self.authority.iter().fold(operator, |it, key| it.with_authority_key(key)))
+        };
         let done = |text: String| say(json, json!({"status": "done"}), text);
         let mut last = String::new();
         let mut progress = |status: &ClusterStatus| {
@@ -254,6 +262,7 @@ impl ClusterArgs {
                 super::front::mention_replaced_key(&self.operator);
             }
             Command::People(command) => command.run(&open()?, json)?,
+            Command::Operators(command) => command.run(&open()?, json)?,
             Command::Status { give_up_files } => {
                 let status = open()?.status()?;
                 say(json, serde_json::to_value(&status)?, &status)?;
@@ -354,8 +363,13 @@ impl ClusterArgs {
             }
             Command::Restore { backup, key, nodes, options } => {
                 key.keep(backup, &self.operator)?;
-                let Restoring { tokens, is_noted, begins_quarantine, unused_ledger } =
-                    open()?.restore_with(backup, nodes, options)?;
+                let Restoring {
+                    tokens,
+                    is_noted,
+                    begins_quarantine,
+                    unused_ledger,
+                    has_old_authority,
+                } = open()?.restore_with(backup, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
                 if !tokens.iter().flat_map(|it| &it.ledger.choice).any(|it| it.has_backup) {
@@ -372,6 +386,12 @@ impl ClusterArgs {
                         "The cluster's ledger was in {place:?}, and this restore does without it. If that \
                          still exists, restore from it instead. Never do so once this restore is founded."
                     ));
+                }
+                if has_old_authority {
+                    remark(
+                        "The authority has been replaced since this folder was copied, and this restore \
+                         would bring the old one back. Repeat it with a newer folder and key, if any is left.",
+                    );
                 }
                 if !is_noted {
                     remark(format!(

@@ -44,6 +44,8 @@ impl Address {
             operator.replace_front_key()?;
         }
         let link = operator.set_front(self.url.clone(), app.clone())?.to_string();
+        let with_key = if self.new_key { ", with a new key" } else { "" };
+        operator.note_now(format!("names the front {}{with_key}", self.url))?;
         let (cluster, key) = (operator.cluster_file(), operator.front_key_file());
         let (option, export) = match &self.app {
             Some(app) => (

@@ -87,13 +87,17 @@ fn repeat(dir: &Path, token: &Token, options: &Joining, is_stopped: bool) -> Res
 }
 
 fn renew(dir: &Path, held: &Credentials, given: &Credentials) -> Result<()> {
-    if held.names_its_issuers_key()? && !given.names_its_issuers_key()? {
+    if given.chain()?.len() < held.chain()?.len() {
+        remark(
+            "This token is of an authority that has been replaced, so the node keeps its newer key.",
+        );
+    } else if held.names_its_issuers_key()? && !given.names_its_issuers_key()? {
         remark("This token is from version 0.2.0, so the node keeps the newer key that it has.");
     } else {
-        given.save(dir)?;
+        given.install(dir)?;
         remark(
             "The node uses this token's key from its next start. Its earlier key still counts; if \
-             that has leaked, retire the node with `lanternpost cluster remove`.",
+             that has leaked, run `lanternpost cluster revoke-node`.",
         );
     }
     Ok(())

@@ -9,6 +9,7 @@ mod history;
 mod join;
 mod ledger;
 mod node;
+mod operators;
 
 use std::io::{ErrorKind, IsTerminal, Write};
 

@@ -16,7 +16,9 @@ use lanternpost_node::backup::{
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::counter::BOOT_ID;
+use lanternpost_wire::Certified;
 use lanternpost_wire::{cbor, next::version_from_env};
+use rand::seq::IndexedRandom;
 use rustls::ClientConfig;
 
 use super::backup_pieces::PieceCopier;
@@ -108,6 +110,7 @@ impl Operator {
             let copied = OldCopier::new(dir, false)?.pass(self, &status);
             copied.context("the backup lacks old history; run it again to go on")?;
         }
+        self.back_up_audit_log(dir)?;
         let backup = Backup::open(dir)?;
         backup.add_pieces(backup.summary(), Pieces::size)
     }
@@ -136,7 +139,7 @@ impl Operator {
         ensure!(writer.catalog().era == status.era, outdated(dir));
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let mut links = (goal == Goal::Follow)
-            .then(|| LedgerLinks::start(dir, writer.catalog(), self.tls.clone()))
+            .then(|| LedgerLinks::start(dir, writer.catalog(), &self.keys))
             .transpose()?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
         let mut reports = status.nodes.iter().flat_map(|node| &node.report);
@@ -180,7 +183,7 @@ impl Operator {
         let now_ms = || started.elapsed().as_millis() as u64;
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
-        let keeper = start_roster_keeper(Self::open(&self.dir)?);
+        let keeper = start_roster_keeper(self.clone());
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
@@ -190,6 +193,9 @@ impl Operator {
         let (mut is_ready, mut owes_ready, mut awaited_ledger) = (false, false, None);
         loop {
             let addresses = Vec::from_iter(driver.follower.addresses().cloned());
+            // Their connections end with these, and no new one gets through its handshake.
+            let is_revoked = |id| self.keys.refuses(Certified { id, era: Some(status.era) });
+            driver.askers.retain(|node, _| !is_revoked(*node));
             links.iter_mut().for_each(|it| it.reach(&addresses));
             if is_ready && watcher.take_if(|it| it.try_recv() == Ok(true)).is_some() {
                 driver.pieces = Some(PieceCopier::start(dir, self.tls.clone(), copier)?);
@@ -438,6 +444,11 @@ impl Driver<'_> {
     }
 
     fn trouble(&self) -> String {
+        if let Some(refused) =
+            self.last_error.as_ref().and_then(|it| it.downcast_ref::<super::line::Refused>())
+        {
+            return refused.to_string();
+        }
         let cause = self.last_error.as_ref().map_or(String::new(), |error| format!(" ({error:#})"));
         let Catalog { heads, .. } = self.writer.catalog();
         match (self.follower.leaderless().len(), heads.len() - self.writer.catalog().copied()) {
@@ -494,6 +505,12 @@ fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
  || roster.restore.as_ref().is_some_and(|it| !it.is_cancelled))
             {
                 operator.survey().ok();
+            }
+            // The folder may have new credentials, and the cluster may have revoked a node.
+            operator.reload().ok();
+            if let Some(addr) = addresses.choose(&mut rand::rng()) {
+                let line = operator.call(addr, super::REPORT_TIMEOUT);
+                line.and_then(|mut it| operator.swap_standing(&mut it)).ok();
             }
             std::thread::sleep(Duration::from_secs(1));
         }

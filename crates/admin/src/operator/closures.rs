@@ -7,7 +7,6 @@ use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
 use lanternpost_server::control::Order;
 use lanternpost_server::files;
-use lanternpost_server::pki::Authority;
 use lanternpost_store::{Closure, Outcome};
 use lanternpost_wire::{Answer, BackedUp, Closing, GroupFactId};
 
@@ -21,6 +20,7 @@ const AT_ONCE: usize = 32;
 impl Operator {
     /// Shuts an account's devices out, and takes it out of its groups. It erases nothing.
     pub fn close_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
+        self.authority().context("a closing must be signed, though a suspension need not be")?;
         let mut desk = self.desk()?;
         let account = desk.named(name)?.account;
         let named = last_facts(&mut desk, account)
@@ -103,7 +103,7 @@ impl Operator {
             Closure::amend(&mut all, &account, held_ms, (decided_ms, it))
         });
         let sign =
-            || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
+            || self.authority()?.sign_for_devices(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
         let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
         let closure = Closure { account, name, at_ms, signature, last_facts, repeated_ms };

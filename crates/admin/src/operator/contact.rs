@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use lanternpost_backup::Choice;
 use lanternpost_replica::{ClusterMap, NodeInfo, NodeState, Role};
 use lanternpost_server::control::{Order, Report};
 use lanternpost_wire::era_rank;
 
-use super::line::OtherVersion;
+use super::line::{OtherVersion, Refused};
 use super::status::unasked_node;
 use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, holdings, lock};
 
@@ -210,7 +210,15 @@ impl Operator {
 
     /// Asks the nodes of `roster`, brings it up to date, and asks those that were news to it.
     pub(super) fn contact(&self, roster: &mut Roster) -> Result<Contact> {
+        // A renewal that is under way leaves what was loaded before.
+        self.reload().ok();
         let (answers, era_before) = (self.ask_all(roster.listed().map(|it| &it.addr)), roster.era);
+        let mut errors = answers.values().filter_map(|it| it.as_ref().err());
+        if let Some(refused) = errors.find_map(|it| it.downcast_ref::<Refused>())
+            && !answers.values().any(Result::is_ok)
+        {
+            bail!(refused.clone());
+        }
         let mut contact = Contact::of(answers, roster);
         let listed = Vec::from_iter(roster.current().cloned());
         while let Some(map) = &contact.map {
@@ -226,6 +234,12 @@ impl Operator {
         let is_waiting = !contact.is_serving();
         for node in listed.into_iter().filter(|it| is_waiting || contact.report(it).is_ok()) {
             roster.set_address_if(node, |mapped| contact.report(mapped).is_err());
+        }
+        let revoked = self.standing().revoked_in(roster.era);
+        for node in roster.current().filter(|it| revoked.contains(&it.id)) {
+            if let Some(Err(error)) = contact.answers.get_mut(&node.addr) {
+                *error = anyhow!("its key is revoked; finish with `cluster remove {}`", node.name);
+            }
         }
         contact.era().into_iter().for_each(|era| roster.see_era(era));
         // The nodes of a restore that goes on with the ledger name it from their start.
@@ -243,6 +257,11 @@ impl Operator {
         if errors.len() == expected.len() {
             bail!("no node answers ({})", errors.join("; "));
         }
+        let logs = |node: &&&NodeInfo| {
+            contact.report(node).is_ok_and(|it| it.audit.is_some() && it.map.is_some())
+        };
+        // What is not logged now waits for the next command.
+        expected.iter().find(logs).map(|node| self.send_notes(&node.addr));
         Ok(contact)
     }
 
@@ -259,11 +278,20 @@ impl Operator {
     }
 
     fn ask_all<'a>(&self, addrs: impl Iterator<Item = &'a String>) -> Answers {
-        std::thread::scope(|scope| {
-            let ask = |addr: &'a String| scope.spawn(move || (addr.clone(), self.report(addr)));
-            let asking: Vec<_> = BTreeSet::from_iter(addrs).into_iter().map(ask).collect();
-            asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
-        })
+        let addrs = BTreeSet::from_iter(addrs);
+        let ask_all = || {
+            std::thread::scope(|scope| {
+                let ask = |addr: &&'a String| {
+                    let addr = *addr;
+                    scope.spawn(move || (addr.clone(), self.report(addr)))
+                };
+                let asking: Vec<_> = addrs.iter().map(ask).collect();
+                asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
+            })
+        };
+        let (revoked, answers) = (self.standing().revoked_nodes, ask_all());
+        // One answer may have shown that another is not to be believed.
+        if self.standing().revoked_nodes == revoked { answers } else { ask_all() }
     }
 }
 
@@ -272,7 +300,7 @@ fn running<'a>(answers: impl Iterator<Item = (&'a String, &'a Result<Report>)>) 
     let names = answers.filter_map(|(addr, answer)| {
         let member = match answer {
             Ok(report) => report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node)),
-            Err(error) if error.is::<OtherVersion>() => None,
+            Err(error) if error.is::<OtherVersion>() || error.is::<Refused>() => None,
             Err(_) => return None,
         };
         Some(member.map_or(format!("the node at {addr}"), |it| it.info.name.clone()))
@@ -294,7 +322,8 @@ mod tests {
         let sites = [format!("a={}", listener.local_addr()?).parse()?];
         let plan = Plan { shards: 2, replicas: 1, invitations: false };
         let (operator, tokens) = Operator::init(dir.path(), plan, &sites)?;
-        let config = tokens[0].credentials.server_config()?;
+        let config =
+            lanternpost_server::pki::Keys::new(tokens[0].credentials.clone())?.server_config()?;
         std::thread::spawn(move || -> Result<()> {
             loop {
                 let tls = rustls::ServerConnection::new(config.clone())?;
@@ -333,7 +362,7 @@ mod tests {
         let addr = ports.take()?;
         let plan = Plan { shards: 2, replicas: 1, invitations: false };
         let (operator, _) = Operator::init(dir.path(), plan, &[format!("a={addr}").parse()?])?;
-        let (roster, answers) = (operator.roster()?, [(addr, Err(anyhow::anyhow!(OtherVersion)))]);
+        let (roster, answers) = (operator.roster()?, [(addr, Err(anyhow!(OtherVersion)))]);
         let status = Contact::of(answers.into(), &roster).status(&roster);
         let error = operator.trust_disk(&status, "a").unwrap_err().to_string();
         assert!(error.contains("a runs another version"), "{error}");

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_replica::sync_path;
-use lanternpost_server::pki::{Authority, ensure_no_keys};
+use lanternpost_server::pki::{Authority, OperatorName, ensure_no_keys};
 use lanternpost_server::token::{InvitationKey, Token};
 use lanternpost_server::{Plan, Settings, files};
 
@@ -28,7 +28,7 @@ impl Operator {
         ensure_unused(dir)?;
         let unfinished = dir.join(UNFINISHED);
         files::write(&unfinished, "")?;
-        Authority::create(dir)?.issue_operator()?.save(dir)?;
+        Authority::create(dir)?.issue_operator(&OperatorName::founder())?.save(dir)?;
         InvitationKey(rand::random()).save(dir)?;
         let operator = Self::with_keys_in(dir)?;
         let founders: Vec<_> = roster.current().cloned().collect();

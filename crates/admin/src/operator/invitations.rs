@@ -4,6 +4,7 @@
 //! folder lists those that were made there, and the cluster knows which are used or revoked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +12,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_identity::is_valid_name;
 use lanternpost_node::{Inquiry, Invitation, InvitationKeys};
 use lanternpost_server::files;
-use lanternpost_server::pki::Authority;
+use lanternpost_server::pki::OperatorName;
 use lanternpost_server::token::InvitationKey;
 use lanternpost_store::Claim;
 use lanternpost_wire::{JoinLink, era_rank};
@@ -84,10 +85,19 @@ impl Operator {
         let expiry = |within| u32::try_from(now.saturating_add(within).as_secs());
         let expires_at_s =
             within.map(expiry).transpose().context("an invitation expires by 2106, or never")?;
+        // Her own key's end with her. The authority's are the only ones that nodes of 0.5.0 take.
+        let uses_authority = self.name()? == OperatorName::founder() && self.authority_key.exists();
+        let authority = uses_authority.then(|| self.authority()).transpose()?;
+        self.note(match &name {
+            Some(name) => format!("makes an invitation for the name {name}"),
+            None => format!("makes {count} invitation{}", if count == 1 { "" } else { "s" }),
+        })?;
         let (key, era) = (self.invitation_keys()?.shared, self.era()?);
-        let (authority, rng) = (Authority::load(&self.dir)?, &mut rand::rng());
+        let (own, rng) = (self.keys.credentials(), &mut rand::rng());
         let issue = |_| {
-            let sign = |digest: &_| authority.sign(digest);
+            let sign = |digest: &_| {
+                authority.as_ref().map_or_else(|| own.sign(digest), |it| it.sign(digest))
+            };
             let invitation =
                 Invitation::mint((&key, era), name.as_deref(), expires_at_s, rng, sign)?;
             Ok(Issued { invitation, name: name.clone(), expires_at_s })
@@ -105,8 +115,10 @@ impl Operator {
     pub fn invitations(&self) -> Result<Vec<(Issued, InvitationStatus)>> {
         let (issued, mut desk) = (self.issued()?, self.desk()?);
         let (keys, era) = (self.invitation_keys()?, self.era()?);
+        // Those whose signer has been revoked or replaced are listed too.
+        let any = InvitationKeys { is_signed: Arc::new(|_, _| true), ..keys.clone() };
         let parsed: Vec<_> =
-            issued.iter().map(|it| parse(&keys, &it.invitation)).collect::<Result<_>>()?;
+            issued.iter().map(|it| parse(&any, &it.invitation)).collect::<Result<_>>()?;
         let owners = desk.owners(parsed.iter().map(|it| Claim::Invitation(it.id)))?;
         let users = desk.describe(owners.iter().flatten().copied().collect())?;
         let names: BTreeMap<_, _> = users.into_iter().map(|it| (it.account, it.name)).collect();
@@ -121,14 +133,25 @@ impl Operator {
             }
             None => InvitationStatus::Open,
         };
-        Ok(issued.into_iter().zip(parsed.into_iter().zip(owners).map(status)).collect())
+        let check = |(issued, status): (Issued, _)| match status {
+            InvitationStatus::Open if parse(&keys, &issued.invitation).is_err() => {
+                (issued, InvitationStatus::Revoked)
+            }
+            status => (issued, status),
+        };
+        Ok(issued.into_iter().zip(parsed.into_iter().zip(owners).map(status)).map(check).collect())
     }
 
     /// Makes an unused invitation useless, wherever it was made. Safe to repeat.
     ///
     /// One from before a restore is called expired, since the restore may have lost its use.
     pub fn revoke_invitation(&self, code: &str) -> Result<InvitationStatus> {
-        let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
+        let parse = || parse(&self.invitation_keys()?, code);
+        // This folder may not have heard of its signer yet.
+        let Invitation { id, era, .. } = parse().or_else(|_| {
+            self.survey().ok();
+            parse()
+        })?;
         // The cluster's era counts, since the folder may have seen a restore that was given up.
         let present = self.contact(&mut self.roster()?)?.era();
         let is_old = present.is_some_and(|it| era_rank(era) < era_rank(it));
@@ -151,6 +174,7 @@ impl Operator {
         }
         let (has_map, roster) = match self.survey() {
             Ok((contact, roster)) => (contact.map.is_some(), roster),
+            Err(error) if error.is::<super::line::Refused>() => return Err(error),
             Err(_) => (false, self.roster()?),
         };
         ensure!(
@@ -161,7 +185,10 @@ impl Operator {
     }
 
     fn invitation_keys(&self) -> Result<InvitationKeys> {
-        self.credentials.invitation_keys(Secret::from_bytes(InvitationKey::load(&self.dir)?.0))
+        let (shared, standing) =
+            (Secret::from_bytes(InvitationKey::load(&self.dir)?.0), self.standing());
+        let is_signed = move |digest: &_, signature: &[u8]| standing.has_invited(digest, signature);
+        Ok(InvitationKeys { shared, is_signed: Arc::new(is_signed) })
     }
 
     fn issued(&self) -> Result<Vec<Issued>> {
@@ -177,8 +204,9 @@ impl Operator {
 
 fn parse(keys: &InvitationKeys, code: &str) -> Result<Invitation> {
     let code = JoinLink::invitation_in(code)?.unwrap_or_default();
-    Invitation::parse(keys, &code)
-        .context("that is not an invitation to this cluster; copy it again")
+    Invitation::parse(keys, &code).context(
+        "that is not an invitation to this cluster, or its signer no longer counts; copy it again",
+    )
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use lanternpost_node::backup::Catalog;
 use lanternpost_server::control::{Holder, MAX_LINE_BYTES, Order, Reply};
 use lanternpost_server::ledger::{Store, link};
+use lanternpost_server::pki::{CONTROL_PROTOCOL, Keys, node_behind};
 use rustls::ClientConfig;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::runtime::{Builder, Runtime};
@@ -35,6 +36,7 @@ pub(super) struct LedgerLinks {
 }
 
 struct Holding {
+    keys: Arc<Keys>,
     tls: Arc<ClientConfig>,
     holder: Holder,
     store: Arc<Store>,
@@ -42,11 +44,13 @@ struct Holding {
 
 impl LedgerLinks {
     /// `dir` is the folder of the backup that has this `catalog`.
-    pub fn start(dir: &Path, catalog: &Catalog, tls: Arc<ClientConfig>) -> Result<Self> {
+    pub fn start(dir: &Path, catalog: &Catalog, keys: &Arc<Keys>) -> Result<Self> {
         let LedgerFolder { path: ledger, identity } = LedgerFolder::for_follower(dir)?;
         let path = dir.canonicalize()?.to_string_lossy().into();
         let holder = Holder { path, folder: catalog.folder, identity, era: catalog.era };
-        let holding = Arc::new(Holding { tls, holder, store: Store::in_folder(&ledger)?.into() });
+        let (keys, tls) = (keys.clone(), keys.client_config(CONTROL_PROTOCOL)?);
+        let holding =
+            Arc::new(Holding { keys, tls, holder, store: Store::in_folder(&ledger)?.into() });
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads(1).max_blocking_threads(WRITERS).thread_name("ledger").enable_all();
         Ok(Self { runtime: Some(runtime.build()?), holding, links: BTreeMap::new() })
@@ -121,6 +125,15 @@ impl Holding {
         };
         timeout(4 * REPORT_TIMEOUT, greet).await??;
         ensure!(matches!(serde_json::from_str(&reply)?, Reply::Done), "the node has no use for it");
-        Ok(link::serve(self.store.clone(), stream).await?)
+        let node = node_behind(stream.get_ref().get_ref().1);
+        let revocation = async {
+            while !node.is_some_and(|it| self.keys.refuses(it)) {
+                sleep(REDIAL).await;
+            }
+        };
+        tokio::select! {
+            ended = link::serve(self.store.clone(), stream) => Ok(ended?),
+            () = revocation => Ok(()),
+        }
     }
 }

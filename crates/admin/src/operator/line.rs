@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use lanternpost_dial::{Proxies, within};
+use lanternpost_server::audit::{Refusal, printable};
 use lanternpost_server::control::{MAX_LINE_BYTES, Order, Reply};
-use lanternpost_server::pki::Holder;
+use lanternpost_server::pki::{node_behind, node_name};
+use lanternpost_wire::Certified;
 use rustls::AlertDescription::{DecryptError, UnknownCA};
-use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
+use rustls::{CertificateError, ClientConfig, ClientConnection, Error, StreamOwned};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -24,6 +26,16 @@ pub(super) struct OtherVersion;
 impl std::fmt::Display for OtherVersion {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         out.write_str("it runs another version; upgrade the node, or this program if that is older")
+    }
+}
+
+/// A node has answered that these credentials no longer count.
+#[derive(Clone, Debug)]
+pub(super) struct Refused(String);
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str(&self.0)
     }
 }
 
@@ -41,6 +53,11 @@ impl Line {
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
         Ok(Self { stream: BufReader::new(StreamOwned::new(tls, socket)) })
+    }
+
+    /// Whose certificate has answered.
+    pub fn node(&self) -> Option<Certified> {
+        node_behind(&self.stream.get_ref().conn)
     }
 
     pub fn ask(&mut self, order: &Order) -> Result<Reply> {
@@ -62,6 +79,9 @@ impl Line {
             reply => reply.context("the node's answer makes no sense"),
         };
         match reply? {
+            Reply::Failed(why) if why.starts_with(Refusal::PREFIX) => {
+                bail!(Refused(printable(&why)))
+            }
             Reply::Failed(why) => bail!(why),
             reply => Ok(reply),
         }
@@ -84,14 +104,19 @@ pub(super) async fn connect(
     addr: &str,
 ) -> std::io::Result<TlsStream<tokio::net::TcpStream>> {
     let connector = TlsConnector::from(tls);
-    let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
+    let greet = |socket| connector.connect(node_name(), socket);
     within(CONNECT_TIMEOUT, lanternpost_dial::connect(Proxies::from_env(), addr, greet)).await
 }
 
 fn explain(error: std::io::Error) -> anyhow::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(Error::InvalidCertificate(CertificateError::Revoked)) => {
+            anyhow!("its key has been revoked")
+        }
         Some(Error::InvalidCertificate(_) | Error::AlertReceived(DecryptError | UnknownCA)) => {
-            anyhow!("the operator's credentials are for another cluster; check --operator")
+            anyhow!(
+                "the operator's credentials are for another cluster, or the node's are of a replaced authority; check --operator"
+            )
         }
         _ if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
             anyhow!("it did not answer in time")

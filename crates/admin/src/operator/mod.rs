@@ -1,6 +1,7 @@
 //! The operator's folder, and what can be done to a cluster with it. Every method blocks.
 
 mod accounts;
+mod audit;
 mod backup;
 mod backup_event;
 mod backup_pieces;
@@ -24,8 +25,10 @@ mod ledger_status;
 mod line;
 mod old_copies;
 mod old_history;
+mod operators;
 mod restore;
 mod roster;
+mod rotation;
 mod sealing;
 mod states;
 mod status;
@@ -37,7 +40,7 @@ mod whereabouts;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -54,12 +57,14 @@ pub use self::invitations::{InvitationStatus, Issued};
 pub use self::ledger_status::{LedgerState, LedgerSummary};
 use self::line::Line;
 pub use self::old_history::{OldHistoryState, OldHistoryStatus};
+pub use self::operators::{OperatorInfo, Spread};
 pub use self::restore::{RestoreOptions, Restoring};
 use self::roster::{ROSTER, Roster};
 pub use self::status::{ClusterStatus, NodeStatus, Risk};
+use lanternpost_server::audit::{AuditLog, STANDING_PART, change_digest};
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
-use lanternpost_server::pki::{Authority, CONTROL_PROTOCOL, Credentials};
+use lanternpost_server::pki::{AUTHORITY_KEY, CONTROL_PROTOCOL, Credentials, Keys};
 use lanternpost_server::settings::Plan;
 use lanternpost_server::token::{InvitationKey, Token};
 
@@ -119,9 +124,15 @@ impl FromStr for Site {
 }
 
 /// The right to operate one cluster.
+#[derive(Clone)]
 pub struct Operator {
     dir: PathBuf,
+    /// As they were when it was opened. Their first authority never changes.
     credentials: Credentials,
+    keys: Arc<Keys>,
+    authority_key: PathBuf,
+    /// The part of the audit log that decides who counts.
+    log: Arc<Mutex<AuditLog>>,
     tls: Arc<ClientConfig>,
 }
 
@@ -137,8 +148,19 @@ impl Operator {
     }
 
     fn with_keys_in(dir: &Path) -> Result<Self> {
-        let credentials = Credentials::load(dir)?;
-        Ok(Self { dir: dir.into(), tls: credentials.client_config(CONTROL_PROTOCOL)?, credentials })
+        let operator = Self::with_keys(dir, Keys::load(dir)?)?;
+        operator.reload().map(|()| operator)
+    }
+
+    fn with_keys(dir: &Path, keys: Arc<Keys>) -> Result<Self> {
+        Ok(Self {
+            dir: dir.into(),
+            credentials: keys.credentials(),
+            tls: keys.client_config(CONTROL_PROTOCOL)?,
+            keys,
+            authority_key: dir.join(AUTHORITY_KEY),
+            log: Arc::default(),
+        })
     }
 
     fn roster(&self) -> Result<Roster> {
@@ -171,11 +193,16 @@ impl Operator {
     ///
     /// No such token founds a cluster: its node only asks the others.
     pub fn token(&self, site: &Site) -> Result<Token> {
+        self.authority()?;
         let _lock = lock(&self.dir)?;
+        self.note(format!("makes a token for the node {} at {}", site.name, site.addr))?;
         let mut roster = self.roster()?;
         // Another copy of this folder may have added nodes or restored, so the cluster has the last
         // word. A node that the folder knows gets its token even while none answers.
-        let contact = self.contact(&mut roster);
+        let contact = match self.contact(&mut roster) {
+            Err(error) if error.is::<line::Refused>() => return Err(error),
+            contact => contact,
+        };
         self.save(&roster)?;
         let lanes = contact.as_ref().ok().and_then(|it| it.status(&roster).usual_lanes());
         if roster.awaits_restore() || roster.at(site)?.is_none() {
@@ -197,7 +224,19 @@ impl Operator {
             }
         }
         let node = roster.at(site)?.context("the node has been removed")?;
-        let token = self.issue(&roster, node, roster.era, roster.others(node.id))?;
+        let mut token = self.issue(&roster, node, roster.era, roster.others(node.id))?;
+        let standing = self.standing();
+        ensure!(
+            !standing.revoked_nodes.contains(&(roster.era, node.id)),
+            "the key of {0} is revoked, with its number; give the machine a token under a new name and \
+             address, or `cluster remove {0}` first",
+            node.name
+        );
+        if !standing.revoked_nodes.is_empty()
+            || standing.current().count() < standing.operators.len()
+        {
+            token.ledger.audit = self.known().lines_in(&[STANDING_PART]);
+        }
         Ok(Token { lanes: lanes.filter(|lanes| *lanes > 1), ..token })
     }
 
@@ -224,7 +263,7 @@ impl Operator {
             plan: roster.plan,
             lanes: None,
             seeds,
-            credentials: Authority::load(&self.dir)?.issue_node(certified)?,
+            credentials: self.authority()?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
             ledger: self.ledger_for_token(roster)?,
@@ -233,8 +272,12 @@ impl Operator {
 
     /// Asks the node at `addr` about itself.
     pub fn report(&self, addr: &str) -> Result<Report> {
-        match self.call(addr, REPORT_TIMEOUT)?.ask(&Order::Report)? {
-            Reply::Report(report) => Ok(*report),
+        let mut line = self.call(addr, REPORT_TIMEOUT)?;
+        match line.ask(&Order::Report)? {
+            Reply::Report(report) => {
+                self.compare_standing(&mut line, &report);
+                Ok(*report)
+            }
             other => bail!("unexpected answer: {other:?}"),
         }
     }
@@ -313,11 +356,21 @@ impl Operator {
     }
 
     fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
-        self.change_at(status.best_addr()?, change)
+        self.change_at(status.best_addr()?, |_| change)
     }
 
-    fn change_at(&self, addr: &str, change: Admin) -> Result<()> {
-        self.call(addr, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+    /// `change` is given the version of that node's map.
+    fn change_at(&self, addr: &str, change: impl FnOnce(u64) -> Admin) -> Result<()> {
+        let Report { map, audit, .. } = self.report(addr)?;
+        let map = map.context("the node has not joined the cluster yet")?;
+        let change = change(map.version);
+        let signature =
+            self.keys.credentials().sign(&change_digest(&change.signed_bytes(map.era)))?;
+        let order = match audit {
+            Some(_) => Order::SignedChange(change, signature),
+            None => Order::Change(change),
+        };
+        self.call(addr, ORDER_TIMEOUT)?.ask(&order).map(drop)
     }
 
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {

@@ -46,6 +46,8 @@ pub struct Restoring {
     pub begins_quarantine: bool,
     /// Where the cluster's ledger was last known to be, if this restore does without it.
     pub unused_ledger: Option<String>,
+    /// Whether the authority is known to have been replaced since the operator's folder was copied.
+    pub has_old_authority: bool,
 }
 
 impl Operator {
@@ -62,6 +64,7 @@ impl Operator {
         sites: &[Site],
         RestoreOptions { give_up_files, give_up_messages, off, without_ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
+        self.authority()?;
         let mut backup = BackupPlace::find(backup, &self.dir)?.open()?;
         backup.check_authority(&self.credentials.authority)?;
         let (_, latest_era) = backup.eras();
@@ -93,6 +96,13 @@ impl Operator {
         if !give_up_files && let Err(error) = backup.check_pieces() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
+        let audit = self.audit_log_for(&backup, ledger.as_ref().map(|it| &it.store))?;
+        let (standing, own) = (self.standing(), self.keys.credentials());
+        let listed = standing.operators.get(&own.public_key()?.to_string());
+        if let Some(by) = listed.and_then(|it| it.revoked_by.clone()) {
+            bail!("{by} has revoked this operator's folder, so restore with another's");
+        }
+        let generation = own.chain()?.len() - 1;
         // That can take hours, in which nodes may have come back.
         self.ensure_stopped(&roster, &addresses)?;
         ledger.iter().for_each(|it| roster.spend(it.claimed_era));
@@ -103,7 +113,7 @@ impl Operator {
         self.save(&roster)?;
         let sealed = ledger.map(|it| it.seal(era, &roster.unfounded)).transpose();
         let sealed = sealed.context(DO_WITHOUT)?.unwrap_or_default();
-        let mut ledger = TokenLedger { cut: backup.for_token(), ..sealed };
+        let mut ledger = TokenLedger { cut: backup.for_token(), audit, ..sealed };
         if let Some(word) = &mut ledger.choice {
             // The new nodes go on with a backup beside the ledger.
             word.has_backup = backup.access().is_some_and(|it| it.place().text() == word.place)
@@ -118,11 +128,13 @@ impl Operator {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ledger: ledger.clone(), ..token })
         };
+        self.note(format!("restores the cluster from the backup {}", backup.id()))?;
         backup.keep_held();
         let is_whole = ledger.sealed.as_ref().is_some_and(|(it, _)| it.is_whole);
         Ok(Restoring {
             tokens: founders.iter().map(issue).collect::<Result<_>>()?,
             is_noted,
+            has_old_authority: standing.operators.values().any(|it| it.generation > generation),
             begins_quarantine: !is_whole,
             unused_ledger: roster
                 .live_ledger()

@@ -19,7 +19,7 @@ const BATCH: usize = 256;
 
 /// A ledger that its cluster has not gone on without.
 pub(super) struct LiveLedger {
-    store: LedgerStore,
+    pub store: LedgerStore,
     place: Place,
     /// `None` in a follower's folder, which the restored cluster leaves.
     access: Option<Access>,
@@ -120,7 +120,12 @@ impl LiveLedger {
         let place = self.place.text();
         let goes_on = Choice::found(self.id, place.clone());
         let choice = self.access.is_some().then_some(goes_on);
-        Ok(TokenLedger { choice, access: self.access, sealed: Some((sealed, place)), cut: None })
+        Ok(TokenLedger {
+            choice,
+            access: self.access,
+            sealed: Some((sealed, place)),
+            ..Default::default()
+        })
     }
 
     fn recovery(&self, era: u64, unfounded: &[u64]) -> Result<Recovery> {

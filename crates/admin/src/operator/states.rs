@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Error, Result};
 use lanternpost_replica::{Admin, AdminError, NodeId, NodeState};
 
 use super::{ClusterStatus, ORDER_TIMEOUT, Operator};
@@ -22,9 +22,7 @@ impl Operator {
                 Some(addr) => Cow::from(addr),
                 None => self.status()?.best_addr()?.to_owned().into(),
             };
-            let map = self.report(&addr)?.map;
-            let seen = map.context("the node has not joined the cluster yet")?.version;
-            self.change_at(&addr, Admin::Set { node, state, seen })
+            self.change_at(&addr, |seen| Admin::Set { node, state, seen })
         })
     }
 }
@@ -35,7 +33,11 @@ fn is(error: &Error, refusal: AdminError) -> bool {
 
 fn until_decided(mut attempt: impl FnMut() -> Result<()>) -> Result<()> {
     let started = Instant::now();
-    let is_final = |it: &Error| is(it, AdminError::TooFewNodes) || is(it, AdminError::NoSuchNode);
+    let is_final = |it: &Error| {
+        it.is::<super::line::Refused>()
+            || is(it, AdminError::TooFewNodes)
+            || is(it, AdminError::NoSuchNode)
+    };
     loop {
         match attempt() {
             Err(error) if !is_final(&error) && started.elapsed() < PATIENCE => {

@@ -79,7 +79,11 @@ fn wait_at_rest(
 fn poll(timeout: Duration, mut obstacle: impl FnMut() -> Result<Option<String>>) -> Result<()> {
     let started = Instant::now();
     while let Some(why) = obstacle().or_else(|error| {
-        if error.is::<NotFounded>() { Err(error) } else { Ok(Some(format!("{error:#}"))) }
+        if error.is::<NotFounded>() || error.is::<super::line::Refused>() {
+            Err(error)
+        } else {
+            Ok(Some(format!("{error:#}")))
+        }
     })? {
         ensure!(
             started.elapsed() < timeout,

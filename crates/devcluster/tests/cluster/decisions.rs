@@ -61,13 +61,13 @@ fn a_node_logs_a_closing_and_a_reopening() {
     let _people = People::sign_up(&cluster.cluster_file(), 2);
     let info = cluster.operator().accounts(1).unwrap().0.remove(0);
     let logs = |change| {
-        let line = format!("an operator asks: {change}({:?})", info.account);
+        let line = format!("the operator founder {change} the account {}", info.name);
         wait_until("it is logged", || cluster.log_tail(0).contains(&line));
     };
     cluster.operator().close_account(&info.name).unwrap();
-    logs("Close");
+    logs("closes");
     cluster.operator().reopen_account(&info.name).unwrap();
-    logs("Reopen");
+    logs("reopens");
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod lanes;
 mod ledger;
 mod limits;
 mod neighbours;
+mod operators;
 mod pending_restores;
 mod raw;
 mod restore;

@@ -19,7 +19,6 @@ use lanternpost_wire::{
     BUSY_PROTOCOL, Binding, Busy, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL,
 };
 use rustls::ServerConfig;
-use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -27,14 +26,14 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use super::socket::{Accepted, Socket};
 use super::sources::Share;
-use crate::pki::{CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, PEER_PROTOCOL};
+use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL};
 
 /// Well within the time that a device gives a node that says nothing.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Acceptor {
     config: Arc<ServerConfig>,
-    certificate: CertificateDer<'static>,
+    keys: Arc<Keys>,
     turns: Semaphore,
     /// The one turn of those who say that they are peers or operators.
     peer_turn: Semaphore,
@@ -104,11 +103,10 @@ async fn put_off<T>(socket: &mut (impl AsyncWrite + Unpin), wait_ms: u64) -> Res
 
 impl Acceptor {
     /// At most `places` devices wait for their turns.
-    pub fn new(credentials: &Credentials, threads: usize, places: usize) -> Result<Self> {
-        let (config, certificate) = (credentials.server_config()?, credentials.certificate()?);
+    pub fn new(keys: &Arc<Keys>, threads: usize, places: usize) -> Result<Self> {
         Ok(Self {
-            config,
-            certificate,
+            config: keys.server_config()?,
+            keys: keys.clone(),
             turns: Semaphore::new(threads),
             peer_turn: Semaphore::new(1),
             lines: [threads; 2].map(Semaphore::new),
@@ -133,7 +131,7 @@ impl Acceptor {
     /// The binding for a device whose TLS library has no exporter. The challenge ties it to one
     /// connection, and the certificate to one node, so no other node can pass a sign-in on.
     pub fn binding(&self, challenge: &[u8]) -> Binding {
-        Hash::of("lanternpost 1 challenge binding", &[&self.certificate, challenge]).0
+        Hash::of("lanternpost 1 challenge binding", &[&self.keys.certificate(), challenge]).0
     }
 
     /// A device first waits for a turn of its address's `share`, so that addresses take turns too.
@@ -190,13 +188,14 @@ mod tests {
     use tokio_rustls::TlsConnector;
 
     use super::*;
-    use crate::pki::{Authority, Holder};
+    use crate::pki::{Authority, node_name};
     use crate::runtime::sources::Sources;
 
-    fn acceptor(places: usize) -> (Acceptor, Credentials) {
+    fn acceptor(places: usize) -> (Acceptor, Arc<Keys>) {
         let dir = tempfile::tempdir().unwrap();
         let authority = Authority::create(dir.path()).unwrap();
-        let credentials = authority.issue_node(Certified { id: 1, era: Some(0) }).unwrap();
+        let credentials =
+            authority.issue_node(Certified { id: 1, era: Some(0) }).and_then(Keys::new).unwrap();
         (Acceptor::new(&credentials, 1, places).unwrap(), credentials)
     }
 
@@ -212,10 +211,10 @@ mod tests {
         (socket, serving)
     }
 
-    async fn shake(acceptor: &Acceptor, credentials: &Credentials, protocol: &[u8]) {
+    async fn shake(acceptor: &Acceptor, credentials: &Arc<Keys>, protocol: &[u8]) {
         let (socket, serving) = connect(acceptor).await;
         let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
-        tokio::join!(serving, connector.connect(Holder::AnyNode.name(), socket)).0.unwrap();
+        tokio::join!(serving, connector.connect(node_name(), socket)).0.unwrap();
     }
 
     #[tokio::test]
@@ -239,7 +238,7 @@ mod tests {
         let mut config = credentials.client_config(DEVICE_PROTOCOL).unwrap();
         Arc::make_mut(&mut config).alpn_protocols.push(BUSY_PROTOCOL.into());
         let hello = async |socket: &mut TcpStream| {
-            let (name, mut bytes) = (Holder::AnyNode.name(), Vec::new());
+            let (name, mut bytes) = (node_name(), Vec::new());
             rustls::ClientConnection::new(config.clone(), name)
                 .unwrap()
                 .write_tls(&mut bytes)

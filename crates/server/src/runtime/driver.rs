@@ -186,10 +186,10 @@ impl Driver {
             Input::JobDone(done) => self.node.job_done(done),
             Input::ReadDone(done) => self.node.read_done(done),
             Input::Visit(visit) => self.visits.push(visit),
-            Input::Change(change, answer) => {
-                tracing::info!("an operator asks: {change:?}");
-                self.changes.insert(self.node.host_mut().admin(change), answer);
+            Input::Change(change, signature, answer) => {
+                self.changes.insert(self.node.host_mut().signed_admin(change, signature), answer);
             }
+            Input::Relink => self.links.close_all(&mut self.node),
             Input::Faults => {
                 let faults = self.shared.faults.borrow().clone();
                 self.shared.offsets.follow(&faults);

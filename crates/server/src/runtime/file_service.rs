@@ -19,7 +19,7 @@ use super::socket::Accepted;
 use super::{Shared, input, orders, process, workers};
 use crate::control;
 use crate::pieces::S3Bucket;
-use crate::pki::Credentials;
+use crate::pki::Keys;
 
 /// A running file service.
 pub(super) struct Files {
@@ -31,7 +31,7 @@ pub(super) struct Files {
 impl Files {
     pub fn start(
         shared: &Arc<Shared>,
-        credentials: &Credentials,
+        keys: &Arc<Keys>,
         cluster_key: &[u8],
         cpus: usize,
     ) -> Result<Self> {
@@ -53,7 +53,7 @@ impl Files {
             bucket: bucket.map(|bucket| Arc::new(bucket) as _),
             copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
         };
-        let (links, handle) = (PieceLinks::new(credentials)?, threads.handle().clone());
+        let (links, handle) = (PieceLinks::new(keys)?, threads.handle().clone());
         let runtime = Arc::new(Threads { shared: shared.clone(), handle, links });
         let service = FileService::start(config, runtime.clone());
         let bucket = BucketService::new(lanternpost_bucket::Config {

@@ -31,15 +31,14 @@ use super::edges::{self, Arrivals};
 use super::gates::{Arrival, Gates, accept, accept_carried, first_byte};
 use super::link::Link;
 use super::peer_check::{Own, Verdict};
+use super::permission::Caller;
 use super::room::Place;
 use super::socket::Accepted;
 use super::sources::{Share, Sources};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
 use super::{input, monitoring};
-use crate::pki::{
-    CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, Holder, PEER_PROTOCOL, node_behind,
-};
+use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL, node_behind, node_name};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
@@ -103,7 +102,7 @@ impl Call {
 
 enum Greeted {
     Done,
-    Operator(Box<Accepted>),
+    Control(Box<(Caller, Accepted)>),
     /// A front has named the caller, whose share of the handshakes it must wait for.
     Vouched(Arrival, IpAddr),
 }
@@ -111,14 +110,14 @@ enum Greeted {
 /// Starts listening. Needs a runtime.
 pub(super) fn start(
     shared: &Arc<Shared>,
-    credentials: &Credentials,
+    keys: &Arc<Keys>,
     front_key: FrontKey,
     threads: usize,
     arrivals: Arrivals,
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
-    let acceptor = Arc::new(Acceptor::new(credentials, threads, limits.handshakes.div_ceil(2))?);
+    let acceptor = Arc::new(Acceptor::new(keys, threads, limits.handshakes.div_ceil(2))?);
     let for_tls = shared.clone();
     let sources = Sources::new(limits.handshakes_per_address, threads);
     let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
@@ -141,13 +140,13 @@ pub(super) fn start(
                     }
                     Some(_) => {}
                 }
-                let operator = greet(&shared, (&acceptor, &front_key), arrival, &share).await?;
-                Ok(operator.map_or(Greeted::Done, |tls| Greeted::Operator(Box::new(tls))))
+                let control = greet(&shared, (&acceptor, &front_key), arrival, &share).await?;
+                Ok(control.map_or(Greeted::Done, |it| Greeted::Control(Box::new(it))))
             };
             let greeted = timeout(patience, greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
-                Ok(Greeted::Operator(operator)) => {
-                    drop(tokio::spawn(orders::serve(shared, *operator)))
+                Ok(Greeted::Control(control)) => {
+                    drop(tokio::spawn(orders::serve(shared, *control)))
                 }
                 Ok(Greeted::Vouched(arrival, caller)) => return Some((arrival, caller)),
                 Ok(Greeted::Done) => {}
@@ -172,19 +171,19 @@ pub(super) fn start(
     Ok(Dialler {
         lane: 0,
         shared: shared.clone(),
-        connector: credentials.client_config(PEER_PROTOCOL)?.into(),
-        looker: credentials.client_config(CONTROL_PROTOCOL)?.into(),
+        connector: keys.client_config(PEER_PROTOCOL)?.into(),
+        looker: keys.client_config(CONTROL_PROTOCOL)?.into(),
         front: tokio::runtime::Handle::current(),
     })
 }
 
-/// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
+/// Takes a connection through its handshakes and passes it on. Returns it if it is to give orders.
 async fn greet(
     shared: &Arc<Shared>,
     (acceptor, front_key): (&Acceptor, &FrontKey),
     Arrival { socket, file, vouched }: Arrival,
     share: &Share,
-) -> Result<Option<Accepted>> {
+) -> Result<Option<(Caller, Accepted)>> {
     let has_socket = socket.own().map(|it| it.set_nodelay(true)).transpose()?.is_some();
     let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
@@ -205,16 +204,15 @@ async fn greet(
         _ if vouched == Some(OnBehalf::OfItself) => list_nodes(shared, &mut tls).await?,
         // A front is on the open internet, and must not put the rest of this port there.
         _ if vouched.is_some() => bail!("only devices may come through a front"),
-        Some(CONTROL_PROTOCOL) => {
-            if Holder::Operator.is_behind(tls.get_ref().1) {
-                return Ok(Some(tls));
-            }
-            orders::answer_other(shared, &mut tls).await?;
-        }
+        Some(CONTROL_PROTOCOL) => match Caller::behind(shared, tls.get_ref().1) {
+            Caller::Refused(why) => orders::refuse(&mut tls, why).await?,
+            caller => return Ok(Some((caller, tls))),
+        },
         Some(PEER_PROTOCOL) => {
-            let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
-            let (peer, number) = (caller.id, tls.read_u64().await?);
+            let number = tls.read_u64().await?;
             let Call { cluster, from_lane, to_lane } = Call::parse(tls.read_u64().await?);
+            let caller = Caller::node_behind(shared, tls.get_ref().1)?;
+            let peer = caller.id;
             ensure!(
                 (peer, from_lane) != (shared.settings.node.id, to_lane),
                 "it claims to be this node"
@@ -241,7 +239,7 @@ async fn greet(
             }
         }
         Some(FILES_PROTOCOL) => {
-            let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
+            let caller = Caller::node_behind(shared, tls.get_ref().1)?;
             let verdict = Verdict::on_caller(shared, caller, None).await?;
             ensure!(
                 matches!(verdict, Verdict::Welcome),
@@ -427,7 +425,7 @@ impl Dialler {
             let heard = heard.clone();
             let look = async move {
                 let _under_way = under_way;
-                let greet = |socket| looker.connect(Holder::AnyNode.name(), socket);
+                let greet = |socket| looker.connect(node_name(), socket);
                 let mut tls = lanternpost_dial::direct(&addr, greet).await?;
                 own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
                 let lane = Some(lane_of_host(peer)).filter(|lane| *lane > 0);
@@ -467,7 +465,7 @@ impl Dialler {
         number: u64,
     ) -> io::Result<Option<Stream>> {
         let greet = |socket| async move {
-            let tls = self.connector.connect(Holder::AnyNode.name(), socket).await?;
+            let tls = self.connector.connect(node_name(), socket).await?;
             own.check_callee(&self.shared, peer, addr, node_behind(tls.get_ref().1))?;
             Ok(tls)
         };

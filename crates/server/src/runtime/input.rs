@@ -23,7 +23,9 @@ pub(super) enum Input {
     JobDone(Done),
     ReadDone(ReadDone),
     Visit(Visit),
-    Change(Admin, oneshot::Sender<Result<(), AdminError>>),
+    Change(Admin, Option<Vec<u8>>, oneshot::Sender<Result<(), AdminError>>),
+    /// Close every link, since some may be of an authority that no longer counts.
+    Relink,
     Faults,
     Stop,
 }

@@ -83,7 +83,7 @@ impl Routes {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn run(&self, place: &str, op: Op) -> LedgerResult {
+    pub async fn run(&self, place: &str, op: Op) -> LedgerResult {
         if let Some(identity) = Place::parse(place).identity() {
             let follower = self.known().followers.get(&identity).map(|it| it.1.clone());
             return in_time(follower.ok_or("its follower is not connected")?.ask(op)).await;
@@ -121,7 +121,6 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
                 .await?
         }
         LedgerOrder::Name(place) => {
-            tracing::warn!(place, "an operator names the ledger");
             let named = visit(shared, move |node| node.name_ledger(&place)).await?;
             named.map(drop).context("a ledger needs protocol version 6; run `cluster upgrade`")
         }
@@ -135,7 +134,6 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
             Box::pin(obey(shared, LedgerOrder::Name(place))).await
         }
         LedgerOrder::Learn(word) => {
-            tracing::warn!(word.place, word.is_retired, "an operator gives a word on the ledger");
             let learn = move |node: &mut Node| {
                 node.learn_ledger(word);
                 node.ledger_choice()

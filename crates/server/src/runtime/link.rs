@@ -231,14 +231,14 @@ pub(super) mod tests {
     use tokio_rustls::{TlsAcceptor, TlsConnector};
 
     use super::*;
-    use crate::pki::{Authority, Credentials, Holder, PEER_PROTOCOL};
+    use crate::pki::{Authority, Keys, PEER_PROTOCOL, node_name};
 
-    async fn connection(credentials: &Credentials) -> Result<(Stream, Stream)> {
+    async fn connection(credentials: &std::sync::Arc<Keys>) -> Result<(Stream, Stream)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let near = TcpStream::connect(listener.local_addr()?).await?;
         let connector = TlsConnector::from(credentials.client_config(PEER_PROTOCOL)?);
         let (near, far) = tokio::try_join!(
-            connector.connect(Holder::AnyNode.name(), near),
+            connector.connect(node_name(), near),
             TlsAcceptor::from(credentials.server_config()?).accept(listener.accept().await?.0),
         )?;
         let (near, far) = (near.into_inner(), far.into_inner());
@@ -249,7 +249,7 @@ pub(super) mod tests {
     pub async fn pair() -> Result<(Link, Link)> {
         let dir = tempfile::tempdir()?;
         let node = lanternpost_wire::Certified { id: 1, era: None };
-        let credentials = Authority::create(dir.path())?.issue_node(node)?;
+        let credentials = Keys::new(Authority::create(dir.path())?.issue_node(node)?)?;
         let (live, bulk) = (connection(&credentials).await?, connection(&credentials).await?);
         Ok((Link::new(live.0, bulk.0), Link::new(live.1, bulk.1)))
     }

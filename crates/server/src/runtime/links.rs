@@ -196,6 +196,14 @@ impl Links {
         }
     }
 
+    /// Has every peer prove itself again.
+    pub fn close_all(&mut self, node: &mut Node) {
+        self.rivals = Rivals::default();
+        for peer in Vec::from_iter(self.links.keys().copied()) {
+            self.drop_link(node, peer, "the authority has been replaced");
+        }
+    }
+
     pub fn note(&mut self, event: &Event) {
         if let Some(link) = self.links.get_mut(&(event.token().0 as NodeId)) {
             link.note(event);

@@ -15,6 +15,7 @@
 //! keep a beat instead: see [`pace`].
 
 mod acceptor;
+mod audit;
 mod backup;
 mod bad_link;
 mod behind;
@@ -47,6 +48,7 @@ mod open;
 mod orders;
 mod pace;
 mod peer_check;
+mod permission;
 mod piece_links;
 mod pings;
 mod process;
@@ -82,7 +84,7 @@ pub use self::open::{disk_to_restore, host_config, is_restored, store_config};
 pub use self::process::raise_open_file_limit;
 pub use self::process::{STOP_WITH_STDIN, StopSignals};
 use crate::faults::Faults;
-use crate::pki::Credentials;
+use crate::pki::Keys;
 use crate::settings::Settings;
 use crate::token::InvitationKey;
 
@@ -121,6 +123,7 @@ struct Shared {
     /// It is set before the node listens.
     files: std::sync::OnceLock<file_service::Files>,
     peer_check: peer_check::PeerCheck,
+    audit: Arc<audit::Audit>,
     /// Whether a signal has said to stop, which a core that is looking for a restore has yet to read.
     is_signalled: AtomicBool,
     stopping: AtomicBool,
@@ -157,7 +160,8 @@ pub fn run(dir: &Path) -> Result<()> {
 
 fn serve(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
-    let credentials = Credentials::load(dir)?;
+    let keys = Keys::load(dir)?;
+    let credentials = keys.credentials();
     peer_check::ensure_not_barred(dir)?;
     let machine_cpus = std::thread::available_parallelism()?.get();
     process::prepare(&settings.cpus)?;
@@ -194,7 +198,9 @@ fn serve(dir: &Path) -> Result<()> {
         chosen => chosen,
     };
     let cores = |lanes| cores(lanes).min(devices::MAX_CORES);
-    let (mut lanes, cores) = open::node(dir, &settings, machine_cpus, cores)?;
+    let audit = audit::Audit::open(dir, keys.clone())?;
+    let (mut lanes, cores) = open::node(dir, &settings, &audit, machine_cpus, cores)?;
+    audit.bind(&mut lanes[0]);
     let ledger = ledger::Routes::open(dir, &mut lanes[0])?;
 
     let (desks, lane_polls): (_, Vec<_>) =
@@ -231,6 +237,7 @@ fn serve(dir: &Path) -> Result<()> {
         wire: Default::default(),
         counters: Counters::default(),
         ledger,
+        audit,
         wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(
             InvitationKey::load(dir)?.0,
         )),
@@ -243,11 +250,12 @@ fn serve(dir: &Path) -> Result<()> {
     let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
     shared
         .files
-        .set(file_service::Files::start(&shared, &credentials, &InvitationKey::load(dir)?.0, cpus)?)
+        .set(file_service::Files::start(&shared, &keys, &InvitationKey::load(dir)?.0, cpus)?)
         .ok();
     let front_key = crate::front_key::load(dir)?;
-    let dialler = front::start(&shared, &credentials, front_key, front_threads, arrivals)?;
+    let dialler = front::start(&shared, &keys, front_key, front_threads, arrivals)?;
     process::watch_for_stop(&shared, signals)?;
+    front.spawn(audit::keep(shared.clone()));
     front.spawn(stranded::watch(shared.clone()));
     let me = &shared.settings.node;
     let carried = shared.room.free(false);

@@ -12,6 +12,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_node::{Core, Node};
 use lanternpost_replica::{Config, Disk, DiskError, Host, Lane, MAX_LANES};
 
+use super::audit::Audit;
 use crate::lanes;
 use crate::pki::Credentials;
 use crate::settings::Settings;
@@ -75,6 +76,7 @@ fn hosts(
 pub(super) fn node(
     dir: &Path,
     settings: &Settings,
+    audit: &Audit,
     machine_cpus: usize,
     cores: impl Fn(usize) -> usize,
 ) -> Result<(Vec<Node>, Vec<Core>)> {
@@ -91,8 +93,8 @@ pub(super) fn node(
     limits.old_history_bytes = limits.old_history_bytes.min(share(64));
     limits.inbox_bytes = limits.inbox_bytes.min(share(16));
     limits.receipt_bytes = limits.receipt_bytes.min(share(32));
-    let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
-    let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
+    let invitation_key =
+        settings.cluster.invitations.then(|| audit.invitation_keys(cluster_key.clone()));
     let (mut lanes, mut cores) = Node::with_lanes(
         lanternpost_node::Config {
             holds_resignations: true,

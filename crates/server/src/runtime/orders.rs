@@ -4,60 +4,83 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use lanternpost_node::{Inquiry, Node};
-use lanternpost_store::{Closure, HistoryStep};
+use lanternpost_replica::Admin;
+use lanternpost_store::Closure;
+use rcgen::KeyPair;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::backup::Backup;
 use super::health::{probe_disk, report, wait_until};
 use super::input::{visit, visit_lanes};
+use super::permission::Caller;
 use super::socket::Accepted;
-use super::{Input, Shared, ledger};
+use super::{Input, Shared, audit, ledger};
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
-use crate::pki::node_behind;
 
-/// An operator who says nothing for this long is gone, and what is pinned for them is let go.
+/// A caller who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// Serves a connection that has proved to be an operator's.
-pub(super) async fn serve(shared: Arc<Shared>, tls: Accepted) -> Result<()> {
-    let mut tls = BufReader::new(tls);
-    let (mut backup, mut closures) = (Backup::default(), Vec::new());
+/// What one connection's orders have left for its next.
+#[derive(Default)]
+struct Kept {
+    backup: Backup,
+    closures: Vec<Closure>,
+    key: Option<KeyPair>,
+}
+
+/// Serves an operator or a node, until it hangs up or no longer counts.
+pub(super) async fn serve(shared: Arc<Shared>, (caller, tls): (Caller, Accepted)) -> Result<()> {
+    tokio::select! {
+        biased;
+        () = caller.lapse(&shared) => Ok(()),
+        ended = take_orders(&shared, &caller, BufReader::new(tls)) => ended,
+    }
+}
+
+async fn take_orders(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    mut tls: BufReader<Accepted>,
+) -> Result<()> {
+    let mut kept = Kept::default();
     loop {
         let mut line = String::new();
         if timeout(PATIENCE, (&mut tls).take(MAX_LINE_BYTES).read_line(&mut line)).await?? == 0 {
             return Ok(());
         }
-        let reply = match serde_json::from_str(&line) {
-            Ok(Order::HoldLedger(holder)) if ledger::admits(&shared, &holder).await? => {
+        // A node's line is a look if it is empty or names a lane.
+        let lane = if line == "\n" { Some(0) } else { line.trim_end().parse().ok() };
+        if let (Some(lane), Caller::Node(_)) = (lane, caller) {
+            tls.write_all(&shared.peer_check.incarnation_table(lane)).await?;
+            return Ok(tls.shutdown().await?);
+        }
+        let reply = match caller.permit(shared, serde_json::from_str(&line).ok()).await {
+            Ok(Order::HoldLedger(holder)) if ledger::admits(shared, &holder).await? => {
                 send(&mut tls, &Reply::Done).await?;
-                return ledger::attach(&shared, holder, tls).await;
+                let _listed = shared.audit.list_follower(caller);
+                return ledger::attach(shared, holder, tls).await;
             }
-            Ok(order) => obey(&shared, order, &mut backup, &mut closures).await,
-            Err(_) => Err(anyhow!(
-                "the node doesn't know that order; upgrade it, or this program if that is older"
-            )),
+            Ok(order) => obey(shared, order, &mut kept).await,
+            Err(refusal) if matches!(caller, Caller::Node(_)) => {
+                return Ok(send(&mut tls, &Reply::Failed(refusal.to_string())).await?);
+            }
+            Err(refusal) => Err(refusal),
         };
         send(&mut tls, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}")))).await?;
-        backup.stream(&shared, &mut tls, PATIENCE).await?;
+        kept.backup.stream(shared, &mut tls, PATIENCE).await?;
     }
 }
 
-/// Answers a caller that is no operator. A node's line is a look if it is empty or names a lane, and
-/// all else is refused.
-pub(super) async fn answer_other(shared: &Shared, tls: &mut Accepted) -> io::Result<()> {
+/// Answers a caller that may ask nothing.
+pub(super) async fn refuse(tls: &mut Accepted, why: String) -> io::Result<()> {
     // Closing with the order unread would reset the connection, and lose the answer.
-    let mut line = String::new();
-    BufReader::new(&mut *tls).take(4096).read_line(&mut line).await?;
-    let lane = if line == "\n" { Some(0) } else { line.trim_end().parse().ok() };
-    if let Some(lane) = lane.filter(|_| node_behind(tls.get_ref().1).is_some()) {
-        tls.write_all(&shared.peer_check.incarnation_table(lane)).await?;
-        return tls.shutdown().await;
-    }
-    send(tls, &Reply::Failed("this needs the operator's credentials".into())).await
+    BufReader::new(&mut *tls).take(64 << 10).read_line(&mut String::new()).await?;
+    send(tls, &Reply::Failed(why)).await
 }
 
 async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Result<()> {
@@ -65,12 +88,8 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Resu
     stream.flush().await
 }
 
-async fn obey(
-    shared: &Arc<Shared>,
-    order: Order,
-    backup: &mut Backup,
-    closures: &mut Vec<Closure>,
-) -> Result<Reply> {
+async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Reply> {
+    let Kept { backup, closures, key } = kept;
     match order {
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
@@ -78,10 +97,27 @@ async fn obey(
             let mark = visit(shared, Node::report_usage).await?;
             wait_until(shared, move |node| node.has_reported(mark)).await?;
         }
-        Order::Change(change) => {
-            let (answer, answered) = oneshot::channel();
-            shared.lane(0).send(Input::Change(change, answer));
-            answered.await??;
+        Order::Change(request) => change(shared, request, None).await?,
+        Order::SignedChange(request, signature) => change(shared, request, Some(signature)).await?,
+        Order::AuditDigests => return Ok(Reply::Digests(shared.audit.digests())),
+        Order::SwapAudit(parts, lines) => {
+            return Ok(Reply::Lines(audit::swap(shared, &parts, lines).await));
+        }
+        Order::Note(_) => {}
+        Order::DrawKey => {
+            return Ok(Reply::PublicKey(key.insert(crate::pki::new_key()?).public_key_pem()));
+        }
+        Order::UseKey(chain) => {
+            let (key, audit) = (key.take().context("it has drawn no key")?, shared.audit.clone());
+            spawn_blocking(move || audit.use_key(&key, chain)).await??;
+        }
+        Order::DropOutgoingAuthority => {
+            let audit = shared.audit.clone();
+            if spawn_blocking(move || audit.drop_outgoing_authority()).await?? {
+                shared.tell_lanes(|| Input::Relink);
+                let authority = shared.audit.keys.successor();
+                visit(shared, |node| node.set_authority(authority)).await?;
+            }
         }
         Order::Backup(ask) => backup.ask(shared, ask).await?,
         Order::Export(shard, reader, cut) => {
@@ -100,7 +136,6 @@ async fn obey(
                 .map_err(|node| anyhow!("node {node} is out of reach, or runs an older release"))?;
         }
         Order::RetireBackup(folder) => {
-            tracing::warn!(?folder, "an operator retires a backup");
             visit_lanes(shared, move |node| node.retire_follower(&folder)).await?;
             probe_disk(shared).await?;
         }
@@ -116,7 +151,6 @@ async fn obey(
             visit_lanes(shared, move |node| node.brief(&briefing)).await?;
         }
         Order::TrustDisk(gone, era) => {
-            tracing::warn!(?gone, "an operator vouches for this node's disk");
             let own = shared.clone();
             let trust = move |node: &mut Node| {
                 node.trust_disk(&gone, era);
@@ -129,9 +163,14 @@ async fn obey(
     Ok(Reply::Done)
 }
 
+async fn change(shared: &Shared, request: Admin, signature: Option<Vec<u8>>) -> Result<()> {
+    let (answer, answered) = oneshot::channel();
+    shared.lane(0).send(Input::Change(request, signature, answer));
+    Ok(answered.await??)
+}
+
 pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
     let start = |node: &mut Node, inquiry| {
-        log_if_change(&inquiry);
         let (answer, answered) = oneshot::channel();
         node.inquire(inquiry, |result| drop(answer.send(result)));
         answered
@@ -144,21 +183,4 @@ pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<
             .push(answered.await.map_err(|_| anyhow!("the node has not joined the cluster yet"))?);
     }
     Ok(Reply::Outcomes(results, shared.settings.accounts))
-}
-
-fn log_if_change(inquiry: &Inquiry) {
-    match inquiry {
-        Inquiry::Restrict(..)
-        | Inquiry::Revoke(_)
-        | Inquiry::OldHistory(0, HistoryStep::Policy(_)) => {
-            tracing::info!("an operator asks: {inquiry:?}")
-        }
-        Inquiry::Close(closures) => {
-            for Closure { account, signature, .. } in closures {
-                let change = if signature.is_some() { "Close" } else { "Reopen" };
-                tracing::info!("an operator asks: {change}({account:?})");
-            }
-        }
-        _ => {}
-    }
 }

@@ -18,7 +18,7 @@ use tokio_rustls::{TlsConnector, client};
 
 use super::Shared;
 use super::peer_check::Own;
-use crate::pki::{Credentials, FILES_PROTOCOL, Holder, node_behind};
+use crate::pki::{FILES_PROTOCOL, Keys, node_behind, node_name};
 
 const CONNECTIONS_PER_PEER: usize = 8;
 /// How many of all peers' calls are held at once.
@@ -44,11 +44,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl PieceLinks {
-    pub fn new(credentials: &Credentials) -> Result<Self> {
-        Ok(Self {
-            connector: credentials.client_config(FILES_PROTOCOL)?.into(),
-            peers: Mutex::default(),
-        })
+    pub fn new(keys: &Arc<Keys>) -> Result<Self> {
+        Ok(Self { connector: keys.client_config(FILES_PROTOCOL)?.into(), peers: Mutex::default() })
     }
 
     /// Every call is safe to repeat, so one that fails on an old connection gets a new one.
@@ -90,7 +87,7 @@ impl PieceLinks {
     ) -> Result<client::TlsStream<TcpStream>> {
         let own = Own::of(shared).await?;
         let greet = |socket: TcpStream| async move {
-            let tls = self.connector.connect(Holder::AnyNode.name(), socket).await?;
+            let tls = self.connector.connect(node_name(), socket).await?;
             own.check_callee(shared, to.id, &to.addr, node_behind(tls.get_ref().1))?;
             tls.get_ref().0.set_nodelay(true)?;
             Ok(tls)
@@ -108,11 +105,13 @@ pub(super) async fn serve(
 ) -> Result<()> {
     // Otherwise the threads that shook hands would go on waking for it.
     tls.get_mut().0.socket.reopen(0)?;
+    let authorities = shared.audit.dropped_authorities();
     loop {
         let length = timeout(IDLE, tls.read_u32()).await??;
         let exchange = async {
             until_heard(&shared, peer).await?;
             ensure!(!shared.peer_check.has_removed(peer), "node {peer} has been removed");
+            ensure!(shared.audit.dropped_authorities() == authorities, "it has to call again");
             let _room = OPEN_CALLS.acquire().await?;
             let call = cbor::from_slice(&receive(&mut tls, length).await?)?;
             let reply = cbor::to_vec(&service.answer(call).await);

@@ -1,0 +1,169 @@
+//! The audit log, from an operator's side. The folder keeps the part that decides who counts, and swaps
+//! it with each node that differs. So a node that has lost a revocation has it again after any command.
+
+use std::fs;
+use std::path::Path;
+use std::sync::{MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing, objects};
+use lanternpost_server::control::{Order, Reply, Report};
+use lanternpost_server::files;
+use lanternpost_server::ledger::Store;
+
+use super::line::Line;
+use super::{ORDER_TIMEOUT, Operator};
+use crate::archive::{Backup, LedgerFolder};
+use crate::ledger_store::LedgerStore;
+use crate::source::Source;
+
+/// A folder with a file for each act that no node has logged yet.
+const UNLOGGED: &str = "unlogged";
+/// A note that is logged later than this says when it was made.
+const PROMPT: Duration = Duration::from_secs(60);
+
+impl Operator {
+    /// Every act that any node within reach has logged, oldest first, and the nodes that were not asked.
+    pub fn audit(&self) -> Result<(Vec<Act>, Vec<String>)> {
+        self.fetch_audit_log().map(|(log, silent)| (log.acts(), silent))
+    }
+
+    fn fetch_audit_log(&self) -> Result<(AuditLog, Vec<String>)> {
+        let (status, mut silent) = (self.status()?, Vec::new());
+        let mut log = self.known().clone();
+        for node in status.nodes.iter().filter(|it| it.is_in_cluster() || it.report.is_some()) {
+            let has_log = node.report.as_ref().is_some_and(|it| it.audit.is_some());
+            if !has_log || self.fetch_from(&node.info.addr, &mut log).is_err() {
+                silent.push(node.info.name.clone());
+            }
+        }
+        Ok((log, silent))
+    }
+
+    fn fetch_from(&self, addr: &str, log: &mut AuditLog) -> Result<()> {
+        let mut line = self.call(addr, ORDER_TIMEOUT)?;
+        let Reply::Digests(digests) = line.ask(&Order::AuditDigests)? else {
+            bail!("the node's answer does not fit the question");
+        };
+        for parts in log.differences(&digests) {
+            log.add(swap(&mut line, parts, Vec::new())?);
+        }
+        Ok(())
+    }
+
+    /// Leaves a copy with a backup, for a restore that has no ledger.
+    pub(super) fn back_up_audit_log(&self, dir: &Path) -> Result<()> {
+        let (log, _) = self.fetch_audit_log()?;
+        audit::append(dir, &AuditLog::load(dir)?.add(log.lines().map(|(_, it)| it.clone())))
+    }
+
+    /// Every line that this folder, a backup or its ledger has, for the nodes of a restore.
+    pub(super) fn audit_log_for(
+        &self,
+        backup: &Source,
+        ledger: Option<&LedgerStore>,
+    ) -> Result<Vec<String>> {
+        let (mut log, mut stores) = (AuditLog::default(), Vec::new());
+        if let Some(dir) = backup.folder().map(Backup::dir) {
+            log = AuditLog::load(dir)?;
+            for folder in LedgerFolder::all(dir)? {
+                stores.push(LedgerStore::new(Store::in_folder(&folder.path)?)?);
+            }
+        }
+        stores.extend(backup.access().map(|it| self.open_ledger(it)).transpose()?);
+        log.add(self.known().lines_in(&[STANDING_PART]));
+        stores.iter().chain(ledger).try_for_each(|store| read_store(store, &mut log))?;
+        self.learn(log.lines_in(&[STANDING_PART]))?;
+        Ok(log.lines().map(|(_, line)| line.clone()).collect())
+    }
+
+    pub(super) fn known(&self) -> MutexGuard<'_, AuditLog> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Who counts, as far as this folder has heard.
+    pub(super) fn standing(&self) -> Standing {
+        Standing::of(&self.known(), &self.keys)
+    }
+
+    /// Takes up what other commands have written into the folder.
+    pub(super) fn reload(&self) -> Result<()> {
+        self.keys.reload(&self.dir)?;
+        let kept = AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]);
+        self.known().add(kept);
+        self.keys.refuse_nodes(self.standing().revoked_nodes);
+        Ok(())
+    }
+
+    /// Goes by these lines from now on, even if the folder can't be written.
+    pub(super) fn learn(&self, lines: Vec<String>) -> Result<()> {
+        let lines = lines.into_iter().filter(|it| AuditLog::part_of(it) == STANDING_PART);
+        let news = self.known().add(lines);
+        self.keys.refuse_nodes(self.standing().revoked_nodes);
+        audit::append(&self.dir, &news)
+    }
+
+    /// Swaps with a node whose report shows that it differs.
+    pub(super) fn compare_standing(&self, line: &mut Line, report: &Report) {
+        let ours = self.known().digest(STANDING_PART);
+        // What fails is tried again by the next command.
+        if report.audit.as_ref().is_some_and(|it| it.standing != ours) {
+            self.swap_standing(line).ok();
+        }
+    }
+
+    pub(super) fn swap_standing(&self, line: &mut Line) -> Result<()> {
+        let ours = self.known().lines_in(&[STANDING_PART]);
+        self.learn(swap(line, vec![STANDING_PART], ours)?)
+    }
+
+    /// Has the next node that answers log something that needs no node.
+    pub(super) fn note(&self, act: String) -> Result<()> {
+        let name = format!("{:032x}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
+        files::write(&self.dir.join(UNLOGGED).join(name).with_extension("txt"), &act)
+    }
+
+    /// The same, and looks for such a node now.
+    pub(crate) fn note_now(&self, act: String) -> Result<()> {
+        self.note(act).map(|()| drop(self.survey()))
+    }
+
+    pub(super) fn send_notes(&self, addr: &str) -> Result<()> {
+        let paths = fs::read_dir(self.dir.join(UNLOGGED))?.flatten().map(|it| it.path());
+        let mut paths = Vec::from_iter(paths.filter(|it| it.extension() == Some("txt".as_ref())));
+        paths.sort();
+        for path in paths {
+            let (mut act, made) = (files::read_text(&path)?, path.metadata()?.modified()?);
+            if made.elapsed().is_ok_and(|it| it > PROMPT) {
+                act += &format!(" (at {})", humantime::format_rfc3339_seconds(made));
+            }
+            self.call(addr, 2 * super::REPORT_TIMEOUT)?.ask(&Order::Note(act))?;
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+}
+
+fn swap(line: &mut Line, parts: Vec<u8>, ours: Vec<String>) -> Result<Vec<String>> {
+    match line.ask(&Order::SwapAudit(parts, ours))? {
+        Reply::Lines(theirs) => Ok(theirs),
+        _ => bail!("the node's answer does not fit the question"),
+    }
+}
+
+/// Adds the lines that a ledger's store has. A damaged one might be a revocation, so it is an error.
+fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
+    let mut ids = objects::ids_in(&store.run(objects::list())?);
+    log.lines().for_each(|(id, _)| _ = ids.remove(id));
+    for (id, reply) in ids.iter().zip(store.run_all(ids.iter().copied().map(objects::get))?) {
+        let line = objects::line_in(*id, reply);
+        ensure!(
+            line.is_some(),
+            "the object audit/{} is damaged; delete it, and afterwards check `cluster operator list`",
+            hex::encode(id.0)
+        );
+        log.add(line);
+    }
+    Ok(())
+}

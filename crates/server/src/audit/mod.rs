@@ -1,0 +1,23 @@
+//! The audit log: what operators have done, who they are, and whose keys are revoked.
+//!
+//! It is a set of lines that only grows, so two copies merge by their union and need no leader. That
+//! lets it record `trust-disk`, and take a revocation, while shards have no majority.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `entry` | What a line can say |
+//! | `log` | The set, its file, and finding what another copy lacks |
+//! | `objects` | Its lines in a ledger's store |
+//! | `standing` | Who counts, given those lines |
+
+mod entry;
+mod log;
+pub mod objects;
+mod standing;
+
+pub use entry::{Act, Entry, Revocation, Revoked, change_digest, fingerprint, printable};
+pub use log::{AuditLog, STANDING_PART, append};
+pub use standing::{Listed, Refusal, Standing};
+
+/// The first version in which operators can be added and revoked.
+pub const OPERATORS_VERSION: lanternpost_wire::Version = 6;

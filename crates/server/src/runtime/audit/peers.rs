@@ -1,0 +1,97 @@
+//! Comparing the node's audit log with its peers', on connections that are opened for that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use lanternpost_replica::NodeInfo;
+use rand::seq::IndexedRandom;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::control::{MAX_LINE_BYTES, Order, Reply};
+use crate::pki::{CONTROL_PROTOCOL, node_behind, node_name};
+use crate::runtime::Shared;
+use crate::runtime::input::visit;
+use crate::runtime::peer_check::Own;
+
+/// What a comparison has fetched by then is kept, and the next goes on from there.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Compares with all, and returns once this node and those that have answered are a majority.
+pub(super) async fn compare_with_most(shared: &Arc<Shared>) {
+    let (peers, mut comparisons) = (peers(shared).await, JoinSet::new());
+    let mut wanted = peers.len().div_ceil(2);
+    for peer in peers {
+        // The rest go on when this returns or is dropped.
+        comparisons.spawn(tokio::spawn(compare(shared.clone(), peer)));
+    }
+    while wanted > 0
+        && let Some(ended) = comparisons.join_next().await
+    {
+        wanted -= usize::from(matches!(ended, Ok(Ok(true))));
+    }
+}
+
+/// Begins to compare with one.
+pub(super) async fn compare_with_any(shared: &Arc<Shared>) {
+    if let Some(peer) = peers(shared).await.choose(&mut rand::rng()) {
+        tokio::spawn(compare(shared.clone(), peer.clone()));
+    }
+}
+
+async fn peers(shared: &Shared) -> Vec<NodeInfo> {
+    let members = visit(shared, |node| {
+        let (map, retired) = node.host().map().zip(node.retired())?;
+        let members = map.nodes.values().filter(|it| it.state.is_in_cluster());
+        let members = members.filter(|it| !retired.nodes.contains(&it.info.id));
+        Some(Vec::from_iter(members.map(|it| it.info.clone())))
+    });
+    let mut peers = members.await.ok().flatten().unwrap_or_else(|| shared.settings.seeds.clone());
+    peers.retain(|it| it.id != shared.settings.node.id);
+    peers
+}
+
+/// Returns whether each now has what the other had.
+async fn compare(shared: Arc<Shared>, peer: NodeInfo) -> bool {
+    let ended = timeout(PATIENCE, try_to_compare(&shared, &peer)).await;
+    let ended = ended.map_err(anyhow::Error::from).flatten();
+    ended.inspect_err(|error| tracing::debug!("{} has no audit log: {error:#}", peer.name)).is_ok()
+}
+
+async fn try_to_compare(shared: &Shared, peer: &NodeInfo) -> Result<()> {
+    shared.faults.subscribe().wait_for(|it| !it.deaf_to.contains(&peer.id)).await?;
+    let (audit, own) = (&shared.audit, Own::of(shared).await?);
+    let connector = &TlsConnector::from(audit.keys.client_config(CONTROL_PROTOCOL)?);
+    let greet = |socket: TcpStream| async move {
+        socket.set_nodelay(true)?;
+        let tls = connector.connect(node_name(), socket).await?;
+        own.check_callee(shared, peer.id, &peer.addr, node_behind(tls.get_ref().1))?;
+        Ok(tls)
+    };
+    let mut tls = BufReader::new(lanternpost_dial::direct(&peer.addr, greet).await?);
+    let Reply::Digests(digests) = ask(&mut tls, Order::AuditDigests).await? else {
+        bail!("it gave no digests");
+    };
+    let differences = audit.state().log.differences(&digests);
+    for parts in differences {
+        let ours = audit.state().log.lines_in(&parts);
+        let Reply::Lines(theirs) = ask(&mut tls, Order::SwapAudit(parts, ours)).await? else {
+            bail!("it gave no lines");
+        };
+        audit.add(theirs);
+    }
+    Ok(tls.shutdown().await?)
+}
+
+async fn ask(tls: &mut BufReader<TlsStream<TcpStream>>, order: Order) -> Result<Reply> {
+    tls.write_all((serde_json::to_string(&order)? + "\n").as_bytes()).await?;
+    tls.flush().await?;
+    let mut line = String::new();
+    tls.take(MAX_LINE_BYTES).read_line(&mut line).await?;
+    Ok(serde_json::from_str(&line)?)
+}
