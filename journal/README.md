@@ -20,6 +20,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [An admin's resignation waits](resignations-wait.md)
 - [One ballot for each device](ballots.md)
 - [Renewing device sets at every opening](renewing-device-sets.md)
+- [Operators that can be revoked](operators.md)
 
 ## Sending and reading
 - [An envelope that lets versions mix](envelope.md)

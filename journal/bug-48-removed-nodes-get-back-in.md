@@ -54,6 +54,8 @@ The cost is a step for the operator if a backup lacks an account that was made w
 That key could sign receipts while the invitation was good, so its forgery has the very bytes of a lost account's return. Refusing it would strand every such account again.
 
 ## Still open
+[Operators' keys](operators.md) has since closed the asking for a removal, and made the authority replaceable. What follows on forged maps still holds.
+
 **A node that is in the cluster can change its list of nodes.** We tried having the map's leader refuse every request
 from a peer but its own `Join`. In the simulator, three nodes of four could then remove no one, and the fourth, which led
 the map, still could. Any node that keeps the map can come to lead it, and any node can pass on a forged map, so we took

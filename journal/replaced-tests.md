@@ -650,3 +650,10 @@ These are as strict, or stricter.
 Three new tests on real processes looked once at something that can come a moment later: a node's report, the cause in a bucket's status, and the removal of a notice in the page. They now wait for it.
 
 One harness changed after that review, and a second model reader accepted it later. The simulator aged a bucket's backup by a lane's last turn, so a story with three lanes took a cut for newer than it was. It now goes by the present time, which can only raise an age.
+
+## When operators got names
+
+| Test | Change |
+|---|---|
+| `known_issue_a_node_cannot_remove_another_without_the_operator` | It now passes, under version 6 and with a stand-in for signatures. It asks from every node, and also demands that a signed removal works. |
+| `a_node_logs_a_closing_and_a_reopening` | The line now names the operator and the account, where it gave the account's id. |
