@@ -204,7 +204,7 @@ pub(crate) fn return_of_last_node(cluster: &mut LocalCluster) -> Result<(f64, Du
         anyhow::Ok(reports.map(|report| report.status.copied_bytes as f64).sum::<f64>())
     };
     let (before, began) = (copied(cluster)?, Instant::now());
-    cluster.restart(2)?;
+    cluster.restart(cluster.nodes().len() - 1)?;
     cluster.wait_ready(PATIENCE)?;
     cluster.wait_settled(PATIENCE)?;
     Ok((copied(cluster)? - before, began.elapsed()))

@@ -31,6 +31,8 @@ const BUCKET_DELAY: Duration = Duration::from_millis(30);
 const PATIENCE: Duration = Duration::from_secs(900);
 /// While the year moves, the disks keep it this long, and copies go this fast.
 const HURRY: (u64, u64) = (1_000, 4 << 30);
+/// For how long a rebuild of all history is watched.
+const SAMPLE: Duration = Duration::from_secs(8);
 const DAY_MS: u64 = 24 * 3_600_000;
 /// What a node holds at the target: a year of history, and besides that its accounts and two days' messages.
 const TARGET_BYTES: (f64, f64) = (5.5e12, 17e9 + 30e9);
@@ -43,19 +45,14 @@ struct Return {
     secs: f64,
 }
 
-struct Outcome {
-    history_bytes: f64,
-    rebuild: Return,
-    restore: Return,
-    found: Findings,
-}
-
 struct Story {
     local: Local,
     s3: S3Server,
     aged: Aged,
+    history_bytes: f64,
     scale: Scale,
     found: Findings,
+    dir: TempDir,
 }
 
 pub(super) async fn run(scale: Scale) -> Result<Findings> {
@@ -67,55 +64,103 @@ pub(super) async fn run(scale: Scale) -> Result<Findings> {
         tokio::task::spawn_blocking(move || runtime.block_on(args.run())).await??;
         anyhow::Ok(dir)
     };
+    let began = Instant::now();
     let (half, whole) = tokio::try_join!(make(0.5), make(1.0))?;
-    let (half, whole) = (play(half, scale).await?, play(whole, scale).await?);
-
     let mut found = Findings::default();
-    let rows = [
-        ("rebuild", half.rebuild, whole.rebuild, 10.0),
-        ("restore", half.restore, whole.restore, 30.0),
-    ];
-    for (what, small, large, goal_minutes) in rows {
-        let share = large.bytes / whole.history_bytes;
-        let minutes = (share * TARGET_BYTES.0 + TARGET_BYTES.1) / large.bytes * large.secs / 60.0;
+    found.note("made_in_s", began.elapsed().as_secs_f64());
+
+    let mut story = Story::begin(half, scale).await?;
+    let rates = block_in_place(|| story.bulk_rates()).context("before any history had moved")?;
+    let small = story.move_and_return().await?;
+    found.add("half", story.end()?);
+
+    let mut story = Story::begin(whole, scale).await?;
+    let (large, history_bytes) = (story.move_and_return().await?, story.history_bytes);
+    story.read_cold_pages().await.context("while reading old pages")?;
+    story.lose_bucket().await.context("while the bucket was silent")?;
+    let (dir, chats) = (story.dir.path(), &story.aged.readers[0]);
+    aged::catch_up(dir, 0, chats, &mut story.found).await?.0.close().await;
+    found.add("whole", story.end()?);
+
+    for (nth, (what, goal_minutes)) in
+        [("rebuild", 10.0), ("restore", 30.0)].into_iter().enumerate()
+    {
+        let (share, bytes_per_s) = (large[nth].bytes / history_bytes, rates[nth]);
+        let minutes =
+            (large[nth].secs + (share * TARGET_BYTES.0 + TARGET_BYTES.1) / bytes_per_s) / 60.0;
+        found.note(format!("{what}_mb_per_s"), bytes_per_s / MB);
         found.note(format!("{what}_at_target_minutes"), minutes);
         found
             .check(format!("a {what} reads a tenth of the history before it serves"), share <= 0.1);
         found.check(
             format!("a {what} reads at most a fifth more for twice the history"),
-            large.bytes <= FIFTH_MORE * small.bytes,
+            large[nth].bytes <= FIFTH_MORE * small[nth].bytes,
         );
         found.check(
             format!("a {what} at the target takes {goal_minutes} minutes at this rate"),
             minutes <= goal_minutes,
         );
     }
-    found.add("half", half.found);
-    found.add("whole", whole.found);
     Ok(found)
 }
 
-async fn play(dir: TempDir, scale: Scale) -> Result<Outcome> {
-    let local = Local::start(&std::env::current_exe()?, Some(dir.path()), 0, |_| ())?;
-    let history_bytes = bytes_under(&local.cluster.nodes()[0].data.join("state/history")) as f64;
-    let (s3, aged) = (S3Server::start(dir.path(), BUCKET_DELAY)?, Aged::load(dir.path())?);
-    let mut story = Story { local, s3, aged, scale, found: Findings::default() };
-    story.found.note("history_mb", history_bytes / MB);
-    story.back_up().await.context("in the first backup")?;
-    block_in_place(|| story.move_history()).context("while history moved")?;
-    story.read_cold_pages().await.context("while reading old pages")?;
-    story.lose_bucket().await.context("while the bucket was silent")?;
-    let rebuild = story.rebuild().await.context("in the rebuild")?;
-    story.check_memory()?;
-    let restore = story.restore().await.context("in the restore")?;
-    let (reader, _home) =
-        aged::catch_up(dir.path(), 0, &story.aged.readers[0], &mut story.found).await?;
-    reader.close().await;
-    story.local.cluster.stop_all()?;
-    Ok(Outcome { history_bytes, rebuild, restore, found: story.found })
-}
-
 impl Story {
+    /// Starts the nodes and the bucket, and the first backup.
+    async fn begin(dir: TempDir, scale: Scale) -> Result<Self> {
+        let local = Local::start(&std::env::current_exe()?, Some(dir.path()), 0, |_| ())?;
+        let history_bytes =
+            bytes_under(&local.cluster.nodes()[0].data.join("state/history")) as f64;
+        let (s3, aged) = (S3Server::start(dir.path(), BUCKET_DELAY)?, Aged::load(dir.path())?);
+        let mut story =
+            Self { local, s3, aged, history_bytes, scale, found: Findings::default(), dir };
+        story.found.note("history_mb", history_bytes / MB);
+        story.back_up().await.context("in the first backup")?;
+        Ok(story)
+    }
+
+    /// How fast a rebuild and a restore go. Once history has moved, they are too short to tell.
+    fn bulk_rates(&mut self) -> Result<[f64; 2]> {
+        tracing::info!("next: a restore and a rebuild of all history");
+        restart_with(&mut self.local.cluster, HURRY.1)?;
+        self.local.cluster.operator().back_up_continuously(&self.s3.access, &mut |_| Ok(()))?;
+        let all = self.lose_all("unmoved_restore")?;
+
+        let (last, cluster) = (live(&self.local.cluster).end - 1, &mut self.local.cluster);
+        cluster.wait_settled(PATIENCE)?;
+        cluster.wipe(last)?;
+        cluster.restart(last)?;
+        let (began, mut latest) = (Instant::now(), (Instant::now(), 0));
+        let mut first = began;
+        while first.elapsed() < SAMPLE && (latest.1 as f64) < 0.9 * self.history_bytes {
+            let reports = cluster.status()?.nodes.into_iter().filter_map(|node| node.report);
+            latest = (Instant::now(), reports.map(|it| it.status.copied_bytes).sum());
+            first = if latest.1 == 0 { latest.0 } else { first };
+            ensure!(began.elapsed() < PATIENCE, "the rebuild does not begin");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok([latest.1 as f64 / (latest.0 - first).as_secs_f64(), all.bytes / all.secs])
+    }
+
+    /// A rebuild and a restore, once history has moved.
+    async fn move_and_return(&mut self) -> Result<[Return; 2]> {
+        block_in_place(|| self.move_history()).context("while history moved")?;
+        let rebuild = self.rebuild().await.context("in the rebuild")?;
+        Ok([rebuild, self.restore().await.context("in the restore")?])
+    }
+
+    fn end(mut self) -> Result<Findings> {
+        let (cluster, mut budget_mib) = (&mut self.local.cluster, 0);
+        cluster
+            .configure(live(cluster).start, |settings| budget_mib = settings.limits.memory_mib)?;
+        let peaks = (0..live(cluster).end).map(|it| cluster.usage(it).peak_memory_bytes);
+        let peak_bytes = peaks.max().unwrap_or(0);
+        self.found.note("peak_memory_mb", peak_bytes as f64 / MB);
+        self.found
+            .check("each node's memory stays within its budget", peak_bytes <= budget_mib << 20);
+        cluster.stop_all()?;
+        Ok(self.found)
+    }
+
     async fn load(&self, what: &str) -> Result<Load> {
         tracing::info!("next: {what}");
         Load::set_up(&self.local.file, self.scale).await
@@ -216,8 +261,9 @@ impl Story {
 
     async fn rebuild(&mut self) -> Result<Return> {
         let load = self.load("a rebuild").await?;
-        self.local.cluster.stop(NODES - 1)?;
-        self.local.cluster.wipe(NODES - 1)?;
+        let last = live(&self.local.cluster).end - 1;
+        self.local.cluster.stop(last)?;
+        self.local.cluster.wipe(last)?;
         let playing = load.play_calm().await?;
         let (bytes, took) = block_in_place(|| aged::return_of_last_node(&mut self.local.cluster))?;
         let cost = playing.end(&mut self.found).await?;
@@ -229,17 +275,6 @@ impl Story {
         self.found.note(format!("{what}_read_mb"), it.bytes / MB);
         self.found.note(format!("{what}_s"), it.secs);
         it
-    }
-
-    fn check_memory(&mut self) -> Result<()> {
-        let (cluster, mut budget_mib) = (&mut self.local.cluster, 0);
-        cluster.configure(0, |settings| budget_mib = settings.limits.memory_mib)?;
-        let peak_bytes =
-            (0..NODES).map(|it| cluster.usage(it).peak_memory_bytes).max().unwrap_or(0);
-        self.found.note("peak_memory_mb", peak_bytes as f64 / MB);
-        self.found
-            .check("each node's memory stays within its budget", peak_bytes <= budget_mib << 20);
-        Ok(())
     }
 
     /// All nodes die while a device sends one message after another.
@@ -254,34 +289,42 @@ impl Story {
             saved.push((sent, Instant::now()));
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        self.local.cluster.kill_together(&Vec::from_iter(0..NODES))?;
-        let (lost, bucket) = (Instant::now(), &self.s3.bucket);
+        let lost = Instant::now();
+        sender.set_online(false);
+        let back = block_in_place(|| self.lose_all("restore"))?;
         sender.close().await;
-
-        let before = [&bucket.given_bytes, &bucket.requests].map(|it| it.load(Relaxed));
-        block_in_place(|| {
-            let cluster = &mut self.local.cluster;
-            cluster.restore_from(Path::new(&self.s3.access.place().text()))?;
-            self.found.note("restore_loading_s", lost.elapsed().as_secs_f64());
-            cluster.wait_ready(PATIENCE)
-        })?;
-        let secs = lost.elapsed().as_secs_f64();
-        let bytes = (bucket.given_bytes.load(Relaxed) - before[0]) as f64 / NODES as f64;
-        self.found.note("restore_requests", (bucket.requests.load(Relaxed) - before[1]) as f64);
-
         let entries = self.sign_in(&secrets).await?.entries(saved[0].0.chat).await?;
         let first_lost = saved
             .get(entries.iter().filter(|it| matches!(it.entry.body, Body::Message { .. })).count());
         let lost_s = first_lost.map_or(0.0, |it| (lost - it.1).as_secs_f64());
         self.found.note("messages_lost_s", lost_s);
         self.found.check("a loss of all nodes costs at most 2 s of messages", lost_s <= 2.0);
-        Ok(self.note_return("restore", Return { bytes, secs }))
+        Ok(back)
     }
+
+    /// Kills every node, and restores the cluster from the bucket.
+    fn lose_all(&mut self, what: &str) -> Result<Return> {
+        let (cluster, bucket) = (&mut self.local.cluster, &self.s3.bucket);
+        cluster.kill_together(&Vec::from_iter(live(cluster)))?;
+        let counts = || [&bucket.given_bytes, &bucket.requests].map(|it| it.load(Relaxed) as f64);
+        let (lost, before) = (Instant::now(), counts());
+        cluster.restore_from(Path::new(&self.s3.access.place().text()))?;
+        self.found.note(format!("{what}_loading_s"), lost.elapsed().as_secs_f64());
+        cluster.wait_ready(PATIENCE)?;
+        let (secs, [bytes, requests]) = (lost.elapsed().as_secs_f64(), counts());
+        self.found.note(format!("{what}_requests"), requests - before[1]);
+        Ok(self.note_return(what, Return { bytes: (bytes - before[0]) / NODES as f64, secs }))
+    }
+}
+
+/// Each restore replaces all nodes.
+fn live(cluster: &LocalCluster) -> std::ops::Range<usize> {
+    cluster.nodes().len() - NODES..cluster.nodes().len()
 }
 
 fn restart_with(cluster: &mut LocalCluster, copy_bytes_per_s: u64) -> Result<()> {
     cluster.stop_all()?;
-    for node in 0..NODES {
+    for node in live(cluster) {
         cluster.configure(node, |settings| settings.tuning.copy_bytes_per_s = copy_bytes_per_s)?;
     }
     cluster.restart_all()?;
