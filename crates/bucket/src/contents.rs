@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use futures_util::future::try_join;
 use lanternpost_replica::Writes;
 
 use crate::format::{Base, Head, Layer, Run, Segment};
@@ -25,7 +26,7 @@ pub(crate) struct Contents {
 impl Contents {
     pub async fn of(objects: &dyn Objects, head: &Head) -> Result<Self, Error> {
         let (base, tail) =
-            (Self::of_base(objects, &head.base.span).await?, Self::of_tail(objects, head).await?);
+            try_join(Self::of_base(objects, &head.base.span), Self::of_tail(objects, head)).await?;
         Ok(Self { tail: tail.tail, links: [base.links, tail.links].concat(), ..base })
     }
 

@@ -76,7 +76,7 @@ impl Operator {
         let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
         declarations::ensure_off(roster.current().filter(is_left), off)?;
         roster.unfounded = self.unfounded(&roster)?;
-        let ledger = match without_ledger {
+        let mut ledger = match without_ledger {
             true => None,
             false => self.find_ledger(&backup, &roster).context(DO_WITHOUT)?,
         };
@@ -92,7 +92,7 @@ impl Operator {
         if !give_up_messages && let Err(error) = backup.check_is_latest() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-messages");
         }
-        ledger.iter().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
+        ledger.iter_mut().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
         if !give_up_files && let Err(error) = backup.check_pieces() {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }

@@ -1,5 +1,7 @@
 //! A restore's part in the ledger: it finds the live one, claims it, and seals what it holds.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use lanternpost_backup::{
     Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Op, Recovery, Survey,
@@ -27,6 +29,8 @@ pub(super) struct LiveLedger {
     shards: u16,
     /// The latest era in which any shard has claimed it.
     pub claimed_era: u64,
+    /// The last record that the backup has of each shard. No node replays an earlier one.
+    applied: BTreeMap<u16, lanternpost_backup::Place>,
 }
 
 impl Operator {
@@ -58,7 +62,8 @@ impl Operator {
         let claimed_era = claimed.map_or(0, Claim::era);
         let is_left = roster.ledger.as_ref().is_some_and(|it| (it.id, it.is_retired) > (id, false))
             || era_rank(roster.era) > era_rank(claimed_era);
-        let ledger = LiveLedger { store, place, access, id, shards, claimed_era };
+        let ledger =
+            LiveLedger { store, place, access, id, shards, claimed_era, applied: BTreeMap::new() };
         Ok((!is_left && !ledger.is_dead(&roster.unfounded)?).then_some(ledger))
     }
 
@@ -100,9 +105,10 @@ impl LiveLedger {
     }
 
     /// Fails if it lacks a record that `backup` has applied, on which `node join` would fail.
-    pub fn check_against(&self, backup: &Source) -> Result<()> {
+    pub fn check_against(&mut self, backup: &Source) -> Result<()> {
         let mut records = backup.last_records()?;
         records.retain(|(chain, _)| chain.ledger == self.id);
+        self.applied = records.iter().map(|(chain, place)| (chain.shard, *place)).collect();
         self.check_records(records.into_iter())
     }
 
@@ -112,7 +118,9 @@ impl LiveLedger {
         self.drive(&mut recovery, |_| true)?;
         let sealed = recovery.outcome().context("the recovery has not ended")??;
         self.check_records((0..).zip(&sealed.histories).flat_map(|(shard, history)| {
-            history.places(None).map(move |place| (Chain { ledger: sealed.ledger, shard }, place))
+            history
+                .places(self.applied.get(&shard).copied())
+                .map(move |place| (Chain { ledger: sealed.ledger, shard }, place))
         }))?;
         if self.access.is_none() {
             self.store.run(Mark::Ended(era).put(self.id))?;

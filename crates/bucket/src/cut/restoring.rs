@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_executor::block_on;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_files::PieceName;
 use lanternpost_node::backup::Later;
 use lanternpost_replica::{Chunks, DiskError, Export, ShardId};
@@ -19,6 +20,9 @@ use crate::{Error, Objects};
 
 /// How much of a shard is read at once.
 const BATCH_BYTES: u64 = 32 << 20;
+
+/// How many shards' links are read side by side. Each waits for hundreds of round trips.
+const SHARDS_AT_ONCE: usize = 128;
 
 /// Some shards of a cut, whose parts have been looked up.
 pub struct Share<'a> {
@@ -42,7 +46,7 @@ impl Cut {
     ) -> Result<Vec<(ShardId, Contents)>, Error> {
         let read =
             |&shard| async move { Ok((shard, Contents::of(objects, self.head(shard)).await?)) };
-        block_on(all(shards.iter().map(read)))
+        block_on(stream::iter(shards).map(read).buffered(SHARDS_AT_ONCE).try_collect())
     }
 
     /// Visits each shard with its parts.
@@ -51,7 +55,7 @@ impl Cut {
         objects: &dyn Objects,
         mut visit: impl FnMut(ShardId, &Contents) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        for shards in Vec::from_iter(self.shards()).chunks(AT_ONCE) {
+        for shards in Vec::from_iter(self.shards()).chunks(SHARDS_AT_ONCE) {
             self.contents(objects, shards)?.iter().try_for_each(|(shard, it)| visit(*shard, it))?;
         }
         Ok(())
