@@ -27,6 +27,8 @@ pub use self::stream::Secured;
 pub struct Tls(State);
 
 enum State {
+    /// The other end's last flight has yet to come, or the binding to be taken.
+    Finishing(Box<Connection>, Boundary),
     /// With how far into a record it has been fed, if it is to shrink.
     Whole(Box<Connection>, Option<Boundary>),
     Keys(Records),
@@ -49,14 +51,38 @@ impl Tls {
         (socket, Self(State::Whole(Box::new(connection), shrinks.then_some(boundary))))
     }
 
+    /// The same, for one whose server has said all its part of the handshake. See [`Self::finish`].
+    pub fn finishing<S>(mut connection: Connection, socket: Tracked<S>) -> (S, Self) {
+        connection.set_buffer_limit(None);
+        (socket.socket, Self(State::Finishing(Box::new(connection), socket.boundary)))
+    }
+
+    /// The exporter's value for `label`, once: when [`Self::open`] has met the end of the handshake.
+    pub fn finish(&mut self, label: &[u8]) -> io::Result<Option<[u8; 32]>> {
+        match std::mem::replace(&mut self.0, State::Failed) {
+            State::Finishing(connection, boundary) if !connection.is_handshaking() => {
+                let binding = connection.export_keying_material([0; 32], label, None);
+                let shrinks = records::fit_suite(&connection).is_some();
+                self.0 = State::Whole(connection, shrinks.then_some(boundary));
+                self.shrink()?;
+                binding.map(Some).map_err(io::Error::other)
+            }
+            state => {
+                self.0 = state;
+                Ok(None)
+            }
+        }
+    }
+
     /// Appends what has come to `plaintext`. The end of the stream is [`ErrorKind::UnexpectedEof`].
     pub fn open(&mut self, ciphertext: &mut [u8], plaintext: &mut Vec<u8>) -> io::Result<()> {
         let (connection, boundary) = match &mut self.0 {
-            State::Whole(connection, boundary) => (connection, boundary),
+            State::Finishing(connection, boundary) => (connection, Some(boundary)),
+            State::Whole(connection, boundary) => (connection, boundary.as_mut()),
             State::Keys(records) => return records.open(ciphertext, plaintext),
             State::Failed => return Err(ErrorKind::BrokenPipe.into()),
         };
-        boundary.iter_mut().for_each(|it| it.pass(ciphertext));
+        boundary.into_iter().for_each(|it| it.pass(ciphertext));
         let mut rest = &*ciphertext;
         decrypt(connection, plaintext)?;
         while !rest.is_empty() {
@@ -65,7 +91,12 @@ impl Tls {
             }
             decrypt(connection, plaintext)?;
         }
-        if boundary.as_ref().is_some_and(Boundary::is_reached)
+        self.shrink()
+    }
+
+    fn shrink(&mut self) -> io::Result<()> {
+        if let State::Whole(connection, Some(boundary)) = &self.0
+            && boundary.is_reached()
             && !connection.wants_write()
             && let State::Whole(connection, _) = std::mem::replace(&mut self.0, State::Failed)
         {
@@ -77,7 +108,9 @@ impl Tls {
     /// Encrypts all of `plaintext`, for [`write_to`](Self::write_to).
     pub fn seal(&mut self, plaintext: &[u8]) -> io::Result<()> {
         match &mut self.0 {
-            State::Whole(connection, _) => connection.writer().write_all(plaintext),
+            State::Finishing(connection, _) | State::Whole(connection, _) => {
+                connection.writer().write_all(plaintext)
+            }
             State::Keys(records) => records.seal(plaintext),
             State::Failed => Err(ErrorKind::BrokenPipe.into()),
         }
@@ -86,7 +119,9 @@ impl Tls {
     /// Whether it has records to write.
     pub fn wants_write(&self) -> bool {
         match &self.0 {
-            State::Whole(connection, _) => connection.wants_write(),
+            State::Finishing(connection, _) | State::Whole(connection, _) => {
+                connection.wants_write()
+            }
             State::Keys(records) => records.wants_write(),
             State::Failed => false,
         }
@@ -95,7 +130,9 @@ impl Tls {
     /// Writes once, and returns how much.
     pub fn write_to(&mut self, socket: &mut impl Write) -> io::Result<usize> {
         match &mut self.0 {
-            State::Whole(connection, _) => connection.write_tls(socket),
+            State::Finishing(connection, _) | State::Whole(connection, _) => {
+                connection.write_tls(socket)
+            }
             State::Keys(records) => records.write_to(socket),
             State::Failed => Err(ErrorKind::BrokenPipe.into()),
         }
@@ -103,7 +140,9 @@ impl Tls {
 
     fn seal_end(&mut self) -> io::Result<()> {
         match &mut self.0 {
-            State::Whole(connection, _) => connection.send_close_notify(),
+            State::Finishing(connection, _) | State::Whole(connection, _) => {
+                connection.send_close_notify()
+            }
             State::Keys(records) => records.seal_end()?,
             State::Failed => {}
         }

@@ -122,6 +122,13 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
 }
 
+fn without_sessions(mut config: ServerConfig) -> Arc<ServerConfig> {
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
+    Arc::new(config)
+}
+
 /// P-256, which every TLS library takes, and which signs a handshake faster than Ed25519 in `ring`.
 pub(crate) fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
@@ -270,10 +277,22 @@ impl Keys {
         ]
         .map(Vec::from)
         .into();
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
-        Ok(Arc::new(config))
+        Ok(without_sessions(config))
+    }
+
+    /// The same for devices that need no upgrade by HTTP, which are asked for no certificate.
+    pub(crate) fn config_for_devices(self: &Arc<Self>) -> Result<Arc<ServerConfig>> {
+        let mut provider = Arc::unwrap_or_clone(provider());
+        // Only with a key of 256 bits can an idle connection shrink, and devices offer no AES-256.
+        let first = rustls::CipherSuite::TLS13_CHACHA20_POLY1305_SHA256;
+        provider.cipher_suites.sort_by_key(|it| it.suite() != first);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_no_client_auth()
+            .with_cert_resolver(self.clone());
+        config.ignore_client_order = true;
+        config.alpn_protocols = vec![lanternpost_wire::DEVICE_PROTOCOL.into()];
+        Ok(without_sessions(config))
     }
 
     /// Settings for calling a node, as another node or as an operator.

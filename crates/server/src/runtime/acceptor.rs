@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
-use lanternpost_edge::tls::Tracked;
+use lanternpost_edge::tls::{Tls, Tracked};
 use lanternpost_node::HandshakeQueue;
 use lanternpost_wire::{
     BUSY_PROTOCOL, Binding, Busy, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL,
 };
-use rustls::ServerConfig;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use rustls::{Connection, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
@@ -30,9 +30,11 @@ use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL};
 
 /// Well within the time that a device gives a node that says nothing.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const FLIGHT_BYTES: usize = 1024;
 
 pub(super) struct Acceptor {
     config: Arc<ServerConfig>,
+    for_devices: Arc<ServerConfig>,
     keys: Arc<Keys>,
     turns: Semaphore,
     /// The one turn of those who say that they are peers or operators.
@@ -41,6 +43,15 @@ pub(super) struct Acceptor {
     lines: [Semaphore; 2],
     queue: Mutex<HandshakeQueue>,
     started: Instant,
+}
+
+/// How far the acceptor has taken a connection.
+#[expect(clippy::large_enum_variant, reason = "it is only returned")]
+pub(super) enum Shaken<T> {
+    /// A device that needs no upgrade by HTTP, with what admitted it. Its last flight brings its first
+    /// calls, so it is left to a core, and this thread is woken only once.
+    Device((Socket, Tls), T),
+    Other(Box<Accepted>),
 }
 
 /// A device has been told when to come back.
@@ -106,6 +117,7 @@ impl Acceptor {
     pub fn new(keys: &Arc<Keys>, threads: usize, places: usize) -> Result<Self> {
         Ok(Self {
             config: keys.server_config()?,
+            for_devices: keys.config_for_devices()?,
             keys: keys.clone(),
             turns: Semaphore::new(threads),
             peer_turn: Semaphore::new(1),
@@ -142,7 +154,7 @@ impl Acceptor {
         socket: Socket,
         share: &Share,
         admit: impl FnOnce(bool) -> F,
-    ) -> Result<(Accepted, Option<T>)> {
+    ) -> Result<Shaken<T>> {
         let socket = Tracked::new(socket);
         let mut start =
             LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
@@ -170,20 +182,58 @@ impl Acceptor {
             Some(place) => place.hold(&mut start.io, in_line).await?,
             None => timeout(LONGEST_WAIT, in_line).await.context("too many are connecting")?,
         };
-        // Handshakes that are further on go first, and the socket's state is brought up to date.
+        // Those who have come meanwhile join the line.
         tokio::task::yield_now().await;
-        ensure!(!start.io.socket.has_hung_up().await?, "it hung up before its turn");
+        ensure!(!start.io.socket.has_hung_up(), "it hung up before its turn");
         // The key exchange and the signature happen here, before anything is awaited.
-        let finishing = start.into_stream(self.config.clone());
+        let Some(admitted) = admitted else {
+            let finishing = Box::pin(start.into_stream(self.config.clone()));
+            drop(turn);
+            return Ok(Shaken::Other(Box::new(finishing.await?)));
+        };
+        let (begun, mut socket) =
+            (start.accepted.into_connection(self.for_devices.clone()), start.io);
         drop(turn);
-        Ok((finishing.await?, admitted))
+        let connection = match begun {
+            Ok(connection) => answer_hello(connection.into(), &mut socket).await?,
+            Err((error, mut alert)) => {
+                let mut bytes = Vec::new();
+                alert.write_all(&mut bytes)?;
+                socket.write_all(&bytes).await?;
+                return Err(error.into());
+            }
+        };
+        Ok(Shaken::Device(Tls::finishing(connection, socket), admitted))
+    }
+}
+
+/// Sends the server's flight. A client that has offered no fit key has to say hello again first.
+async fn answer_hello(
+    mut connection: Connection,
+    socket: &mut Tracked<Socket>,
+) -> Result<Connection> {
+    loop {
+        let mut bytes = Vec::with_capacity(FLIGHT_BYTES);
+        while connection.wants_write() {
+            connection.write_tls(&mut bytes)?;
+        }
+        socket.write_all(&bytes).await?;
+        if connection.negotiated_key_exchange_group().is_some() {
+            return Ok(connection);
+        }
+        bytes.clear();
+        ensure!(socket.read_buf(&mut bytes).await? > 0, "it hung up before its second hello");
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            ensure!(connection.read_tls(&mut rest)? > 0, "it has ended its handshake");
+            connection.process_new_packets()?;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use lanternpost_wire::Certified;
-    use tokio::io::AsyncReadExt;
     use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::TlsConnector;
 

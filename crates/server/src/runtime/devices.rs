@@ -15,7 +15,7 @@ use lanternpost_node::{
     Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
 };
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
-use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, encode};
+use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, Version, encode};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use slab::Slab;
@@ -24,6 +24,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Shared;
 use super::bad_link::BadLink;
 use super::bulk::BulkWrites;
+use super::gates::Pass;
 use super::pings::Pings;
 use super::room::Place;
 use super::stream::{Scratch, Stream};
@@ -82,11 +83,24 @@ impl Wake for Bell {
     }
 }
 
+/// A handshake whose last flight a core awaits.
+pub(super) struct Finishing {
+    pub pass: Pass,
+    pub until: Instant,
+}
+
+/// The core hears of a connection only once it is open.
+#[expect(clippy::large_enum_variant, reason = "each is soon the large one")]
+pub(super) enum Stage {
+    Finishing(Box<Finishing>),
+    Open(Gate),
+}
+
 pub(super) struct Device {
     id: ConnId,
     stream: Stream,
     decoder: Decoder<MAX_FRAME_BYTES>,
-    gate: Gate,
+    stage: Stage,
     pings: Pings,
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
@@ -106,7 +120,7 @@ pub(super) struct Device {
 impl Device {
     pub fn new(
         stream: Stream,
-        gate: Gate,
+        stage: Stage,
         seat: Place,
         descriptor: OwnedSemaphorePermit,
     ) -> Box<Self> {
@@ -114,7 +128,7 @@ impl Device {
             id: 0,
             stream,
             decoder: Decoder::default(),
-            gate,
+            stage,
             pings: Pings::default(),
             to_read: false,
             to_write: false,
@@ -132,15 +146,17 @@ impl Device {
         &mut self,
         (batch, calls): (&mut Batch, &mut Vec<Parsed>),
         (now_ms, signatures_per_s): (u64, u32),
-        hub_seen_ms: u64,
+        (hub_seen_ms, active): (u64, Version),
         mut visit: Visit,
     ) -> Result<bool, Denial> {
+        let Stage::Open(gate) = &mut self.stage else { return Ok(false) };
+        gate.set_active(active);
         let mut at = 0;
         while let Some((message, length)) = self.decoder.next(&mut self.stream.inbound[at..])? {
             at += length;
             match message {
                 Message::Binary(frame) => {
-                    let Some(call) = self.gate.parse(&frame)? else { continue };
+                    let Some(call) = gate.parse(&frame)? else { continue };
                     if call.is_standby() {
                         self.seat.set_standby(true);
                     } else if !call.is_ping() {
@@ -150,16 +166,16 @@ impl Device {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
                         self.stream.push(BINARY, encode(&pong));
                     } else if let Some(failure) = visit.refusal(&call) {
-                        self.refuse(&call, failure);
+                        refuse(&mut self.stream, &call, failure);
                         batch.shed += 1;
-                    } else if self.gate.affords(&call, now_ms, signatures_per_s) {
+                    } else if gate.affords(&call, now_ms, signatures_per_s) {
                         // The core takes a piece as quickly as a small call.
                         let most = if call.is_piece() { BULK_BYTES } else { usize::MAX };
                         batch.bytes += frame.len().min(most) + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         calls.push(call);
                     } else {
-                        self.refuse(&call, RATE_LIMITED);
+                        refuse(&mut self.stream, &call, RATE_LIMITED);
                     }
                 }
                 Message::Ping(payload) => {
@@ -178,10 +194,22 @@ impl Device {
         Ok(false)
     }
 
-    fn refuse(&mut self, call: &Parsed, failure: Failure) {
-        let result = Err(failure);
-        self.stream.push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
+    /// Reads once. Says whether that has ended its handshake.
+    fn read(&mut self, scratch: &mut Scratch) -> io::Result<bool> {
+        let read = self.stream.read(scratch);
+        let binding = self.stream.finish_handshake()?;
+        binding.into_iter().for_each(|it| self.stage = Stage::Open(Gate::new(it)));
+        read.map(|_| binding.is_some())
     }
+
+    fn finishing(&self) -> Option<&Finishing> {
+        if let Stage::Finishing(it) = &self.stage { Some(it) } else { None }
+    }
+}
+
+fn refuse(stream: &mut Stream, call: &Parsed, failure: Failure) {
+    let result = Err(failure);
+    stream.push(BINARY, encode(&FromNode::Answer { id: call.id(), result }));
 }
 
 /// Whose calls' signatures have yet to be checked.
@@ -212,6 +240,8 @@ pub(super) struct Sockets {
     to_read: VecDeque<(usize, Instant)>,
     to_write: VecDeque<usize>,
     bulk: BulkWrites,
+    /// Those that came in their handshakes, with the time that they have for them.
+    finishing: VecDeque<(Instant, ConnId)>,
     load_shedder: LoadShedder,
     /// When this round began.
     now: Instant,
@@ -244,6 +274,7 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             bulk: BulkWrites::default(),
+            finishing: VecDeque::new(),
             load_shedder: LoadShedder::default(),
             now: Instant::now(),
             batch: Batch::default(),
@@ -410,8 +441,21 @@ impl Sockets {
                 device.stalled.is_some_and(|since| now - since > patience(device))
             });
         }
+        self.end_late_handshakes();
         self.keep_within_budget();
         self.hand_over(&mut std::iter::empty());
+    }
+
+    fn end_late_handshakes(&mut self) {
+        while let Some(&(until, conn)) = self.finishing.front() {
+            let is_finishing = self.open(conn).is_some_and(|it| it.finishing().is_some());
+            if is_finishing && self.now < until {
+                return;
+            } else if is_finishing {
+                self.remove(slot_of(conn));
+            }
+            self.finishing.pop_front();
+        }
     }
 
     fn adopt(&mut self, mut device: Box<Device>, departure: Option<Departure>) {
@@ -422,9 +466,10 @@ impl Sockets {
         if device.seat.occupy(device.id)
             && device.stream.register(self.poll.registry(), Token(slot)).is_ok()
         {
-            match departure {
-                Some(departure) => self.core.adopt(device.id, departure),
-                None => self.core.connected(device.id),
+            match (departure, device.finishing()) {
+                (Some(departure), _) => self.core.adopt(device.id, departure),
+                (None, Some(it)) => self.finishing.push_back((it.until, device.id)),
+                (None, None) => self.core.connected(device.id),
             }
             self.devices.insert(device);
             self.schedule(slot);
@@ -483,7 +528,9 @@ impl Sockets {
     fn remove(&mut self, slot: usize) {
         let device = self.devices.remove(slot);
         self.held_bytes -= device.held_bytes;
-        if !device.closed {
+        if device.finishing().is_some() {
+            self.shared.counters.failed_handshakes.fetch_add(1, Relaxed);
+        } else if !device.closed {
             self.ended.push(device.id);
         }
     }
@@ -501,7 +548,10 @@ impl Sockets {
             };
             device.to_read = false;
             self.batch.bytes += READ_BYTES;
-            let (conn, read) = (device.id, device.stream.read(&mut self.scratch));
+            let (conn, read) = (device.id, device.read(&mut self.scratch));
+            if matches!(read, Ok(true)) {
+                self.core.connected(conn);
+            }
             let parsed = if device.closed {
                 device.stream.inbound = Vec::new();
                 Ok(false)
@@ -511,8 +561,8 @@ impl Sockets {
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
                 let visit = self.load_shedder.visit(now_ms, waited_ms, is_full);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
-                device.gate.set_active(self.core.active_version());
-                device.parse((&mut self.batch, calls), rate, hub_seen_ms.load(Relaxed), visit)
+                let hub = (hub_seen_ms.load(Relaxed), self.core.active_version());
+                device.parse((&mut self.batch, calls), rate, hub, visit)
             };
             if read.is_err() {
                 self.remove(slot);

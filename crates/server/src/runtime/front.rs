@@ -8,35 +8,35 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_edge::tls::Tls;
 use lanternpost_node::Gate;
 use lanternpost_replica::{MAX_LANES, NodeId, host_id, lane_of_host, node_of_host};
 use lanternpost_wire::{
-    BINDING_LABEL, Binding, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK,
-    Preamble, SOCKET_PATH,
+    BINDING_LABEL, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble,
+    SOCKET_PATH,
 };
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
-use super::acceptor::{Acceptor, PutOff};
-use super::devices::{self, Device};
+use super::acceptor::{Acceptor, PutOff, Shaken};
+use super::devices::{self, Device, Finishing, Stage};
 use super::edges::{self, Arrivals};
-use super::gates::{Arrival, Gates, accept, accept_carried, first_byte};
+use super::gates::{Arrival, Gates, Pass, accept, accept_carried, first_byte};
 use super::link::Link;
 use super::peer_check::{Own, Verdict};
 use super::permission::Caller;
 use super::room::Place;
-use super::socket::Accepted;
+use super::socket::{Accepted, Socket};
 use super::sources::{Share, Sources};
 use super::stream::Stream;
-use super::{Input, Shared, health, http, listen, orders, pace};
+use super::{Input, Shared, health, http, listen, orders};
 use super::{input, monitoring};
 use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL, node_behind, node_name};
 
@@ -122,12 +122,13 @@ pub(super) fn start(
     let sources = Sources::new(limits.handshakes_per_address, threads);
     let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
     let admitted = gates.clone();
-    let serve = move |mut arrival: Arrival, share: Arc<Share>| {
+    let serve = move |mut arrival: Arrival, pass: Pass| {
         let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
         let front_key = front_key.clone();
         async move {
+            let until = Instant::now() + patience;
             let greeting = async {
-                match first_byte(&arrival.socket, &gates, &share).await? {
+                match first_byte(&mut arrival.socket, &gates, &pass.share()).await? {
                     None => return Ok(Greeted::Done),
                     Some(byte) if byte == PREAMBLE_MARK[0] && arrival.vouched.is_none() => {
                         let mut preamble: Preamble = [0; _];
@@ -140,10 +141,11 @@ pub(super) fn start(
                     }
                     Some(_) => {}
                 }
-                let control = greet(&shared, (&acceptor, &front_key), arrival, &share).await?;
+                let finishing = Finishing { pass, until };
+                let control = greet(&shared, (&acceptor, &front_key), arrival, finishing).await?;
                 Ok(control.map_or(Greeted::Done, |it| Greeted::Control(Box::new(it))))
             };
-            let greeted = timeout(patience, greeting).await;
+            let greeted = timeout_at(until.into(), greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
                 Ok(Greeted::Control(control)) => {
                     drop(tokio::spawn(orders::serve(shared, *control)))
@@ -182,17 +184,32 @@ async fn greet(
     shared: &Arc<Shared>,
     (acceptor, front_key): (&Acceptor, &FrontKey),
     Arrival { socket, file, vouched }: Arrival,
-    share: &Share,
+    finishing: Finishing,
 ) -> Result<Option<(Caller, Accepted)>> {
-    let has_socket = socket.own().map(|it| it.set_nodelay(true)).transpose()?.is_some();
+    let share = &*finishing.pass.share();
+    let has_socket = socket.own().map(|it| it.set_tcp_nodelay(true)).transpose()?.is_some();
     let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
         take_seat(shared, share, (is_standby, has_socket)).map_err(anyhow::Error::msg)
     };
-    let (mut tls, seat) = acceptor.accept(socket, share, admit).await?;
-    if let Some(seat) = seat {
-        return adopt(shared, tls, Vec::new(), None, seat, file).map(|()| None);
+    match acceptor.accept(socket, share, admit).await? {
+        Shaken::Device(line, seat) => {
+            let stage = Stage::Finishing(Box::new(finishing));
+            adopt(shared, (line, Vec::new()), stage, seat, file).map(|()| None)
+        }
+        // Boxed, since its state is far larger than a device's.
+        Shaken::Other(tls) => {
+            Box::pin(greet_other(shared, (acceptor, front_key), (*tls, file, vouched), share)).await
+        }
     }
+}
+
+async fn greet_other(
+    shared: &Arc<Shared>,
+    (acceptor, front_key): (&Acceptor, &FrontKey),
+    (mut tls, file, vouched): (Accepted, OwnedSemaphorePermit, Option<OnBehalf>),
+    share: &Share,
+) -> Result<Option<(Caller, Accepted)>> {
     match tls.get_ref().1.alpn_protocol() {
         Some(LINK_PROTOCOL) if vouched == Some(OnBehalf::OfItself) => {
             let binding = tls.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
@@ -286,8 +303,11 @@ async fn greet_device(
     };
     let challenge = request.wants_challenge.then(rand::random::<[u8; 32]>);
     http::upgrade(&mut tls, key, challenge).await?;
-    let binding = challenge.map(|challenge| acceptor.binding(&challenge));
-    adopt(shared, tls, request.rest, binding, seat, file)
+    let gate = Gate::new(match challenge {
+        Some(challenge) => acceptor.binding(&challenge),
+        None => tls.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?,
+    });
+    adopt(shared, (Tls::shrinking(tls), request.rest), Stage::Open(gate), seat, file)
 }
 
 /// `kind` says whether it is a standby, and whether it has a socket of its own.
@@ -304,27 +324,20 @@ fn take_seat(shared: &Shared, share: &Share, kind: (bool, bool)) -> Result<Place
 /// Passes a device to any core, with what has been read past its handshakes.
 fn adopt(
     shared: &Shared,
-    tls: Accepted,
-    inbound: Vec<u8>,
-    binding: Option<Binding>,
+    (line, inbound): ((Socket, Tls), Vec<u8>),
+    stage: Stage,
     seat: Place,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
     static NEXT_CORE: AtomicUsize = AtomicUsize::new(0);
-    let (socket, connection) = tls.get_ref();
-    socket.socket.own().map(keep_alive).transpose()?;
-    pace::note_handshake();
-    let gate = Gate::new(match binding {
-        Some(binding) => binding,
-        None => connection.export_keying_material([0; 32], BINDING_LABEL, None)?,
-    });
-    let device = Device::new(Stream::of_device(tls, inbound)?, gate, seat, file);
+    line.0.own().map(|it| keep_alive(&it)).transpose()?;
+    let device = Device::new(Stream::of_device(line, inbound)?, stage, seat, file);
     let core = NEXT_CORE.fetch_add(1, Relaxed) % shared.crew.cores();
     shared.tell_core(core, devices::Input::Adopt(device, None));
     Ok(())
 }
 
-fn keep_alive(socket: &TcpStream) -> io::Result<()> {
+fn keep_alive(socket: &socket2::Socket) -> io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_EVERY)?;
     sockopt::set_tcp_keepcnt(socket, PROBES)?;
@@ -486,11 +499,11 @@ impl Dialler {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn the_kernel_gives_a_vanished_device_up_in_two_minutes_with_or_without_a_push() {
+    #[test]
+    fn the_kernel_gives_a_vanished_device_up_in_two_minutes_with_or_without_a_push() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        keep_alive(&socket).unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        keep_alive(&socket2::SockRef::from(&socket)).unwrap();
         let probing =
             sockopt::tcp_keepcnt(&socket).unwrap() * sockopt::tcp_keepintvl(&socket).unwrap();
         assert_eq!((sockopt::tcp_keepidle(&socket).unwrap() + probing).as_secs(), 120);

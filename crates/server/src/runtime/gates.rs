@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use lanternpost_wire::OnBehalf;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::socket::Socket;
@@ -24,7 +24,7 @@ pub(super) struct Gates {
     handshakes: Arc<Semaphore>,
     /// How many of those may go to addresses that have used their reserved places. Since it is only
     /// half, it takes a thousand addresses to leave none for a newcomer.
-    common: Semaphore,
+    common: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
     sources: Arc<Sources>,
     /// When a connection last had to wait for a permit.
@@ -35,7 +35,7 @@ impl Gates {
     pub fn new(handshakes: usize, sockets: Arc<Semaphore>, sources: Arc<Sources>) -> Arc<Self> {
         Arc::new(Self {
             handshakes: Arc::new(Semaphore::new(handshakes)),
-            common: Semaphore::new((handshakes / 2).max(sources.places_each)),
+            common: Arc::new(Semaphore::new((handshakes / 2).max(sources.places_each))),
             sockets,
             sources,
             crowded_at: Mutex::default(),
@@ -59,7 +59,7 @@ impl Gates {
         let mut crowded_at = self.crowded_at.lock().unwrap_or_else(PoisonError::into_inner);
         let is_taken = |places: &Semaphore| places.available_permits() == 0;
         if [&*self.handshakes, &self.sockets, &share.places].into_iter().any(is_taken)
-            || [&self.common, &share.reserved].into_iter().all(is_taken)
+            || [&*self.common, &share.reserved].into_iter().all(is_taken)
         {
             *crowded_at = Some(Instant::now());
         }
@@ -76,31 +76,42 @@ pub(super) struct Arrival {
     pub vouched: Option<OnBehalf>,
 }
 
+/// A connection's places among the handshakes. Whoever ends its handshake drops this.
+pub(super) struct Pass {
+    _permits: [Result<OwnedSemaphorePermit, AcquireError>; 3],
+    source: Source,
+}
+
+impl Pass {
+    pub fn share(&self) -> Arc<Share> {
+        self.source.share.clone()
+    }
+}
+
 /// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
-/// The first permit lasts as long as `serve`, which is given the second.
 ///
 /// If `serve` gives the connection back, a front has named its caller, and it lines up again as theirs.
 pub(super) async fn accept<F>(
     listener: TcpListener,
     gates: Arc<Gates>,
-    serve: impl Fn(Arrival, Arc<Share>) -> F + Clone + Send + 'static,
+    serve: impl Fn(Arrival, Pass) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = Option<(Arrival, IpAddr)>> + Send + 'static,
 {
     while let Ok(permit) = gates.handshakes.clone().acquire_owned().await
         && let Ok(file) = gates.sockets.clone().acquire_owned().await
     {
-        match listener.accept().await {
+        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
             Ok((socket, from)) => {
                 let Some(mut source) = gates.line_up(from.ip()) else { continue };
                 let mut permit = (!source.is_surplus()).then_some(permit);
-                let mut arrival = Arrival { socket: socket.into(), file, vouched: None };
+                let socket = Socket::Unwatched(socket);
+                let mut arrival = Arrival { socket, file, vouched: None };
                 let (gates, serve) = (gates.clone(), serve.clone());
                 tokio::spawn(async move {
                     loop {
-                        let served = serve(arrival, source.share.clone());
-                        let again = in_turn(gates.clone(), source, permit.take(), served).await;
-                        let Some((vouched, caller)) = again else { return };
+                        let pass = in_turn(&gates, source, permit.take()).await;
+                        let Some((vouched, caller)) = serve(arrival, pass).await else { return };
                         let Some(callers) = gates.line_up(caller) else { return };
                         (arrival, source) = (vouched, callers);
                     }
@@ -118,41 +129,39 @@ pub(super) async fn accept<F>(
 pub(super) async fn accept_carried<F>(
     mut arrivals: UnboundedReceiver<(Arrival, IpAddr)>,
     gates: Arc<Gates>,
-    serve: impl Fn(Arrival, Arc<Share>) -> F,
+    serve: impl Fn(Arrival, Pass) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output: Send> + Send + 'static,
 {
     while let Some((arrival, caller)) = arrivals.recv().await {
         if let Some(source) = gates.line_up(caller) {
-            let served = serve(arrival, source.share.clone());
-            tokio::spawn(in_turn(gates.clone(), source, None, served));
+            let (gates, serve) = (gates.clone(), serve.clone());
+            tokio::spawn(async move {
+                let pass = in_turn(&gates, source, None).await;
+                serve(arrival, pass).await
+            });
         }
     }
 }
 
-/// Runs `served` once its address has a place free. Without a `permit`, it holds none meanwhile.
-async fn in_turn<T>(
-    gates: Arc<Gates>,
-    source: Source,
-    permit: Option<OwnedSemaphorePermit>,
-    served: impl Future<Output = T>,
-) -> T {
-    let _place = source.share.places.acquire().await;
-    let _part = tokio::select! {
+/// Waits until its address has a place free. Without a `permit`, it holds none meanwhile.
+async fn in_turn(gates: &Gates, source: Source, permit: Option<OwnedSemaphorePermit>) -> Pass {
+    let place = source.share.places.clone().acquire_owned().await;
+    let part = tokio::select! {
         biased;
-        reserved = source.share.reserved.acquire() => reserved,
-        common = gates.common.acquire() => common,
+        reserved = source.share.reserved.clone().acquire_owned() => reserved,
+        common = gates.common.clone().acquire_owned() => common,
     };
-    let _permit = match permit {
+    let permit = match permit {
         Some(permit) => Ok(permit),
         None => gates.handshakes.clone().acquire_owned().await,
     };
-    served.await
+    Pass { _permits: [permit, part, place], source }
 }
 
 /// Waits for a connection to speak, and gives its first byte. A balancer's check just hangs up.
 pub(super) async fn first_byte(
-    socket: &Socket,
+    socket: &mut Socket,
     gates: &Gates,
     share: &Share,
 ) -> Result<Option<u8>> {
@@ -179,12 +188,15 @@ mod tests {
         let mut stalled = Vec::new();
         for host in 1..=64 {
             for _ in 0..2 * limits.handshakes_per_address {
-                let never = std::future::pending::<()>();
-                let mut handshake = Box::pin(in_turn(gates.clone(), from(host), None, never));
+                let turn = in_turn(&gates, from(host), None);
+                let mut handshake = Box::pin(async move {
+                    let _pass = turn.await;
+                    std::future::pending::<()>().await
+                });
                 assert!(handshake.as_mut().poll(&mut cx).is_pending());
                 stalled.push(handshake);
             }
-            let other = std::pin::pin!(in_turn(gates.clone(), from(99), None, async {}));
+            let other = std::pin::pin!(in_turn(&gates, from(99), None));
             assert!(other.poll(&mut cx).is_ready(), "{host} addresses hold up all others");
         }
     }

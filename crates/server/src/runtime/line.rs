@@ -19,7 +19,9 @@ pub(super) enum Line {
 impl Line {
     pub fn new(socket: Socket) -> io::Result<Self> {
         Ok(match socket {
+            Socket::Unwatched(socket) => Self::Own(TcpStream::from_std(socket)),
             Socket::Own(socket) => Self::Own(TcpStream::from_std(socket.into_std()?)),
+            Socket::Lost => return Err(ErrorKind::NotConnected.into()),
             Socket::Carried(stream) => Self::Carried(stream, Waker::noop().clone()),
         })
     }

@@ -41,6 +41,11 @@ pub(super) fn start(
     };
     let addrs = listeners.iter().map(TcpListener::local_addr).collect::<Result<Vec<_>, _>>()?;
     addrs.iter().for_each(|addr| tracing::info!("listening on {addr}"));
+    let serve = move |listener| {
+        #[cfg(target_os = "linux")]
+        defer_accept(&listener);
+        serve(listener)
+    };
     listeners.into_iter().for_each(&serve);
     let name = settings.node.addr.clone();
     if addrs[0].is_ipv4() && addrs[0].ip().is_unspecified() && name.parse::<SocketAddr>().is_err() {
@@ -50,6 +55,17 @@ pub(super) fn start(
         });
     }
     Ok(())
+}
+
+/// Has the kernel hold a connection back until it has spoken, or for a second. That spares a wake-up.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no library has a safe call for this option")]
+fn defer_accept(listener: &TcpListener) {
+    use std::os::fd::AsRawFd;
+    let (socket, secs): (_, libc::c_int) = (listener.as_raw_fd(), 1);
+    let (value, length) = ((&raw const secs).cast(), size_of_val(&secs) as libc::socklen_t);
+    // SAFETY: the descriptor is borrowed, and `value` points to `length` bytes that outlive the call.
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, value, length) };
 }
 
 /// Listens on IPv6 once `name` has such an address. Until then the operator may not expect it to be open.

@@ -185,7 +185,6 @@ fn serve(dir: &Path) -> Result<()> {
         .worker_threads(front_threads)
         .thread_name("front")
         .on_thread_start(|| process::yield_cpu(process::FRONT_NICENESS))
-        .on_thread_park(pace::rest_between_handshakes)
         .enable_all()
         .build()?;
     let _entered = front.enter();

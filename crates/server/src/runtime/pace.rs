@@ -5,10 +5,8 @@
 //! nobody has to wake them. A quiet node acts at once, and one with time to spare keeps a quick beat.
 //!
 //! Only saved entries count as load. Reads are larger and fewer, so a beat saves little on them, and
-//! one busy group's reads would slow everyone's messages. Handshakes keep a beat of their own, which
-//! no message waits for.
+//! one busy group's reads would slow everyone's messages.
 
-use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -30,45 +28,6 @@ const LONGEST_ROUND: Duration = Duration::from_micros(600);
 const SATURATED_SHARE: f64 = 0.7;
 /// How far back the load is averaged, so that one device's burst of sends doesn't slow it down.
 const MEMORY: Duration = Duration::from_millis(250);
-
-/// The round of a thread that makes handshakes, and from how many a second it keeps one.
-const HANDSHAKE_ROUND: Duration = Duration::from_millis(5);
-const MANY_HANDSHAKES_PER_S: f64 = 100.0;
-
-thread_local! {
-    static HANDSHAKES: RefCell<Handshakes> = RefCell::new(Handshakes::new(Instant::now()));
-}
-
-/// This thread has made a handshake with a device.
-pub(super) fn note_handshake() {
-    HANDSHAKES.with_borrow_mut(|it| it.new += 1);
-}
-
-/// To be called when a thread that makes handshakes has run out of work.
-pub(super) fn rest_between_handshakes() {
-    std::thread::sleep(HANDSHAKES.with_borrow_mut(|it| it.rest(Instant::now())));
-}
-
-struct Handshakes {
-    new: u64,
-    per_s: f64,
-    round_began: Instant,
-}
-
-impl Handshakes {
-    fn new(now: Instant) -> Self {
-        Self { new: 0, per_s: 0.0, round_began: now }
-    }
-
-    /// What is left of the round.
-    fn rest(&mut self, now: Instant) -> Duration {
-        let is_busy = self.per_s >= MANY_HANDSHAKES_PER_S;
-        let end = if is_busy { now.max(self.round_began + HANDSHAKE_ROUND) } else { now };
-        let passed = end - std::mem::replace(&mut self.round_began, end);
-        self.per_s = blend(self.per_s, std::mem::take(&mut self.new) as f64, passed);
-        end - now
-    }
-}
 
 /// A rate a second, brought up to date with the `new` amount of the time that has `passed`.
 pub(super) fn blend(rate: f64, new: f64, passed: Duration) -> f64 {
@@ -150,24 +109,6 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn handshakes_wait_for_a_round_only_if_they_are_many_and_their_thread_has_time() {
-        let mut now = Instant::now();
-        let mut handshakes = Handshakes::new(now);
-        let mut rest_after = |each_round: u64, worked_ms: u64| {
-            let step = |_| {
-                handshakes.new += each_round;
-                now += Duration::from_millis(worked_ms);
-                let rest = handshakes.rest(now);
-                now += rest;
-                rest.as_millis()
-            };
-            (0..500).map(step).fold(0, |_, rest_ms| rest_ms)
-        };
-        let rests = [(1, 20), (1, 1), (30, 6), (0, 1)].map(|(n, ms)| rest_after(n, ms));
-        assert_eq!(rests, [0, 4, 0, 0]);
-    }
 
     #[test]
     fn a_core_that_never_rests_is_saturated_only_if_it_gets_the_processor() {

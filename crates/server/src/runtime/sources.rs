@@ -25,9 +25,9 @@ pub(super) struct Sources {
 pub(super) struct Share {
     pub address: IpAddr,
     /// Places for handshakes.
-    pub places: Semaphore,
+    pub places: Arc<Semaphore>,
     /// Those of them for which it does not compete with other addresses.
-    pub reserved: Semaphore,
+    pub reserved: Arc<Semaphore>,
     /// Places in each line for the costly step of a handshake.
     pub turns: [Semaphore; 2],
 }
@@ -54,7 +54,7 @@ impl Sources {
         let address = network(address);
         let mut all = self.all();
         let (count, share) = all.entry(address).or_insert_with(|| {
-            let [places, reserved] = [self.places_each, RESERVED].map(Semaphore::new);
+            let [places, reserved] = [self.places_each, RESERVED].map(Semaphore::new).map(Arc::new);
             let turns = [self.turns_each; 2].map(Semaphore::new);
             (0, Arc::new(Share { address, places, reserved, turns }))
         });

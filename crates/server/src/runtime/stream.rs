@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanternpost_edge::Opener;
 use lanternpost_edge::tls::Tls;
+use lanternpost_wire::{BINDING_LABEL, Binding};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use super::line::Line;
-use super::socket::{Accepted, Socket};
+use super::socket::Socket;
 
 /// How much plaintext is gathered for one write.
 const WRITE_BYTES: usize = 256 * 1024;
@@ -70,11 +71,10 @@ impl Stream {
 
     /// The same for a device. What its line can't take soon stays in the queue, where it can still be
     /// rearranged.
-    pub fn of_device(accepted: Accepted, inbound: Vec<u8>) -> io::Result<Self> {
-        let (socket, tls) = Tls::shrinking(accepted);
+    pub fn of_device((socket, tls): (Socket, Tls), inbound: Vec<u8>) -> io::Result<Self> {
         #[cfg(target_os = "linux")]
         if let Some(socket) = socket.own() {
-            socket2::SockRef::from(socket).set_tcp_notsent_lowat(PACED_BYTES as u32)?;
+            socket.set_tcp_notsent_lowat(PACED_BYTES as u32)?;
         }
         let stream = Self::over(socket, tls, inbound)?;
         Ok(Self { write_bytes: PACED_BYTES, sealed_at: Some(Instant::now()), ..stream })
@@ -164,6 +164,11 @@ impl Stream {
         self.readable = length == scratch.read.len() || (self.closing && length > 0);
         self.inbound.reserve(length);
         self.tls.open(&mut scratch.read[..length], &mut self.inbound).map(|()| length)
+    }
+
+    /// The connection's binding, if the last read has ended its handshake.
+    pub fn finish_handshake(&mut self) -> io::Result<Option<Binding>> {
+        self.tls.finish(BINDING_LABEL)
     }
 
     /// Forgets the first `length` bytes of [`Stream::inbound`].
