@@ -316,6 +316,7 @@ impl Device {
                 chats.on_push(cx, stored)
             }
             Happening::Notice(Notice::LeaseLapsed) => chats.on_unleased(),
+            Happening::Notice(Notice::RenewCursor) => chats.renew_cursor(),
             Happening::Notice(Notice::Signal(signal)) => chats.on_signal(cx, signal),
             Happening::Notice(notice) => account.on_notice(cx, notice),
         }

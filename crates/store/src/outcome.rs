@@ -233,6 +233,10 @@ pub struct Session {
     #[n(13)]
     #[serde(skip)]
     pub bare: Option<Box<Vec<EpochId>>>,
+    /// Set if [`Query::Shards`](crate::Query::Shards) would add nothing to `shards`.
+    #[n(14)]
+    #[serde(skip)]
+    pub has_all_shards: Option<bool>,
 }
 
 /// How far an account's own shard has taken its removals.

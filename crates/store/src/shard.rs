@@ -748,7 +748,9 @@ impl Shard {
             }
             Query::MayRead { .. } => Outcome::Answer(Answer::Done),
             Query::SignIn { account, key } => {
-                Outcome::Session(accounts.session(account, key, self.roll_call, kv)?)
+                let mut session = accounts.session(account, key, self.roll_call, kv)?;
+                session.has_all_shards = (!self.opened.is_renewing).then_some(true);
+                Outcome::Session(session)
             }
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)

@@ -111,6 +111,10 @@ pub enum Notice {
         #[n(0)]
         wait_ms: u32,
     },
+    /// The device should ask `ChangesSince` again, since its cursor is getting too old for its homes'
+    /// inboxes. It has missed nothing.
+    #[n(161)]
+    RenewCursor,
 }
 
 /// From this version on, a standby can sign in and [take over](Notice::TakenOver).

@@ -253,6 +253,7 @@ impl Account {
             | Notice::Closing(_)
             | Notice::Active(_)
             | Notice::LeaseLapsed
+            | Notice::RenewCursor
             | Notice::TakenOver { .. }
             | Notice::Unknown(_) => {}
         }

@@ -260,6 +260,13 @@ impl Chats {
         self.scheduler.shared.listing.renew();
     }
 
+    /// A question that is due or open brings a new cursor anyway.
+    pub(crate) fn renew_cursor(&mut self) {
+        if self.scheduler.shared.listing.is_complete() {
+            self.relist();
+        }
+    }
+
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.scheduler.shared.on_interruption();

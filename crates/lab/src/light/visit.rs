@@ -232,6 +232,7 @@ impl<'a> Visit<'a> {
                 self.doubts_heads |= notice == Notice::Resync;
                 self.inbox.wants.push(Want::Facts(self.me.account));
             }
+            Heard::Notice(Notice::RenewCursor) => self.doubts_heads |= self.knows_heads(),
             Heard::Notice(Notice::Signal(_)) => self.count_heard(1),
             Heard::Notice(_) => {}
             Heard::Answer(purpose, result) => {

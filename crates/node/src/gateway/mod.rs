@@ -55,7 +55,8 @@ pub(crate) use self::{
 use self::{
     admission::Spacing,
     calls::{
-        AfterReadIndexBatch, Arrival, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans, Waiter,
+        AfterReadIndexBatch, Arrival, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans,
+        Renewals, Waiter,
     },
     delivery::Pushes,
     feed_lease::FeedLeases,
@@ -148,6 +149,7 @@ pub(crate) struct Gateway {
     arrivals: Vec<Arrival>,
     spacing: Spacing,
     catch_up: CatchUp,
+    renewals: Renewals,
     journals: Journals,
     pushes: Pushes,
     notices: Notices,
@@ -172,6 +174,7 @@ impl Gateway {
             arrivals: Vec::new(),
             spacing: Spacing::default(),
             catch_up: CatchUp::new(place.1),
+            renewals: Renewals::default(),
             journals: Journals::default(),
             pushes: Pushes::default(),
             notices: Notices::new(cluster),
@@ -194,6 +197,7 @@ impl Gateway {
         }
         self.watchers.set_foreground(cx, &mut self.sessions, conn, false);
         self.router.scheduler.forget(conn);
+        self.renewals.forget(&self.sessions, conn);
         self.sessions.remove(conn, cx.links)
     }
 
@@ -334,6 +338,9 @@ impl Gateway {
     /// The housekeeping of what it tells devices.
     pub fn sweep_sessions(&mut self, cx: &mut Context) {
         self.catch_up.sweep(cx, &mut self.sessions, self.router.scheduler.least_turns());
+        if self.catch_up.waiting() == 0 {
+            self.renewals.sweep(cx, &mut self.sessions);
+        }
         self.sessions.send_resyncs(cx, &mut self.router);
         self.sessions.check_doubted(cx, &mut self.router);
         self.notices.sweep_map(cx, &self.sessions);

@@ -31,6 +31,8 @@ const PATIENCE_MS: u64 = 400;
 pub(crate) struct Leaders {
     by_shard: Arc<[Option<Found>]>,
     pub(super) haste: Haste,
+    /// The shards that hold a caller's conversations, if its sign-in has found them since the batch.
+    pub(super) callers_shards: Option<Vec<ShardId>>,
 }
 
 /// With what [`Follower::is_fed`] has said of it.
@@ -55,7 +57,7 @@ impl Leaders {
     pub fn join(self, other: Self) -> Self {
         let shards = 0..self.shards().max(other.shards());
         let by_shard = shards.map(|shard| self.found(shard).or(other.found(shard))).collect();
-        Self { by_shard, haste: self.haste.min(other.haste) }
+        Self { by_shard, haste: self.haste.min(other.haste), callers_shards: None }
     }
 
     pub fn shards(&self) -> ShardId {
@@ -212,6 +214,6 @@ impl<W> ReadIndexBatches<W> {
         let own = |shard| leaders.get(&shard).copied().filter(|_| cluster.lane().has(shard));
         let found = |shard| own(shard).map(|it| (it, follower.is_fed(shard, it, number)));
         let by_shard = (0..shards).map(found).collect();
-        Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste }))
+        Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste, callers_shards: None }))
     }
 }

@@ -64,6 +64,7 @@ impl Accounts {
             removing,
             run,
             shards,
+            has_all_shards: None,
         })
     }
 

@@ -34,6 +34,8 @@ pub(crate) struct Turns<T> {
     /// Each with when it came. The first `told` know that they wait.
     line: VecDeque<(u64, T)>,
     told: usize,
+    /// Those that have waited once already, and go first.
+    again: VecDeque<T>,
     /// When each turn under way began, by number. Those up to `last_late` have been counted as late.
     open: BTreeMap<u64, u64>,
     last: u64,
@@ -55,6 +57,7 @@ impl<T> Turns<T> {
         Self {
             line: VecDeque::new(),
             told: 0,
+            again: VecDeque::new(),
             open: BTreeMap::new(),
             last: 0,
             last_late: 0,
@@ -68,7 +71,7 @@ impl<T> Turns<T> {
     }
 
     pub fn waiting(&self) -> usize {
-        self.line.len()
+        self.again.len() + self.line.len()
     }
 
     pub fn open(&self) -> usize {
@@ -93,16 +96,23 @@ impl<T> Turns<T> {
 
     /// Whether a newcomer may begin at once.
     pub fn is_free(&self) -> bool {
-        self.line.is_empty() && self.has_place()
+        self.waiting() == 0 && self.has_place()
     }
 
     pub fn join(&mut self, now_ms: u64, call: T) {
         self.line.push_back((now_ms, call));
     }
 
+    pub fn rejoin(&mut self, call: T) {
+        self.again.push_back(call);
+    }
+
     /// The first in line, if there is a place for it.
     pub fn next(&mut self) -> Option<T> {
-        let (_, call) = self.has_place().then(|| self.line.pop_front())??;
+        if let Some(call) = self.has_place().then(|| self.again.pop_front())? {
+            return Some(call);
+        }
+        let (_, call) = self.line.pop_front()?;
         self.told = self.told.saturating_sub(1);
         Some(call)
     }

@@ -96,7 +96,10 @@ impl CatchUp {
         }
         session.calls_in_line += 1;
         self.bytes += call.bytes;
-        self.turns.join(cx.now_ms, (conn, call));
+        match std::mem::take(&mut session.keeps_place) {
+            true => self.turns.rejoin((conn, call)),
+            false => self.turns.join(cx.now_ms, (conn, call)),
+        }
         Verdict::Wait
     }
 

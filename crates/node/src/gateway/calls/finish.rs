@@ -114,6 +114,13 @@ impl Gateway {
             if self.sessions.get(conn).is_none());
         let planned = match planned {
             _ if is_abandoned => Ok(Plan::Answer(Answer::Done)),
+            Ok(Plan::AwaitReadIndexBatch(then))
+                if let Owner::Call(Caller { conn, .. }) = owner
+                    && let Some((_, leaders)) =
+                        self.plans.shared_batch.take_if(|it| it.0 == conn) =>
+            {
+                return self.run_plan(cx, owner, then(*leaders));
+            }
             Ok(Plan::Consult(then)) => {
                 let is_pushed = matches!(owner, Owner::Call(Caller { conn, .. }) if self.sessions.would_be_pushed(conn));
                 let inbox = is_pushed.then_some(&mut self.inbox);

@@ -7,6 +7,7 @@ mod journals;
 mod limits;
 mod meter;
 mod plans;
+mod renewals;
 mod returns;
 mod sign_in;
 mod start;
@@ -25,6 +26,7 @@ pub(crate) use self::{
     journals::Journals,
     meter::Meter,
     plans::{AfterReadIndexBatch, Plans},
+    renewals::Renewals,
 };
 use crate::{
     ConnId,
@@ -193,6 +195,7 @@ impl Gateway {
                 && !meter.outruns_reports(sessions, conn, &call));
         let others = router.scheduler.others;
         let verdict = if ready && matches!(call.request, Ok(Request::ChangesSince { .. })) {
+            self.renewals.note_question(cx.now_ms, sessions, conn);
             self.catch_up.enter(cx, sessions, others, conn, call)
         } else if ready {
             self.costly.enter(cx, (conn, sessions.user(conn).as_deref()), others.pieces, call)

@@ -138,11 +138,6 @@ impl Plans {
                 return self.run(cx, router, batches, owner, planned);
             }
             (Ok(Plan::AwaitReadIndexBatch(then)), _) => {
-                if let Owner::Call(Caller { conn, .. }) = owner
-                    && let Some((_, leaders)) = self.shared_batch.take_if(|it| it.0 == conn)
-                {
-                    return self.run(cx, router, batches, owner, then(*leaders));
-                }
                 let waiter = AfterReadIndexBatch::Plan(owner, then);
                 batches.join(waiter);
                 return None;

@@ -75,15 +75,20 @@ impl Gateway {
         &mut self,
         cx: &mut Context,
         caller: Caller,
-        (nodes_version, batch): (u64, Option<Box<Leaders>>),
+        (nodes_version, mut batch): (u64, Option<Box<Leaders>>),
         result: StepResult,
         current: bool,
     ) {
         let conn = caller.conn;
         let is_overtaken =
             self.sessions.user(conn).is_some_and(|user| user.sign_in == SignInStage::Overtaken);
-        let welcome = session(result)
-            .and_then(|session| self.welcome(cx, conn, &session, nodes_version, current));
+        let welcome = session(result).and_then(|session| {
+            let welcome = self.welcome(cx, conn, &session, nodes_version, current);
+            if let (Some(batch), Some(true)) = (&mut batch, session.has_all_shards) {
+                batch.callers_shards = Some(session.shards);
+            }
+            welcome
+        });
         let is_welcome = welcome.is_ok();
         match welcome {
             Ok(welcome) => {

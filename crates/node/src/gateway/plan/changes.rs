@@ -73,13 +73,21 @@ pub(crate) fn moved(
         _ if cursor.is_empty() => Vec::new(),
         _ => return Ok(forked()),
     };
-    Ok(Plan::AwaitReadIndexBatch(Box::new(move |leaders| {
-        leaders.ask(Query::Shards { account }, Freshness::Current).then(move |outcome| {
-            let Outcome::Shards(shards) = outcome else { return unexpected() };
+    Ok(Plan::AwaitReadIndexBatch(Box::new(move |mut leaders| {
+        let found = leaders.callers_shards.take();
+        let step = leaders.ask(Query::Shards { account }, Freshness::Current);
+        let consult = move |shards: Vec<ShardId>| {
             let Some(places) = places(&shards, known) else { return Ok(forked()) };
             let question = Question { account, asker, backlog, leaders };
             Ok(Plan::Consult(Box::new(move |records| question.answer(places, records))))
-        })
+        };
+        match found {
+            Some(shards) => consult(shards),
+            None => step.then(move |outcome| match outcome {
+                Outcome::Shards(shards) => consult(shards),
+                _ => unexpected(),
+            }),
+        }
     })))
 }
 

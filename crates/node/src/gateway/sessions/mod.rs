@@ -31,6 +31,10 @@ pub(crate) struct Session {
     pub open_calls: usize,
     /// How many of those wait for a turn to catch up.
     pub calls_in_line: u8,
+    /// Whether one of those has been voided by this node's word, so that the next need not line up again.
+    pub keeps_place: bool,
+    /// When it last asked what has changed.
+    pub asked_ms: u64,
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,

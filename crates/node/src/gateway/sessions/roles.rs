@@ -146,6 +146,9 @@ impl Sessions {
             if user.is_holder() && !user.is_signing_in() && !user.is_standing_by {
                 cx.stats.resyncs += 1;
                 cx.notify(conn, Notice::Resync);
+                self.get_mut(conn)
+                    .into_iter()
+                    .for_each(|it| it.keeps_place |= it.calls_in_line > 0);
             }
             // A device that only listens is told of a bar or a removal too.
             if is_lapsed {
