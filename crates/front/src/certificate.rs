@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{CipherSuite, ServerConfig};
-use tokio_rustls::TlsAcceptor;
 
 use crate::read_text;
 
@@ -19,17 +18,17 @@ pub(crate) struct Certificate {
     chain: PathBuf,
     key: PathBuf,
     /// The chain's file as it was, and what was made of it.
-    current: Mutex<(String, TlsAcceptor)>,
+    current: Mutex<(String, Arc<ServerConfig>)>,
 }
 
 impl Certificate {
     pub fn load(chain: PathBuf, key: PathBuf) -> Result<Self> {
         let pem = read_text(&chain).with_context(|| format!("can't read {}", chain.display()))?;
-        let acceptor = acceptor(&pem, &chain, &key)?;
-        Ok(Self { chain, key, current: Mutex::new((pem, acceptor)) })
+        let config = config(&pem, &chain, &key)?;
+        Ok(Self { chain, key, current: Mutex::new((pem, config)) })
     }
 
-    pub fn acceptor(&self) -> TlsAcceptor {
+    pub fn config(&self) -> Arc<ServerConfig> {
         self.current.lock().unwrap_or_else(PoisonError::into_inner).1.clone()
     }
 
@@ -43,8 +42,8 @@ impl Certificate {
             };
             let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
             if pem != current.0 {
-                match acceptor(&pem, &self.chain, &self.key) {
-                    Ok(acceptor) => *current = (pem, acceptor),
+                match config(&pem, &self.chain, &self.key) {
+                    Ok(config) => *current = (pem, config),
                     Err(error) => tracing::warn!("the old certificate stays in use: {error:#}"),
                 }
             }
@@ -52,7 +51,7 @@ impl Certificate {
     }
 }
 
-fn acceptor(pem: &str, chain: &Path, key: &Path) -> Result<TlsAcceptor> {
+fn config(pem: &str, chain: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
     let build = || {
         let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
         let mut provider = Arc::unwrap_or_clone(lanternpost_dial::tunnel::provider());
@@ -64,7 +63,7 @@ fn acceptor(pem: &str, chain: &Path, key: &Path) -> Result<TlsAcceptor> {
             .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())?)?;
         config.alpn_protocols = vec![b"http/1.1".into()];
         config.enable_secret_extraction = true;
-        anyhow::Ok(Arc::new(config).into())
+        anyhow::Ok(Arc::new(config))
     };
     build().with_context(|| {
         format!(

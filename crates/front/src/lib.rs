@@ -14,6 +14,7 @@ mod routes;
 mod site;
 mod tunnel;
 mod tunnels;
+mod turns;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
@@ -30,11 +31,13 @@ use ipnet::IpNet;
 use lanternpost_edge::tls::{Secured, Tracked};
 use lanternpost_wire::{AuthorityKey, FrontKey};
 use prometheus_client::metrics::counter::Counter;
+use rustls::server::{Acceptor, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::callers::{Callers, Place};
 use crate::certificate::Certificate;
@@ -43,10 +46,15 @@ use crate::links::Links;
 use crate::nodes::Nodes;
 pub use crate::site::Site;
 use crate::tunnels::Tunnels;
+use crate::turns::Turns;
 
 const BACKLOG: u32 = 16_384;
 /// How long a caller has for its TLS handshake, and for each request's head.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Callers that wait for their turns take one part in so many of its connections, at most.
+const WAITING_SHARE: usize = 8;
+/// A device gives a dial up after 6 s, so a later turn would be wasted.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const MAX_HEAD_BYTES: usize = 16 * 1024;
 /// Finds callers that have vanished. An awake device speaks sooner, and so is never probed.
 const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -107,6 +115,7 @@ struct Shared {
     carrying: Handle,
     callers: Arc<Callers>,
     certificate: Option<Certificate>,
+    turns: Arc<Turns>,
     site: Option<Site>,
     tunnels: Arc<Tunnels>,
     /// Tunnels whose node did not answer.
@@ -134,7 +143,9 @@ impl Front {
         let (tunnels, capacity) = (Arc::<Tunnels>::default(), callers::capacity());
         let links = Links::new(tunnels.clone(), capacity.try_into()?);
         let nodes = Nodes::new(cluster, read_key(&key)?, links.clone())?;
+        let threads = Builder::new_multi_thread().thread_name("handshakes").enable_all().build()?;
         let shared = Shared {
+            turns: Turns::new(threads.metrics().num_workers(), capacity.div_ceil(WAITING_SHARE)),
             site: site.map(|make| make(nodes.authority)),
             nodes,
             links,
@@ -147,7 +158,6 @@ impl Front {
         };
         let open = |addr| open(addr).with_context(|| format!("can't listen on {addr}"));
         let (listener, metrics) = (open(listen)?, metrics.map(open).transpose()?);
-        let threads = Builder::new_multi_thread().thread_name("handshakes").enable_all().build()?;
         Ok(Self {
             listener,
             metrics,
@@ -247,15 +257,42 @@ fn tune(socket: &TcpStream, stall: Duration) -> std::io::Result<()> {
 
 async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
     tune(&socket, STALL)?;
-    match shared.certificate.as_ref().map(Certificate::acceptor) {
-        Some(tls) => {
+    match shared.certificate.as_ref().map(Certificate::config) {
+        Some(config) => {
             // Boxed, so that the handshake's state is freed once it is over.
-            let secured = Box::pin(timeout(PATIENCE, tls.accept(Tracked::new(socket)))).await;
-            let secured = secured.map_err(std::io::Error::from).flatten();
+            let secured = Box::pin(timeout(PATIENCE, secure(&shared.turns, socket, config))).await;
+            let secured = secured.map_err(anyhow::Error::from).flatten();
             let secured = secured.inspect_err(|_| _ = shared.failed_handshakes.inc())?;
             converse(shared, Secured::new(secured), from, place).await
         }
         None => converse(shared, socket, from, place).await,
+    }
+}
+
+async fn secure(
+    turns: &Arc<Turns>,
+    socket: TcpStream,
+    config: Arc<ServerConfig>,
+) -> Result<TlsStream<Tracked<TcpStream>>> {
+    let start = LazyConfigAcceptor::new(Acceptor::default(), Tracked::new(socket)).await?;
+    let turn = tokio::select! {
+        biased;
+        () = hang_up(&start.io.socket) => None,
+        turn = timeout(LONGEST_WAIT, turns.take()) => turn?,
+    };
+    let turn = turn.context("it has gone, or too many are connecting")?;
+    // Those who are further on go first, and those who have come meanwhile join the line.
+    tokio::task::yield_now().await;
+    // The key exchange and the signature happen here, before anything is awaited.
+    let finishing = start.into_stream(config);
+    drop(turn);
+    Ok(finishing.await?)
+}
+
+/// Ends if the caller hangs up with nothing more said.
+async fn hang_up(socket: &TcpStream) {
+    if socket.peek(&mut [0]).await.is_ok_and(|length| length > 0) {
+        std::future::pending().await
     }
 }
 

@@ -4,6 +4,9 @@
 //! other quickly. A dial that has *reached* a server may be queueing there for its handshake, so
 //! few are open, far apart, and one that fails slowly makes the device pause.
 //!
+//! Every dial through a front counts as reached, since it costs a handshake before anything is heard.
+//! A front finds the live nodes by itself, so there is nothing to sweep for.
+//!
 //! A crowded node says how long to wait, or hangs up. Where several addresses stay silent
 //! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
@@ -19,6 +22,8 @@ use crate::{LinkId, Output};
 
 /// A dial that has not finished by now is raced by another.
 const HEDGE_DIAL_MS: u64 = 300;
+/// The same for a tunnel that has opened. Its front is well, and would have refused a silent node.
+const HEDGE_TUNNEL_MS: u64 = 2_000;
 /// The gap between unanswered dials halves down to this.
 const LEAST_GAP_MS: u64 = 10;
 const MAX_REACHED: usize = 3;
@@ -39,9 +44,11 @@ const SKIM_ROUND_TRIPS: u64 = 3;
 /// Past this many failed standbys in a row, the wait for the next doubles, as many times again.
 const FREE_STANDBYS: u32 = 3;
 const NO_NODE_FIT_MS: u64 = 1_000;
-/// How often a link is pinged while it waits for a standby, and so is the device's only watch, and the
-/// same while nodes say that they are crowded.
+/// The least time between pings while a link waits for a standby, and so is the device's only watch, and
+/// the same while nodes say that they are crowded, or a front watches the node.
 const UNGUARDED_PING_MS: (u64, u64) = (1_000, 4_000);
+/// It is also at least this many times as long as the sign-in took.
+const SIGN_INS_PER_PING: u64 = 4;
 
 impl Link {
     /// Since when its handshake has been due. A node that says to wait can put that off, but not for ever.
@@ -104,11 +111,15 @@ impl<T> Session<T> {
             + self.rest_ms().min(CROWDED_MS);
         let gap_ms = HEDGE_DIAL_MS >> self.nodes.swept().saturating_sub(1).min(8);
         let after = |link: &Link| match link.is_reached() {
+            true if link.is_tunnel && link.progress_ms.is_some() && link.binding.is_none() => {
+                link.dialled_ms + hedge_ms.max(HEDGE_TUNNEL_MS)
+            }
             true => link.dialled_ms + hedge_ms,
             false if link.dialled_ms < self.spare_sought_ms => 0,
             false => link.dialled_ms + gap_ms.max(LEAST_GAP_MS),
         };
-        (count < MAX_REACHED).then(|| self.spares.iter().map(after).max().unwrap_or(0))
+        let is_spared = self.nodes.keeps_failing() && reached.clone().any(|it| it.is_tunnel);
+        (count < MAX_REACHED && !is_spared).then(|| self.spares.iter().map(after).max().unwrap_or(0))
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
@@ -168,6 +179,7 @@ impl<T> Session<T> {
         self.outputs.push_back(dial);
         self.spares.push(Link {
             id,
+            is_tunnel: node.front().is_some(),
             node,
             binding: None,
             dialled_ms: now_ms,
@@ -219,8 +231,15 @@ impl<T> Session<T> {
         self.spares[at].node.id = node;
     }
 
-    pub(super) fn unguarded_ping_ms(&self, now_ms: u64) -> u64 {
-        if self.crowding.is_recent(now_ms) { UNGUARDED_PING_MS.1 } else { UNGUARDED_PING_MS.0 }
+    /// A crowd that gets no standbys must not keep the nodes busy with pings, so they get ever rarer.
+    pub(super) fn unguarded_ping_ms(&self, now_ms: u64, heard_ms: u64) -> u64 {
+        let (calm_ms, crowded_ms) = UNGUARDED_PING_MS;
+        let is_watched = self.active.as_ref().is_some_and(|it| it.passage.is_watched());
+        let least_ms =
+            if is_watched || self.crowding.is_recent(now_ms) { crowded_ms } else { calm_ms };
+        let by_sign_in = self.member.map_or(0, |it| SIGN_INS_PER_PING * it.sign_in_ms);
+        let by_wait = heard_ms.saturating_sub(self.guarded_ms.max(self.needed_ms)) / 2;
+        least_ms.max(by_sign_in).max(by_wait).min(self.idle_ping_ms)
     }
 
     /// What is at a spare's address has asked the device to wait.
@@ -252,9 +271,13 @@ impl<T> Session<T> {
         let link = self.spares.remove(at);
         self.outputs.push_back(Output::Close(link.id));
         self.rest_until_ms = 0;
+        if link.watch == Watch::Watching {
+            self.guarded_ms = now_ms;
+        }
         self.nodes.avoid(now_ms, link.node.id);
         let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);
-        if queued && link.binding.is_none() && now_ms >= link.dialled_ms + DEAD_MS {
+        let is_overdue = link.binding.is_none() && now_ms >= link.dialled_ms + DEAD_MS;
+        if queued && is_overdue && !link.is_tunnel {
             self.silent.extend(self.active.is_none().then_some(link.node.id));
         } else if queued {
             self.silent.clear();
@@ -267,14 +290,20 @@ impl<T> Session<T> {
             // A lost standby says nothing of the active link, so it must not slow a failover.
             Some(member) if !leaving => {
                 member.failed_standbys = if doubted { 0 } else { member.failed_standbys + 1 };
+                if link.is_tunnel && is_overdue {
+                    member.failed_standbys += FREE_STANDBYS;
+                }
                 let doublings =
                     member.failed_standbys.saturating_sub(FREE_STANDBYS).min(FREE_STANDBYS);
                 member.standby_ms = now_ms + self.nodes.jitter((2 * STANDBY_AFTER_MS) << doublings);
                 if let Cover::Ready { spread_ms } = link.cover {
                     member.standby_ms += self.nodes.jitter(2 * spread_ms) - spread_ms;
                 }
+                if doubted && link.is_tunnel {
+                    self.nodes.failed(now_ms, link.node.id);
+                }
             }
-            _ if queued || link.binding.is_some() => self.nodes.failed(now_ms, link.node.id),
+            _ if queued || link.binding.is_some() || link.is_tunnel => self.nodes.failed(now_ms, link.node.id),
             _ => {}
         }
     }

@@ -35,6 +35,13 @@ pub(super) struct Passage {
     part_ms: Option<u64>,
 }
 
+impl Passage {
+    /// Whether a front will say if the link's node falls silent.
+    pub(super) fn is_watched(&self) -> bool {
+        self.front.is_some()
+    }
+}
+
 impl<T> Session<T> {
     /// The address at which to dial a spare to `node`.
     pub(super) fn beside_active(&self, node: &NodeAddress) -> NodeAddress {

@@ -78,6 +78,7 @@ pub(crate) enum Happening<T> {
 struct Link {
     id: LinkId,
     node: NodeAddress,
+    is_tunnel: bool,
     /// Set once the link is open.
     binding: Option<Binding>,
     dialled_ms: u64,
@@ -107,9 +108,9 @@ struct Link {
 }
 
 impl Link {
-    /// Whether something has answered at its address, so that it may be costing a node work.
+    /// Whether it may be costing a server work. A front's part of a dial can't be seen from here.
     fn is_reached(&self) -> bool {
-        self.binding.is_some() || self.progress_ms.is_some()
+        self.binding.is_some() || self.progress_ms.is_some() || self.is_tunnel
     }
 }
 
@@ -143,6 +144,8 @@ pub(crate) struct Session<T> {
     sent_away: bool,
     /// When the active link was dialled, or was promoted if it had stood by.
     needed_ms: u64,
+    /// When a standby was last lost.
+    guarded_ms: u64,
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
     patience: u64,
     idle_ping_ms: u64,
@@ -192,6 +195,7 @@ impl<T> Session<T> {
             spares: Vec::new(),
             sent_away: false,
             needed_ms: 0,
+            guarded_ms: 0,
             patience: 1,
             is_link_new: false,
             is_welcomed: false,
@@ -497,7 +501,7 @@ impl<T> Session<T> {
                 let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
                 heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
             }
-            None if self.is_unguarded() => heard_ms + self.unguarded_ping_ms(now_ms),
+            None if self.is_unguarded() => heard_ms + self.unguarded_ping_ms(now_ms, heard_ms),
             None => heard_ms + self.idle_ping_ms,
         };
         let pinged_ms =

@@ -93,7 +93,7 @@ impl Nodes {
         let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
         // Pauses outlast a shunning, so a device that keeps failing takes the nodes in turn.
         // Otherwise a crowded home node would end every sweep at its first dial.
-        let fit_ms = if self.failures > FREE_FAILURES && desperate {
+        let fit_ms = if self.keeps_failing() && desperate {
             least_ms
         } else {
             least_ms.max(now_ms)
@@ -180,6 +180,10 @@ impl Nodes {
         let hurried_ms = HURRIED_BACKOFF_MS * self.caution() * self.last_swept.div_ceil(3).max(1);
         let most_ms = if hurried { hurried_ms } else { MAX_BACKOFF_MS };
         self.failed_ms + self.backoff_ms.min(most_ms)
+    }
+
+    pub(super) fn keeps_failing(&self) -> bool {
+        self.failures > FREE_FAILURES
     }
 
     /// Stretches the short waits between urgent dials once many have failed. If nodes are failing

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
+    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn, WebAddress,
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -48,6 +48,7 @@ struct Bench {
     /// The most links that were open at once.
     most_links: usize,
     ups: usize,
+    pings: usize,
 }
 
 impl Bench {
@@ -57,7 +58,7 @@ impl Bench {
         session.set_nodes((0..behind.len()).map(address).collect());
         session.set_home(Some(0));
         let (now_ms, coming, scheduled, links, dials, ups) = Default::default();
-        Self { session, behind, now_ms, coming, scheduled, links, dials, most_links: 0, ups }
+        Self { session, behind, now_ms, coming, scheduled, links, dials, most_links: 0, ups, pings: 0 }
     }
 
     fn after(&mut self, delay_ms: u64, input: Input) {
@@ -111,6 +112,7 @@ impl Bench {
                     if self.links.get(&link).map(|node| self.behind[usize::from(*node)])
                         == Some(Behind::Node) =>
                 {
+                    self.pings += usize::from(frame.request == Request::Ping);
                     let answer = FromNode::Answer { id: frame.id, result: Ok(Answer::Done) };
                     self.after(ROUND_TRIP_MS, Input::Frame(link, answer));
                 }
@@ -131,6 +133,12 @@ impl Bench {
         bench.run_until_up(1_000);
         bench.session.signed_in(bench.now_ms, None);
         bench
+    }
+
+    fn through_fronts(mut self) -> Self {
+        let front: WebAddress = "https://front.invalid".parse().unwrap();
+        self.session.nodes.list.iter_mut().for_each(|it| *it = front.tunnel_to(it.id));
+        self
     }
 
     fn has_standby_in_another_zone(&self) -> bool {
@@ -193,6 +201,39 @@ fn dials_to_a_crowded_cluster_do_not_grow_with_its_size() {
         println!("hurried {hurried}: {} dials a minute", bench.dials / 10);
         assert!(bench.dials / 10 <= most, "{} in ten minutes", bench.dials);
     }
+}
+
+#[test]
+fn fronts_that_are_overloaded_or_reach_no_node_get_one_dial_at_a_time_and_few_of_them() {
+    let kinds = [Behind::BlackHole, Behind::ClosedPort, Behind::Tarpit, Behind::Crowd];
+    for (behind, hurried) in kinds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = Bench::new(1, vec![behind; 24]).through_fronts();
+        bench.session.hurried = hurried;
+        bench.run_until_up(15_000);
+        assert!(bench.most_links <= 3, "{behind:?}: {} at once", bench.most_links);
+        (bench.dials, bench.most_links) = (0, 0);
+        bench.run_until_up(600_000);
+        let found = (bench.most_links, bench.dials / 10);
+        assert!(found.0 == 1 && found.1 <= if hurried { 40 } else { 12 }, "{behind:?}: {found:?}");
+        bench.behind.fill(Behind::Node);
+        assert!(bench.run_until_up(60_000) < 14_000);
+    }
+}
+
+#[test]
+fn a_dial_that_meets_a_frozen_front_is_soon_raced() {
+    let mut bench = Bench::new(1, vec![Behind::BlackHole, Behind::Node]).through_fronts();
+    assert_eq!(bench.run_until_up(60_000), 300 + 3 * ROUND_TRIP_MS);
+}
+
+#[test]
+fn a_device_that_gets_no_standby_pings_ever_less_often() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    bench.behind[1..].fill(Behind::BlackHole);
+    bench.run_until_up(2_500);
+    assert_eq!(bench.pings, 2);
+    bench.run_until_up(120_000);
+    assert!(bench.pings <= 20, "{} pings", bench.pings);
 }
 
 #[test]
