@@ -116,6 +116,11 @@ impl Tls {
         }
     }
 
+    /// Whether it keeps only its keys.
+    pub fn has_shrunk(&self) -> bool {
+        matches!(self.0, State::Keys(_))
+    }
+
     /// Whether it has records to write.
     pub fn wants_write(&self) -> bool {
         match &self.0 {

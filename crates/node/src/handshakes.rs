@@ -1,19 +1,23 @@
 //! Decides whether a device waits for its TLS handshake, or is told when to come back.
 //!
-//! Waiting costs only a socket, so a device keeps its place if its turn is near. The others are given
-//! times that are as far apart as handshakes have lately been, so each is refused about once.
+//! Waiting costs only a socket, and a refusal costs a third of a handshake, so nearly all keep their places.
+//! The others are given times that are closer together than handshakes have lately been. A node that
+//! refuses some twice loses less than one whose line runs dry.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 /// The longest expected wait for which a connection keeps its place, and the same for a standby.
-const LONGEST_WAIT_MS: u64 = 4_000;
+const LONGEST_WAIT_MS: u64 = 20_000;
 const STANDBY_WAIT_MS: u64 = 100;
 /// The soonest and the latest that a device is told to come back.
 const RETURN_MS: (u64, u64) = (1_000, lanternpost_wire::Busy::LONGEST_MS);
 /// The time between two handshakes is the mean of about this many, and this before the first.
 const SAMPLES: f64 = 256.0;
 const FIRST_GAP_MS: f64 = 0.3;
+/// So many devices are called back for each turn. The pace is measured while a crowd is still being
+/// accepted, and a device that two nodes have refused comes back to one.
+const CALLED_PER_TURN: f64 = 3.0;
 /// What was measured this long ago was of another crowd.
 const STALE_MS: u64 = 2_000;
 
@@ -41,11 +45,14 @@ impl HandshakeQueue {
     /// A device that has waited this long is told that it keeps its place.
     pub const FIRST_WORD_MS: u64 = 100;
     /// It is told again this often, each time that it should wait a little longer than that.
-    pub const WORD_GAP_MS: u64 = 2_000;
+    pub const WORD_GAP_MS: u64 = 4_000;
     /// What it is told.
-    pub const WORD_MS: u64 = 3_000;
+    pub const WORD_MS: u64 = 5_000;
     /// One that has been told so this often loses its place.
-    pub const MOST_WORDS: usize = 4;
+    pub const MOST_WORDS: usize = 6;
+    /// No one keeps a place for longer.
+    pub const LONGEST_HOLD_MS: u64 =
+        Self::FIRST_WORD_MS + Self::MOST_WORDS as u64 * Self::WORD_GAP_MS;
 
     /// No device is let in behind `most` others.
     pub fn new(most: usize) -> Self {
@@ -90,12 +97,12 @@ impl HandshakeQueue {
         }
     }
 
-    /// In how many milliseconds a device that has no place should come back. The first are due when the
-    /// line has half gone, so that it never runs dry. Standbys come after all, at half the pace.
+    /// In how many milliseconds a device that has no place should come back. The first are due long
+    /// before the line has gone. Standbys come after all, at half the pace.
     pub fn put_off(&mut self, now_ms: u64, is_standby: bool) -> u64 {
         let (now, line_ms) = (now_ms as f64, self.waiting as f64 * self.gap_ms);
         let (from_ms, gap_ms) = match is_standby {
-            false => (now + line_ms / 2.0, self.gap_ms),
+            false => (now + line_ms / 8.0, self.gap_ms / CALLED_PER_TURN),
             true => (self.booked_ms[0].max(now) + line_ms, 2.0 * self.gap_ms),
         };
         let (least_ms, most_ms) = (RETURN_MS.0 as f64, RETURN_MS.1 as f64);
@@ -121,36 +128,56 @@ mod tests {
         Ipv4Addr::from_bits(number).into()
     }
 
-    #[test]
-    fn a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once() {
-        const GAP_MS: u64 = 2;
-        for count in [1_000, 10_000] {
-            let (mut queue, mut line) = (HandshakeQueue::new(4_096), VecDeque::new());
-            let mut due = BinaryHeap::from_iter(
-                (0..count).map(|it| Reverse((u64::from(it * 1_000 / count), it))),
-            );
-            let (mut now_ms, mut refusals) = (0, 0);
-            while !due.is_empty() || !line.is_empty() {
-                while let Some(&Reverse((at_ms, device))) = due.peek()
-                    && at_ms <= now_ms
-                {
-                    due.pop();
-                    match queue.enter(now_ms, address(device), false) {
-                        Ok(()) => line.push_back(device),
-                        Err(wait_ms) => {
-                            refusals += 1;
-                            due.push(Reverse((now_ms + wait_ms, device)));
-                        }
+    const GAP_MS: u64 = 2;
+
+    /// How long a crowd that comes within a second takes, and how often it is refused. Turns are so many
+    /// `times` slower in the first two seconds, in which each refusal is also one of so many `copies`.
+    fn serve(count: u32, (times, copies): (u64, u32)) -> (u64, u32) {
+        let (mut queue, mut line) = (HandshakeQueue::new(16_384), VecDeque::new());
+        let mut due = BinaryHeap::from_iter(
+            (0..count).map(|it| Reverse((u64::from(it * 1_000 / count), it))),
+        );
+        let (mut now_ms, mut refusals) = (0, 0);
+        while !due.is_empty() || !line.is_empty() {
+            let is_early = now_ms < 2_000;
+            while let Some(&Reverse((at_ms, device))) = due.peek()
+                && at_ms <= now_ms
+            {
+                due.pop();
+                match queue.enter(now_ms, address(device), false) {
+                    Ok(()) => line.push_back(device),
+                    Err(wait_ms) => {
+                        refusals += 1;
+                        (1..copies)
+                            .filter(|_| is_early)
+                            .for_each(|_| _ = queue.put_off(now_ms, false));
+                        due.push(Reverse((now_ms + wait_ms, device)));
                     }
                 }
-                if let Some(device) = line.pop_front() {
-                    queue.leave(address(device));
-                    queue.note_turn(now_ms);
-                }
-                now_ms += GAP_MS;
             }
-            assert!(now_ms <= u64::from(count) * GAP_MS * 21 / 20, "{count} took {now_ms} ms");
-            assert!(refusals <= count.saturating_sub(1_000), "{refusals} refusals of {count}");
+            if let Some(device) = line.pop_front() {
+                queue.leave(address(device));
+                queue.note_turn(now_ms);
+            }
+            now_ms += GAP_MS * if is_early { times } else { 1 };
+        }
+        (now_ms, refusals)
+    }
+
+    #[test]
+    fn a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once() {
+        for (count, most) in [(1_000, 0), (10_000, 9_000), (30_000, 45_000)] {
+            let (took_ms, refusals) = serve(count, (1, 1));
+            assert!(took_ms <= u64::from(count) * GAP_MS * 21 / 20, "{count} took {took_ms} ms");
+            assert!(refusals <= most, "{refusals} refusals of {count}");
+        }
+    }
+
+    #[test]
+    fn a_slow_start_and_devices_that_are_refused_twice_leave_the_node_no_idle_time() {
+        for count in [3_000, 6_000, 20_000] {
+            let (took_ms, _) = serve(count, (4, 2));
+            assert!(took_ms <= 1_600 + u64::from(count) * GAP_MS, "{count} took {took_ms} ms");
         }
     }
 

@@ -91,7 +91,7 @@ fn blocks(text: &str, label: &str) -> Vec<String> {
     all.iter().filter(|it| it.tag() == label).map(|it| pem::encode_config(it, config)).collect()
 }
 
-fn roots(authority: &str) -> Result<RootCertStore> {
+pub(crate) fn roots(authority: &str) -> Result<RootCertStore> {
     let (mut roots, damaged) = (RootCertStore::empty(), format!("{AUTHORITY_CERT} is damaged"));
     roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).context(damaged)?)?;
     Ok(roots)

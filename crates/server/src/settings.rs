@@ -118,7 +118,7 @@ impl Default for Limits {
         Self {
             memory_mib: 1024,
             connections: 250_000,
-            handshakes: 8192,
+            handshakes: 32_768,
             handshakes_per_address: 1024,
             handshake_timeout_ms: 10_000,
             device_queue_bytes: 16 << 20,

@@ -43,6 +43,8 @@ const SKIM_GAP_MS: (u64, u64) = (HEDGE_DIAL_MS, 4 * HEDGE_DIAL_MS);
 const SKIM_ROUND_TRIPS: u64 = 3;
 /// Past this many failed standbys in a row, the wait for the next doubles, as many times again.
 const FREE_STANDBYS: u32 = 3;
+/// Longer than a node keeps anyone in line.
+const LONGEST_LINE_MS: u64 = 22_000;
 const NO_NODE_FIT_MS: u64 = 1_000;
 /// The least time between pings while a link waits for a standby, and so is the device's only watch, and
 /// the same while nodes say that they are crowded, or a front watches the node.
@@ -55,7 +57,7 @@ impl Link {
     pub(super) fn waiting_since_ms(&self) -> u64 {
         let told_ms =
             self.busy_until_ms.map_or(0, |until_ms| until_ms.saturating_sub(DEAD_MS - CROWDED_MS));
-        told_ms.clamp(self.dialled_ms, self.dialled_ms + DEAD_MS)
+        told_ms.clamp(self.dialled_ms, self.dialled_ms + LONGEST_LINE_MS)
     }
 }
 
@@ -119,7 +121,8 @@ impl<T> Session<T> {
             false => link.dialled_ms + gap_ms.max(LEAST_GAP_MS),
         };
         let is_spared = self.nodes.keeps_failing() && reached.clone().any(|it| it.is_tunnel);
-        (count < MAX_REACHED && !is_spared).then(|| self.spares.iter().map(after).max().unwrap_or(0))
+        (count < MAX_REACHED && !is_spared)
+            .then(|| self.spares.iter().map(after).max().unwrap_or(0))
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
@@ -303,7 +306,9 @@ impl<T> Session<T> {
                     self.nodes.failed(now_ms, link.node.id);
                 }
             }
-            _ if queued || link.binding.is_some() || link.is_tunnel => self.nodes.failed(now_ms, link.node.id),
+            _ if queued || link.binding.is_some() || link.is_tunnel => {
+                self.nodes.failed(now_ms, link.node.id)
+            }
             _ => {}
         }
     }

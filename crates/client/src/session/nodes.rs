@@ -93,11 +93,8 @@ impl Nodes {
         let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
         // Pauses outlast a shunning, so a device that keeps failing takes the nodes in turn.
         // Otherwise a crowded home node would end every sweep at its first dial.
-        let fit_ms = if self.keeps_failing() && desperate {
-            least_ms
-        } else {
-            least_ms.max(now_ms)
-        };
+        let fit_ms =
+            if self.keeps_failing() && desperate { least_ms } else { least_ms.max(now_ms) };
         let fit = free.filter(|node| until_ms(node) <= fit_ms);
         let is_used = |zone: &&Vec<NodeId>| taken.iter().any(|node| zone.contains(node));
         let used: BTreeSet<_> = self.zones.iter().filter(is_used).flatten().collect();

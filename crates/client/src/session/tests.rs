@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn, WebAddress,
+    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
+    WebAddress,
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -58,7 +59,18 @@ impl Bench {
         session.set_nodes((0..behind.len()).map(address).collect());
         session.set_home(Some(0));
         let (now_ms, coming, scheduled, links, dials, ups) = Default::default();
-        Self { session, behind, now_ms, coming, scheduled, links, dials, most_links: 0, ups, pings: 0 }
+        Self {
+            session,
+            behind,
+            now_ms,
+            coming,
+            scheduled,
+            links,
+            dials,
+            most_links: 0,
+            ups,
+            pings: 0,
+        }
     }
 
     fn after(&mut self, delay_ms: u64, input: Input) {

@@ -233,7 +233,9 @@ async fn answer_hello(
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_wire::Certified;
+    use lanternpost_wire::{AuthorityKey, Certified};
+    use rustls::NamedGroup;
+    use rustls::crypto::{ActiveKeyExchange, SharedSecret, SupportedKxGroup};
     use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::TlsConnector;
 
@@ -283,6 +285,76 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_core_can_end_a_devices_handshake_whichever_key_it_offers_first_and_it_then_shrinks()
+    {
+        let (acceptor, credentials) = acceptor(1);
+        let key = credentials.credentials().operator_key().unwrap();
+        let lanternpost_crypto::OperatorKey::P256(key) = key else { panic!("it is P-256") };
+        for is_asked_again in [false, true] {
+            let mut config = lanternpost_pin::trust(AuthorityKey(key), &[DEVICE_PROTOCOL]);
+            if is_asked_again {
+                let mut provider = Arc::unwrap_or_clone(config.crypto_provider().clone());
+                provider.kx_groups.insert(0, &Unknown);
+                let roots = crate::pki::roots(&credentials.credentials().authority).unwrap();
+                let other = rustls::ClientConfig::builder_with_provider(provider.into());
+                let other = other.with_safe_default_protocol_versions().unwrap();
+                config = other.with_root_certificates(roots).with_no_client_auth();
+                config.alpn_protocols = vec![DEVICE_PROTOCOL.into()];
+            }
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (accepted, from) = listener.accept().await.unwrap();
+            let share = Sources::new(1, 1).enter(from.ip()).share.clone();
+            let accepted = Socket::Unwatched(accepted.into_std().unwrap());
+            let (shaken, device) = tokio::join!(
+                acceptor.accept(accepted, &share, |_| async { Ok(()) }),
+                TlsConnector::from(Arc::new(config)).connect(node_name(), socket)
+            );
+            let Ok(Shaken::Device((mut socket, mut tls), ())) = shaken else { panic!("no device") };
+            assert_eq!(tls.finish(b"label").unwrap(), None);
+            let (mut device, mut plaintext, mut binding) = (device.unwrap(), Vec::new(), None);
+            device.write_all(b"a call").await.unwrap();
+            while plaintext.is_empty() {
+                let mut read = Vec::new();
+                socket.read_buf(&mut read).await.unwrap();
+                tls.open(&mut read, &mut plaintext).unwrap();
+                binding = binding.or(tls.finish(b"label").unwrap());
+            }
+            let own = device.get_ref().1.export_keying_material([0; 32], b"label", None);
+            assert_eq!((binding, &plaintext[..]), (own.ok(), &b"a call"[..]));
+            assert!(tls.has_shrunk());
+        }
+    }
+
+    /// A key exchange that no node has.
+    #[derive(Debug)]
+    struct Unknown;
+
+    impl SupportedKxGroup for Unknown {
+        fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, rustls::Error> {
+            Ok(Box::new(Self))
+        }
+
+        fn name(&self) -> NamedGroup {
+            NamedGroup::X448
+        }
+    }
+
+    impl ActiveKeyExchange for Unknown {
+        fn complete(self: Box<Self>, _: &[u8]) -> Result<SharedSecret, rustls::Error> {
+            Err(rustls::Error::DecryptError)
+        }
+
+        fn pub_key(&self) -> &[u8] {
+            &[1; 56]
+        }
+
+        fn group(&self) -> NamedGroup {
+            NamedGroup::X448
+        }
+    }
+
+    #[tokio::test]
     async fn a_device_keeps_its_place_the_next_is_put_off_and_one_of_an_earlier_release_gets_in() {
         let (acceptor, credentials) = acceptor(1);
         let mut config = credentials.client_config(DEVICE_PROTOCOL).unwrap();
@@ -317,7 +389,7 @@ mod tests {
             assert_eq!(word[0], u8::from(rustls::ContentType::Handshake));
         };
         tokio::select! {
-            ended = serving => panic!("it has lost its place: {ended:?}"),
+            Err(why) = serving => panic!("it has lost its place: {why:?}"),
             () = others => {}
         }
     }

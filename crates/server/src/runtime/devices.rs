@@ -85,7 +85,7 @@ impl Wake for Bell {
 
 /// A handshake whose last flight a core awaits.
 pub(super) struct Finishing {
-    pub pass: Pass,
+    pub _pass: Pass,
     pub until: Instant,
 }
 

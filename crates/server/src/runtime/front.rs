@@ -5,14 +5,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_edge::tls::Tls;
-use lanternpost_node::Gate;
+use lanternpost_node::{Gate, HandshakeQueue};
 use lanternpost_replica::{MAX_LANES, NodeId, host_id, lane_of_host, node_of_host};
 use lanternpost_wire::{
     BINDING_LABEL, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble,
@@ -22,7 +22,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::acceptor::{Acceptor, PutOff, Shaken};
@@ -41,6 +41,10 @@ use super::{input, monitoring};
 use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL, node_behind, node_name};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A device's wait for its turn does not count against its handshake's time.
+const LONGEST_HOLD: Duration = Duration::from_millis(HandshakeQueue::LONGEST_HOLD_MS);
+/// The memory budget that it takes to have one more handshake in progress.
+const BYTES_PER_HANDSHAKE: usize = 32 << 10;
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
 /// Even a standby pings sooner, so a device that is awake is never probed.
 const KEEP_ALIVE: Duration = Duration::from_secs(90);
@@ -117,16 +121,17 @@ pub(super) fn start(
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
-    let acceptor = Arc::new(Acceptor::new(keys, threads, limits.handshakes.div_ceil(2))?);
+    let handshakes = limits.handshakes.min(limits.memory_share(BYTES_PER_HANDSHAKE)).max(1);
+    let acceptor = Arc::new(Acceptor::new(keys, threads, handshakes.div_ceil(2))?);
     let for_tls = shared.clone();
     let sources = Sources::new(limits.handshakes_per_address, threads);
-    let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
+    let gates = Gates::new(handshakes, shared.sockets.clone(), sources);
     let admitted = gates.clone();
     let serve = move |mut arrival: Arrival, pass: Pass| {
         let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
         let front_key = front_key.clone();
         async move {
-            let until = Instant::now() + patience;
+            let is_in_line = AtomicBool::new(false);
             let greeting = async {
                 match first_byte(&mut arrival.socket, &gates, &pass.share()).await? {
                     None => return Ok(Greeted::Done),
@@ -141,14 +146,18 @@ pub(super) fn start(
                     }
                     Some(_) => {}
                 }
-                let finishing = Finishing { pass, until };
-                let control = greet(&shared, (&acceptor, &front_key), arrival, finishing).await?;
+                let keys = (&*acceptor, &front_key);
+                let control = greet(&shared, keys, arrival, (pass, &is_in_line)).await?;
                 Ok(control.map_or(Greeted::Done, |it| Greeted::Control(Box::new(it))))
             };
-            let greeted = timeout_at(until.into(), greeting).await;
+            let mut greeting = std::pin::pin!(greeting);
+            let greeted = match timeout(patience, &mut greeting).await {
+                Err(_) if is_in_line.load(Relaxed) => timeout(LONGEST_HOLD, greeting).await,
+                greeted => greeted,
+            };
             match greeted.map_err(anyhow::Error::from).flatten() {
                 Ok(Greeted::Control(control)) => {
-                    drop(tokio::spawn(orders::serve(shared, *control)))
+                    drop(tokio::spawn(orders::serve(shared.clone(), *control)))
                 }
                 Ok(Greeted::Vouched(arrival, caller)) => return Some((arrival, caller)),
                 Ok(Greeted::Done) => {}
@@ -184,17 +193,20 @@ async fn greet(
     shared: &Arc<Shared>,
     (acceptor, front_key): (&Acceptor, &FrontKey),
     Arrival { socket, file, vouched }: Arrival,
-    finishing: Finishing,
+    (pass, is_in_line): (Pass, &AtomicBool),
 ) -> Result<Option<(Caller, Accepted)>> {
-    let share = &*finishing.pass.share();
+    let share = &*pass.share();
     let has_socket = socket.own().map(|it| it.set_tcp_nodelay(true)).transpose()?.is_some();
     let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
+        is_in_line.store(true, Relaxed);
         take_seat(shared, share, (is_standby, has_socket)).map_err(anyhow::Error::msg)
     };
     match acceptor.accept(socket, share, admit).await? {
         Shaken::Device(line, seat) => {
-            let stage = Stage::Finishing(Box::new(finishing));
+            let patience = Duration::from_millis(shared.settings.limits.handshake_timeout_ms);
+            let until = Instant::now() + patience;
+            let stage = Stage::Finishing(Box::new(Finishing { _pass: pass, until }));
             adopt(shared, (line, Vec::new()), stage, seat, file).map(|()| None)
         }
         // Boxed, since its state is far larger than a device's.

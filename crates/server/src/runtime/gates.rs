@@ -23,7 +23,7 @@ const WAITING_PER_ADDRESS: usize = 16_384;
 pub(super) struct Gates {
     handshakes: Arc<Semaphore>,
     /// How many of those may go to addresses that have used their reserved places. Since it is only
-    /// half, it takes a thousand addresses to leave none for a newcomer.
+    /// half, it takes thousands of addresses to leave none for a newcomer.
     common: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
     sources: Arc<Sources>,

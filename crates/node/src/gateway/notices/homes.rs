@@ -134,6 +134,10 @@ impl Way {
             if let Some(user) = sessions.user(conn)
                 && home_of(user, cx.cluster) == Some((home, true))
             {
+                // A home that has restarted can answer only a cursor from after that.
+                if cx.cluster.active_version() >= lanternpost_wire::TAKEOVER_VERSION {
+                    cx.notify(conn, Notice::RenewCursor);
+                }
                 tell(cx, user, conn, home);
                 self.invited.push((conn, cx.now_ms + LAPSE_MS));
                 (self.next_us, self.sent) = (self.next_us + gap_us, self.sent + 1);
