@@ -51,10 +51,9 @@ use crate::turns::Turns;
 const BACKLOG: u32 = 16_384;
 /// How long a caller has for its TLS handshake, and for each request's head.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Callers that wait for their turns take one part in so many of its connections, at most.
-const WAITING_SHARE: usize = 8;
-/// A device gives a dial up after 6 s, so a later turn would be wasted.
-const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// Callers that wait for their turns take one part in so many of its connections, at most. One that is
+/// put out dials again, which costs far more than its waiting.
+const WAITING_SHARE: usize = 2;
 const MAX_HEAD_BYTES: usize = 16 * 1024;
 /// Finds callers that have vanished. An awake device speaks sooner, and so is never probed.
 const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -278,7 +277,7 @@ async fn secure(
     let turn = tokio::select! {
         biased;
         () = hang_up(&start.io.socket) => None,
-        turn = timeout(LONGEST_WAIT, turns.take()) => turn?,
+        turn = turns.take() => turn,
     };
     let turn = turn.context("it has gone, or too many are connecting")?;
     // Those who are further on go first, and those who have come meanwhile join the line.
