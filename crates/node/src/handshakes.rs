@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-/// The longest expected wait for which a connection keeps its place, and the same for a standby.
-const LONGEST_WAIT_MS: u64 = 20_000;
+/// The longest expected wait for which a standby keeps its place. Others need only a free one.
 const STANDBY_WAIT_MS: u64 = 100;
 /// The soonest and the latest that a device is told to come back.
 const RETURN_MS: (u64, u64) = (1_000, lanternpost_wire::Busy::LONGEST_MS);
@@ -17,7 +16,7 @@ const SAMPLES: f64 = 256.0;
 const FIRST_GAP_MS: f64 = 0.3;
 /// So many devices are called back for each turn. The pace is measured while a crowd is still being
 /// accepted, and a device that two nodes have refused comes back to one.
-const CALLED_PER_TURN: f64 = 3.0;
+const CALLED_PER_TURN: f64 = 2.0;
 /// What was measured this long ago was of another crowd.
 const STALE_MS: u64 = 2_000;
 
@@ -68,8 +67,7 @@ impl HandshakeQueue {
         // So a flood from a few addresses has only those refused.
         let own = self.by_address.get(&from).copied().unwrap_or(0);
         let ahead = self.waiting.min((own + 1) * self.by_address.len());
-        let longest_ms = if is_standby { STANDBY_WAIT_MS } else { LONGEST_WAIT_MS };
-        if ahead >= self.most || ahead as f64 * self.gap_ms > longest_ms as f64 {
+        if ahead >= self.most || is_standby && ahead as f64 * self.gap_ms > STANDBY_WAIT_MS as f64 {
             return Err(self.put_off(now_ms, is_standby));
         }
         self.waiting += 1;
@@ -102,7 +100,7 @@ impl HandshakeQueue {
     pub fn put_off(&mut self, now_ms: u64, is_standby: bool) -> u64 {
         let (now, line_ms) = (now_ms as f64, self.waiting as f64 * self.gap_ms);
         let (from_ms, gap_ms) = match is_standby {
-            false => (now + line_ms / 8.0, self.gap_ms / CALLED_PER_TURN),
+            false => (now + line_ms / 4.0, self.gap_ms / CALLED_PER_TURN),
             true => (self.booked_ms[0].max(now) + line_ms, 2.0 * self.gap_ms),
         };
         let (least_ms, most_ms) = (RETURN_MS.0 as f64, RETURN_MS.1 as f64);
@@ -166,10 +164,10 @@ mod tests {
 
     #[test]
     fn a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once() {
-        for (count, most) in [(1_000, 0), (10_000, 9_000), (30_000, 45_000)] {
+        for count in [1_000, 10_000, 30_000] {
             let (took_ms, refusals) = serve(count, (1, 1));
             assert!(took_ms <= u64::from(count) * GAP_MS * 21 / 20, "{count} took {took_ms} ms");
-            assert!(refusals <= most, "{refusals} refusals of {count}");
+            assert!(refusals <= count.saturating_sub(1_000), "{refusals} refusals of {count}");
         }
     }
 

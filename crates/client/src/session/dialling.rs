@@ -27,6 +27,7 @@ const HEDGE_TUNNEL_MS: u64 = 2_000;
 /// The gap between unanswered dials halves down to this.
 const LEAST_GAP_MS: u64 = 10;
 const MAX_REACHED: usize = 3;
+const MAX_TUNNELS: usize = 2;
 /// Past this many spares the oldest unanswered dial is given up.
 const MAX_SPARES: usize = 64;
 /// A dial that has gone unanswered this long no longer stands in for a new one.
@@ -120,9 +121,12 @@ impl<T> Session<T> {
             false if link.dialled_ms < self.spare_sought_ms => 0,
             false => link.dialled_ms + gap_ms.max(LEAST_GAP_MS),
         };
-        let is_spared = self.nodes.keeps_failing() && reached.clone().any(|it| it.is_tunnel);
-        (count < MAX_REACHED && !is_spared)
-            .then(|| self.spares.iter().map(after).max().unwrap_or(0))
+        let most = match reached.clone().any(|it| it.is_tunnel) {
+            true if self.nodes.keeps_failing() => 1,
+            true => MAX_TUNNELS,
+            false => MAX_REACHED,
+        };
+        (count < most).then(|| self.spares.iter().map(after).max().unwrap_or(0))
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
@@ -289,6 +293,9 @@ impl<T> Session<T> {
         }
         let (queued, leaving) = (queued && !self.is_skimming(), self.is_leaving());
         let doubted = self.doubted(now_ms);
+        if link.is_tunnel && link.is_urgent && is_overdue {
+            self.nodes.note_crowd();
+        }
         match &mut self.member {
             // A lost standby says nothing of the active link, so it must not slow a failover.
             Some(member) if !leaving => {

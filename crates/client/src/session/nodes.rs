@@ -179,6 +179,11 @@ impl Nodes {
         self.failed_ms + self.backoff_ms.min(most_ms)
     }
 
+    /// A dial has waited for a front in vain, so the next pause is to be a second or more.
+    pub(super) fn note_crowd(&mut self) {
+        self.failures = self.failures.max(FREE_FAILURES + 5);
+    }
+
     pub(super) fn keeps_failing(&self) -> bool {
         self.failures > FREE_FAILURES
     }

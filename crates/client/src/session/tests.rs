@@ -222,7 +222,7 @@ fn fronts_that_are_overloaded_or_reach_no_node_get_one_dial_at_a_time_and_few_of
         let mut bench = Bench::new(1, vec![behind; 24]).through_fronts();
         bench.session.hurried = hurried;
         bench.run_until_up(15_000);
-        assert!(bench.most_links <= 3, "{behind:?}: {} at once", bench.most_links);
+        assert!(bench.most_links <= 2, "{behind:?}: {} at once", bench.most_links);
         (bench.dials, bench.most_links) = (0, 0);
         bench.run_until_up(600_000);
         let found = (bench.most_links, bench.dials / 10);

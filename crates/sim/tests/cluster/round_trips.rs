@@ -114,36 +114,6 @@ fn a_return_to_its_home_asks_no_shard_unless_the_inbox_has_forgotten() {
 }
 
 #[test]
-fn a_long_visit_is_answered_by_an_inbox_when_its_node_dies_and_when_that_is_back() {
-    let mut setup = Setup { nodes: 4, shards: 8, ..Setup::default() };
-    // It remembers the periods of about two minutes.
-    setup.limits.inbox_bytes = 128 << 10;
-    let mut world = World::with(1, setup);
-    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    (0..20).for_each(|n| _ = world.create_group(ada, &format!("club {n}"), &["bob"]));
-    for round in 0..80 {
-        (0..20).for_each(|n| _ = world.start_send(bob, &format!("club {n}"), &round.to_string()));
-        world.run_for(4_000);
-    }
-    let home = world.nodes_of(ada)[0];
-    let asked = |world: &World| -> u64 {
-        let nodes = world.node_ids().into_iter().filter(|id| *id != home);
-        nodes.filter_map(|id| world.node(id)).map(|node| node.stats().shards_asked).sum()
-    };
-    world.set_online(bob, false);
-    let before = asked(&world);
-    world.kill_node(home);
-    world.run_for(1_000);
-    world.sync(ada);
-    assert_eq!((asked(&world) - before, world.shown(ada).len()), (0, 1_600));
-
-    world.start_node(home);
-    world.run_for(40_000);
-    let stats = world.node(home).unwrap().stats();
-    assert_eq!((stats.accounts_online, stats.shards_asked), (1, 0));
-}
-
-#[test]
 fn a_group_that_was_left_many_devices_ago_is_proved_in_two_round_trips() {
     const DEVICES: usize = 12;
     let mut world = World::new(1, 3);

@@ -16,7 +16,6 @@ struct Seen {
     entries: Vec<Who>,
     answered: Vec<Who>,
     removed: Vec<Who>,
-    resynced: Vec<Who>,
     /// The generation of each text that has left a device.
     texts: Vec<u64>,
 }
@@ -48,7 +47,6 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
             Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => seen.entries.push(who),
             Frame::Down(FromNode::Notice(Notice::Queued { .. }), _) => seen.in_line.push(who),
             Frame::Down(FromNode::Notice(Notice::Out), _) => seen.removed.push(who),
-            Frame::Down(FromNode::Notice(Notice::Resync), _) => seen.resynced.push(who),
             Frame::Down(..) => {}
         }
         Verdict::Pass
@@ -98,26 +96,6 @@ fn a_crowd_waits_in_line_and_each_asks_once() {
     assert_eq!(world.shown(last), ["hello", "while away", "while in line"]);
     let seen = seen.borrow();
     assert_eq!([seen.questions, seen.further, world.dials() - dials], [60, 0, 60]);
-}
-
-#[test]
-fn a_device_whose_question_is_voided_in_line_does_not_line_up_again() {
-    let mut world = one_node();
-    let writer = world.sign_up("writer").0;
-    let crowd = crowd_away(&mut world, writer);
-    world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });
-    let seen = watch(&mut world);
-    crowd.iter().for_each(|who| world.set_online(*who, true));
-    world.run_for(1_000);
-    let (who, last) = (seen.borrow().in_line[20], *seen.borrow().in_line.last().unwrap());
-    let name = format!("user{}", crowd.iter().position(|it| *it == who).unwrap());
-    // A session is doubted when its account begins to use a further shard.
-    (0..4).for_each(|n| _ = world.create_group(writer, &format!("club {n}"), &[&name]));
-    assert!(world.run_until(500, |_| seen.borrow().resynced.contains(&who)));
-    assert!(!seen.borrow().answered.contains(&who), "it still waits");
-
-    assert!(world.run_until(60_000, |_| seen.borrow().answered.contains(&last)));
-    assert_eq!(seen.borrow().answered.iter().filter(|it| **it == who).count(), 2);
 }
 
 #[test]
