@@ -64,6 +64,8 @@ pub(crate) struct Ctx {
     pub(crate) uncancelled: Vec<ChatId>,
     /// Whether the stored warnings are among the events that are being handed out.
     pub(crate) has_warned: bool,
+    /// When it last said that old history is out of reach.
+    pub(crate) told_of_old_history_ms: Option<u64>,
 }
 
 /// What the account's part of the device has found out, for the other parts to read.
@@ -121,6 +123,7 @@ impl Ctx {
             catch_up: CatchUp::default(),
             uncancelled: Vec::new(),
             has_warned: false,
+            told_of_old_history_ms: None,
         }
     }
 

@@ -5,7 +5,7 @@
 //! See `journal/lanes.md`.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU16;
+use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::ids::{HostId, host_id, lane_of, node_of_host};
@@ -28,6 +28,8 @@ pub struct Lane {
     board: Arc<Mutex<Board>>,
     /// The highest that any lane has heard of.
     pub(crate) active_version: Arc<AtomicU16>,
+    /// A bit for each lane that is sending copies.
+    copying: Arc<AtomicU32>,
 }
 
 /// What a node's lanes share. Each looks at it at every tick, and nothing needs it sooner.
@@ -60,13 +62,23 @@ impl Lane {
         let running = running.max(count);
         let lanes = vec![LaneState::default(); running.into()];
         let board = Arc::new(Mutex::new(Board { lanes, ..Board::default() }));
-        let first = Self { index: 0, count, running, board, active_version: Arc::default() };
+        let (active_version, copying) = Default::default();
+        let first = Self { index: 0, count, running, board, active_version, copying };
         (0..running).map(|index| Self { index, ..first.clone() }).collect()
     }
 
     /// Whether a shard belongs in this lane.
     pub fn has(&self, shard: ShardId) -> bool {
         lane_of(shard, self.count) == self.index
+    }
+
+    /// Its part of the node's rate of copies, which the lanes that are copying share evenly.
+    pub(crate) fn share_of(&self, bytes_per_s: u64, is_copying: bool) -> u64 {
+        let (own, all) = (1 << self.index, self.copying.load(Ordering::Relaxed));
+        if (all & own != 0) != is_copying {
+            self.copying.fetch_xor(own, Ordering::Relaxed);
+        }
+        bytes_per_s / u64::from((all | own).count_ones())
     }
 
     /// Tells the other lanes of round trips to hosts. A node's traffic is divided among its lanes, so
@@ -97,5 +109,18 @@ impl Lane {
 impl Default for Lane {
     fn default() -> Self {
         Self::all(1, 1).remove(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_lanes_that_are_copying_share_the_rate() {
+        let lanes = Lane::all(4, 4);
+        let steps = [(0, true), (2, true), (0, true), (2, false), (0, true)];
+        let shares = steps.map(|(at, is_copying): (usize, _)| lanes[at].share_of(64, is_copying));
+        assert_eq!(shares, [64, 32, 32, 32, 64]);
     }
 }

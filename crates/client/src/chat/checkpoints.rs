@@ -149,10 +149,12 @@ impl Checkpoints {
         true
     }
 
-    /// What the store is to be asked.
-    pub fn question(&mut self) -> Vec<Checkpoint> {
+    /// What the store is to be asked. The first checkpoint stands if the last does, so a question can do without
+    /// it, unless the answer shows a fork.
+    pub fn question(&mut self, has_first: bool) -> Vec<Checkpoint> {
         self.is_doubted_anew = false;
-        let all = [self.last, self.first].into_iter().chain(self.loose.keys().copied());
+        let linked = [self.last].into_iter().chain(has_first.then_some(self.first));
+        let all = linked.chain(self.loose.keys().copied());
         let history_checkpoints = self.history_checkpoints.as_deref().unwrap_or_default();
         let room = MAX_LOOSE - self.loose.len();
         let history_checkpoints = history_checkpoints

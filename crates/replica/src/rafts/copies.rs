@@ -135,8 +135,9 @@ impl<M: Machine> RaftHost<M> {
             let leader = self.groups.get(shard).filter(|group| group.replica.is_leader());
             cx.now_ms < it.until_ms && leader.is_some_and(|group| group.replica.term() == it.term)
         });
-        let refill_bytes =
-            cx.control.config.tuning.copy_bytes_per_s.saturating_mul(cx.control.tick_ms()) / 1_000;
+        let is_copying = !copies.sending.is_empty();
+        let rate = cx.control.lane.share_of(cx.control.config.tuning.copy_bytes_per_s, is_copying);
+        let refill_bytes = rate.saturating_mul(cx.control.tick_ms()) / 1_000;
         let refill_bytes = refill_bytes.max(1) as i64;
         copies.allowance_bytes =
             (copies.allowance_bytes + refill_bytes).min(refill_bytes.max(CHUNK_BYTES as i64));

@@ -168,7 +168,6 @@ pub fn host_config(settings: &Settings, lanes: usize) -> Config {
     tuning.recent_history_bytes = tuning.recent_history_bytes.min(share(8)) / lanes;
     tuning.row_cache_bytes = tuning.row_cache_bytes.min(share(12)) / lanes;
     tuning.retain_log_bytes = tuning.retain_log_bytes.min(share(1) as u64) / lanes as u64;
-    tuning.copy_bytes_per_s /= lanes as u64;
     Config {
         me: settings.node.clone(),
         founders: settings.seeds.clone(),

@@ -1,12 +1,12 @@
 //! History that has moved from the disks to a bucket.
 
 use lanternpost_bucket::Pace;
-use lanternpost_client::{Command, SendStatus};
+use lanternpost_client::{Command, Event, SendStatus};
 use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{BUCKET, Setup, Who, World};
 use lanternpost_store::{HistoryStep, Holdup};
 use lanternpost_wire::{
-    Answer, ChatId, End, Failure, Filter, Outage, Page, Read, Request, VERSION,
+    Answer, Append, ChatId, End, Failure, Filter, Outage, Page, Read, Request, VERSION,
 };
 
 const WAIT_MS: u64 = 20_000;
@@ -273,9 +273,48 @@ fn a_device_that_was_away_sends_and_is_shown_other_conversations_without_the_buc
     scene.world.run_for(100);
     assert!(scene.world.shown(scene.bob).ends_with(&["while away".into(), "live".into()]));
     scene.world.say(scene.bob, "@ada", "answer");
+    let is_told =
+        |it: &&Event| matches!(it, Event::Warning(it) if it.to_string().contains("out of reach"));
+    assert_eq!(scene.world.events(scene.bob).iter().filter(is_told).count(), 1);
     scene.texts.push("answer".into());
     scene.world.set_ledger_up(BUCKET, true);
     assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+}
+
+#[test]
+fn a_device_that_doubts_a_log_is_sure_again_without_the_bucket() {
+    let mut scene = Scene::new(13, 1);
+    scene.world.sync(scene.bob);
+    scene.talk(60);
+    let mut scene = scene.move_all();
+    scene.world.set_ledger_up(BUCKET, false);
+    scene.talk(1);
+    // A repeated key has the device check that the log still has its first copy.
+    let ticket = scene.world.start_send_under(scene.ada, "@bob", "first", Some("key"));
+    assert_eq!(scene.world.finish_send(ticket).status, SendStatus::Saved);
+    scene.talk(1);
+    assert_eq!(scene.world.texts(scene.ada, "@bob"), scene.texts);
+}
+
+#[test]
+fn a_repeated_entry_whose_first_copy_has_moved_is_given_that_ones_place() {
+    let mut scene = Scene::new(14, 60);
+    let (first, (account, keys)) =
+        (scene.read(0).unwrap().entries.remove(5), scene.world.keys(scene.ada));
+    let mut scene = scene.move_all();
+    let (attempt, seals, hints, key_record, run, is_quiet, read_to, file, amends) =
+        Default::default();
+    let entry = first.entry;
+    let append =
+        Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file, amends };
+    let mut repeat = |is_up| {
+        scene.world.set_ledger_up(BUCKET, is_up);
+        scene.world.ask(1, account, &keys, Request::Append(append.clone()))
+    };
+    assert_eq!(repeat(false), Err(Failure::Unknown));
+    assert!(
+        matches!(repeat(true), Ok(Answer::Saved(it)) if (it.seq, it.hash) == (first.seq, first.hash))
+    );
 }
 
 #[test]

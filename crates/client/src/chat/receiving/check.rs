@@ -1,6 +1,6 @@
 //! Asking the store whether a log is still the one that this device has read (D10).
 
-use lanternpost_wire::{Answer, Checkpoint, Request};
+use lanternpost_wire::{Answer, Checkpoint, Failure, Outage, Request};
 
 use crate::calls::Purpose;
 use crate::chat::calls;
@@ -26,6 +26,8 @@ pub struct Check {
     pub is_awaited: bool,
     /// Whether the last call got no answer.
     pub has_failed: bool,
+    /// Whether the next question leaves out the first checkpoint, since old history is out of reach.
+    is_short: bool,
     /// All that was seen before this [serial](crate::chat::shared::Shared::next_serial) was drawn
     /// has been found to stand since.
     pub passed: u64,
@@ -49,7 +51,7 @@ impl Check {
         let due_ms = if is_urgent { Some(0) } else { patient_ms };
         if !self.is_asking && due_ms.is_some_and(|it| alarm.is_due(cx, it.max(self.retry.due_ms))) {
             (self.is_asking, self.is_awaited) = (true, false);
-            let question = log.checkpoints.question();
+            let question = log.checkpoints.question(!self.is_short);
             let request = Request::Check { chat: log.chat, checkpoints: question.clone() };
             calls::call(cx, log, Purpose::Check { question, serial }, request);
         }
@@ -64,9 +66,19 @@ impl Check {
     ) -> Option<(Verdict, Checkpoint)> {
         (self.is_asking, self.stuck_ms) = (false, None);
         self.retry.back_off(cx, 2, MAX_RETRY_MS);
-        self.has_failed = answer.is_err();
+        let was_short = std::mem::take(&mut self.is_short);
+        self.is_short = !was_short
+            && matches!(
+                answer,
+                Err(Lost::Failed(Failure::Unavailable { why: Outage::OldHistory, .. }))
+            );
+        self.has_failed = answer.is_err() && !self.is_short;
         let Ok(Answer::Checked(checked)) = answer else { return None };
         let verdict = log.checkpoints.answer(question, &checked);
+        if was_short && verdict != Verdict::Stands {
+            log.checkpoints.doubt();
+            return None;
+        }
         let history_checkpoints = || {
             history_checkpoints::load(&cx.db, log.chat)
                 .iter()

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 
 use lanternpost_wire::limits::PAGE_ENTRIES;
-use lanternpost_wire::{Answer, ChatId, End, Filter, Page, Read, Request};
+use lanternpost_wire::{Answer, ChatId, End, Failure, Filter, Outage, Page, Read, Request};
 
 use crate::calls::{Lane, Purpose};
 use crate::chat::calls;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;
-use crate::{Ctx, Lost};
+use crate::{Ctx, Error, Event, Lost, Warning};
 
 /// The entries that one read covers. So many short messages fit in a page.
 const RANGE: u64 = 1024;
 /// A read of at most this many is live traffic, and must not queue behind long ones.
 const SHORT_RANGE: u64 = 256;
+/// How often a user is told that old history is out of reach.
+const TELL_EVERY_MS: u64 = 600_000;
 const MAX_READS_PER_LANE: usize = 4;
 const MAX_RETRY_MS: u64 = 1_000;
 
@@ -220,6 +222,7 @@ impl Fetch {
         let skips_to = if let Control::Asked { skips_to } = self.control { skips_to } else { 0 };
         let due = |after: u64| Control::Due { after: after.max(skips_to) };
         let Ok(Answer::Page(page)) = answer else {
+            tell_if_out_of_reach(cx, &answer);
             let is_final = calls::denial(&answer).is_some();
             self.control = if is_final { Control::Idle } else { due(after) };
             self.retry.back_off(cx, 0, MAX_RETRY_MS);
@@ -253,6 +256,7 @@ impl Fetch {
             }
             // A page that makes no progress is from a replica that is behind.
             answer => {
+                tell_if_out_of_reach(cx, &answer);
                 slot.state = SlotState::Due;
                 // A shard that is down must keep no room from the others.
                 if answer.is_err() {
@@ -290,6 +294,16 @@ impl Fetch {
             slots.insert(covered, Slot { until, state: SlotState::Due });
         }
         Some((page, covered))
+    }
+}
+
+/// A sync only says that the device is not current, and its user would blame the network.
+fn tell_if_out_of_reach(cx: &mut Ctx, answer: &Result<Answer, Lost>) {
+    if let Err(Lost::Failed(Failure::Unavailable { why: why @ Outage::OldHistory, .. })) = answer
+        && cx.told_of_old_history_ms.is_none_or(|at_ms| cx.now_ms >= at_ms + TELL_EVERY_MS)
+    {
+        cx.told_of_old_history_ms = Some(cx.now_ms);
+        cx.emit(Event::Warning(Warning::Failed(Error::Unavailable(why.to_string()))));
     }
 }
 

@@ -97,9 +97,9 @@ mod bucket {
         const MOVED_BYTES: u64 = 6 << 20;
         let mut cluster = Cluster::with(3, |it| it.tuning.flush_every_ms = 200);
         let (shell, (url, key), file) = (Shell::new(), way_to(&server), cluster.cluster_file());
-        let mut people = People::sign_up(&file, 2);
+        let mut people = People::sign_up(&file, 3);
         people.start(30_000, Duration::ZERO);
-        people.wait_for_saves(150);
+        people.wait_for_saves(100);
         people.stop();
         let history_bytes = |cluster: &Cluster, node: usize| {
             let files = walkdir::WalkDir::new(&cluster.nodes()[node].data).into_iter().flatten();
