@@ -1,7 +1,7 @@
 //! Fetches the runs of old history that reads have lacked, and keeps the latest.
 //!
-//! A read that waits here takes no thread. While the bucket fails, one read at a time tries it, and the
-//! others end at once, so that they fill no gateway's window.
+//! A read that waits here takes no thread. Once the bucket has let one wait in vain, reads end at once, so that
+//! they hold up no device and fill no gateway's window. Their requests still go out, and a prompt answer ends that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,9 @@ use crate::ledger::{Asker, LedgerRequest, LedgerResult, LedgerTicket};
 use crate::read::{HistoryRead, Recipient};
 
 /// How long a read waits for the bucket. A gateway gives up on it after 5 s.
-const PATIENCE_MS: u64 = 3_000;
+const PATIENCE_MS: u64 = 2_000;
+/// For how long the bucket counts as silent after a request has gone unanswered.
+const SILENT_MS: u64 = 10_000;
 /// A read is refused while so many requests are out.
 const MOST_REQUESTS: usize = 512;
 /// What a record takes in memory beyond its bytes.
@@ -41,7 +43,7 @@ pub(super) struct ColdReads {
     requests: BTreeMap<u64, Request>,
     asked: BTreeSet<Run>,
     last_ticket: u64,
-    is_failing: bool,
+    silent_until_ms: u64,
     /// Why a read has failed, unless a later one has succeeded.
     pub trouble: Option<String>,
 }
@@ -51,6 +53,7 @@ struct Request {
     shard: ShardId,
     run: Run,
     is_repeated: bool,
+    asked_ms: u64,
 }
 
 #[derive(Clone)]
@@ -72,7 +75,7 @@ impl ColdReads {
     pub fn new(cache_bytes: usize) -> Self {
         let cache = Cache::with_weighter((cache_bytes >> 14).max(1), cache_bytes as u64, ByBytes);
         let (waiting, requests, asked) = Default::default();
-        Self { cache, waiting, requests, asked, last_ticket: 0, is_failing: false, trouble: None }
+        Self { cache, waiting, requests, asked, last_ticket: 0, silent_until_ms: 0, trouble: None }
     }
 
     /// Takes a read that wants runs. It has no verdict yet if it waits.
@@ -83,15 +86,17 @@ impl ColdReads {
         });
         if fetched.wanted.is_empty() {
             return Some(Verdict::Fetched(waiter));
-        } else if self.is_failing && !self.waiting.is_empty() {
-            return Some(Verdict::OutOfReach(waiter.1));
-        } else if self.requests.len() >= MOST_REQUESTS {
-            return Some(Verdict::Busy(waiter.1));
         }
-        for &run in &fetched.wanted {
+        let has_room = self.requests.len() < MOST_REQUESTS;
+        for &run in fetched.wanted.iter().filter(|_| has_room) {
             if !self.asked.contains(&run) {
-                self.ask(Request { shard, run, is_repeated: false }, cx);
+                self.ask(Request { shard, run, is_repeated: false, asked_ms: cx.now_ms }, cx);
             }
+        }
+        if cx.now_ms < self.silent_until_ms {
+            return Some(Verdict::OutOfReach(waiter.1));
+        } else if !has_room {
+            return Some(Verdict::Busy(waiter.1));
         }
         self.waiting.push((cx.now_ms + PATIENCE_MS, waiter));
         None
@@ -128,7 +133,11 @@ impl ColdReads {
             self.ask(Request { is_repeated: true, ..request }, cx);
             return Vec::new();
         }
-        self.is_failing = result.is_err();
+        if cx.now_ms < request.asked_ms + PATIENCE_MS {
+            self.silent_until_ms = 0;
+        } else if result.is_err() {
+            self.silent_until_ms = cx.now_ms + SILENT_MS;
+        }
         let opened = result.and_then(|reply| {
             let records = if let Reply::Object(Some(it)) = reply { run.open(&it) } else { None };
             let name = || old_object_name(shard, &run.object);
@@ -158,7 +167,7 @@ impl ColdReads {
         let overdue = self.waiting.extract_if(.., |(until_ms, _)| now_ms >= *until_ms);
         let verdicts = Vec::from_iter(overdue.map(|(_, (_, it))| Verdict::OutOfReach(it)));
         if !verdicts.is_empty() {
-            self.is_failing = true;
+            self.silent_until_ms = now_ms + SILENT_MS;
             self.note_trouble("the bucket does not answer in time".into());
         }
         verdicts

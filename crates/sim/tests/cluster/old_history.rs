@@ -282,6 +282,32 @@ fn a_device_that_was_away_sends_and_is_shown_other_conversations_without_the_buc
 }
 
 #[test]
+fn a_process_that_starts_with_a_moved_backlog_sends_elsewhere_while_the_bucket_is_silent() {
+    let mut scene = Scene::new(15, 1);
+    scene.world.create_group(scene.ada, "quiet", &["bob"]);
+    scene.world.say(scene.bob, "@ada", "before");
+    scene.talk(1);
+    scene.world.sync(scene.bob);
+    scene.world.stop(scene.bob);
+    scene.talk(60);
+    let mut scene = scene.move_all();
+    for id in scene.world.node_ids() {
+        scene.world.kill_node(id);
+        scene.world.start_node(id);
+        scene.world.set_cut_from_ledger(id, true);
+        scene.world.run_for(3_000);
+    }
+    let began_ms = scene.world.now_ms();
+    scene.world.restart(scene.bob);
+    scene.world.say(scene.bob, "quiet", "hello");
+    let took_ms = scene.world.now_ms() - began_ms;
+    assert!(took_ms < 2_500, "{took_ms} ms");
+    // Only the first read has waited for the bucket.
+    assert_eq!(scene.read(0), Err(OUT_OF_REACH));
+    assert!(scene.world.now_ms() - began_ms < took_ms + 100);
+}
+
+#[test]
 fn a_device_that_doubts_a_log_is_sure_again_without_the_bucket() {
     let mut scene = Scene::new(13, 1);
     scene.world.sync(scene.bob);
