@@ -119,6 +119,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A backup that follows](following-backup.md)
 - [Cuts without markers](cuts-without-markers.md)
 - [Backups in a bucket](backups-in-a-bucket.md)
+- [Old history in a bucket](old-history.md)
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)
