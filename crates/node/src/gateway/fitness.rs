@@ -14,6 +14,8 @@ const LATELY_MS: u64 = 90;
 const ISOLATED_MS: u64 = 50;
 /// For each thousand connections of a node, a demotion has to last this long before devices leave for it.
 const DEMOTED_MS_PER_THOUSAND: u64 = 500;
+/// It need not last if the node delays every frame, and no other has begun for so many times as long.
+const CALM_TIMES: u64 = 5;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fitness {
@@ -21,6 +23,8 @@ pub(crate) struct Fitness {
     isolated_since_ms: Option<u64>,
     /// Since when each node has been demoted, or `None` once its devices are to leave.
     demoted_ms: BTreeMap<NodeId, Option<u64>>,
+    /// When the last two demotions began, with the later one first.
+    began_ms: [Option<u64>; 2],
     /// This node's, which stand for any other's.
     pub connections: u64,
     /// Whether the last judgement may be out of date.
@@ -74,18 +78,24 @@ impl Fitness {
     }
 
     /// Noise demotes one node after another, and moving a large crowd for each would make more noise. So
-    /// a crowd leaves only a node that stays slow, or that alone is slow and delays every frame.
+    /// a crowd leaves only a node that stays slow, or that delays every frame after a time of calm.
     fn worth_leaving(&mut self, all: &[Slow], now_ms: u64) -> BTreeSet<NodeId> {
         self.demoted_ms.retain(|node, _| all.iter().any(|slow| slow.node == *node));
-        let wait_ms = self.connections / 1_000 * DEMOTED_MS_PER_THOUSAND;
-        let is_alone = all.iter().filter(|slow| !slow.is_recovering).count() == 1;
+        for slow in all {
+            self.demoted_ms.entry(slow.node).or_insert_with(|| {
+                self.began_ms = [Some(now_ms), self.began_ms[0]];
+                Some(now_ms)
+            });
+        }
+        let ([last_ms, before_ms], thousands) = (self.began_ms, self.connections / 1_000);
+        let wait_ms = thousands * DEMOTED_MS_PER_THOUSAND;
+        let was_calm = before_ms.is_none_or(|ms| last_ms >= Some(ms + CALM_TIMES * wait_ms));
         let is_worth = |slow: &&Slow| {
-            let since_ms = self.demoted_ms.entry(slow.node).or_insert(Some(now_ms));
+            let since_ms = self.demoted_ms.entry(slow.node).or_default();
             since_ms.take_if(|since_ms| {
-                let has_lasted = now_ms >= *since_ms + wait_ms && !slow.is_recovering;
-                has_lasted
-                    || wait_ms == 0
-                    || is_alone && slow.is_far_behind() && !slow.is_recovering
+                let is_sudden = was_calm && last_ms == Some(*since_ms) && slow.is_far_behind();
+                let is_due = is_sudden || now_ms >= *since_ms + wait_ms;
+                wait_ms == 0 || is_due && !slow.is_recovering
             });
             since_ms.is_none()
         };
@@ -98,7 +108,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_leaves_only_a_node_that_stays_slow_or_is_alone_in_being_late() {
+    fn a_crowd_leaves_only_a_node_that_stays_slow_or_turns_late_in_calm() {
         let slow = |node, cause| Slow { node, cause, took_ms: 150, is_recovering: false };
         let (late, pausing) = (slow(1, Cause::Link), slow(2, Cause::Pauses));
         let recovering = Slow { is_recovering: true, ..pausing };
@@ -110,5 +120,8 @@ mod tests {
         assert_eq!(fitness.worth_leaving(&[late, recovering], 50_000), [1].into());
         assert_eq!(fitness.worth_leaving(&[pausing], 51_000), [2].into());
         assert_eq!(fitness.worth_leaving(&[recovering], 70_000), [2].into());
+        assert_eq!(fitness.worth_leaving(&[late], 100_000), [].into());
+        assert_eq!(fitness.worth_leaving(&[], 130_000), [].into());
+        assert_eq!(fitness.worth_leaving(&[late], 350_000), [1].into());
     }
 }
