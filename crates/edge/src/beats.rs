@@ -1,4 +1,5 @@
 //! What the two ends of a link tell each other up to ten times a second, as lines of JSON on its first stream.
+//! An empty line repeats the last, so a long list of lost fronts is sent only when it changes.
 
 use std::io;
 use std::pin::Pin;
@@ -35,11 +36,14 @@ pub struct NodeBeat {
 pub(crate) struct Beats {
     stream: Carried,
     partial: Vec<u8>,
+    last_heard: Vec<u8>,
+    /// Whether the other end has been sent the present beat.
+    pub is_told: bool,
 }
 
 impl Beats {
     pub fn new(stream: Carried) -> Self {
-        Self { stream, partial: Vec::new() }
+        Self { stream, partial: Vec::new(), last_heard: Vec::new(), is_told: false }
     }
 
     pub fn is_on(&self, pipe: &Arc<Pipe>) -> bool {
@@ -47,18 +51,21 @@ impl Beats {
     }
 
     /// It is left out if the last has yet to leave.
-    pub fn say(&self, beat: &impl Serialize) -> io::Result<()> {
-        let mut line = serde_json::to_vec(beat)?;
+    pub fn say(&mut self, beat: &impl Serialize) -> io::Result<()> {
+        let mut line = if self.is_told { Vec::new() } else { serde_json::to_vec(beat)? };
         line.push(b'\n');
-        self.stream.offer(&line);
+        self.is_told |= self.stream.offer(&line);
         Ok(())
     }
 
     pub fn poll_next<B: DeserializeOwned>(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<B>> {
         loop {
             if let Some(end) = self.partial.iter().position(|it| *it == b'\n') {
-                let beat = serde_json::from_slice(self.partial.drain(..=end).as_slice());
-                return Poll::Ready(Ok(beat?));
+                let line = self.partial.drain(..=end);
+                if end > 0 {
+                    self.last_heard = line.collect();
+                }
+                return Poll::Ready(Ok(serde_json::from_slice(&self.last_heard)?));
             }
             let mut buffer = [0; 256];
             let mut buffer = ReadBuf::new(&mut buffer);

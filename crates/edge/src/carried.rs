@@ -238,14 +238,15 @@ impl Carried {
         self.0.wake_by_ref();
     }
 
-    /// Writes all of `bytes` if nothing waits, and otherwise none.
-    pub(crate) fn offer(&self, bytes: &[u8]) {
-        self.0.change(|ends| {
-            if ends.outbox.is_empty() && !ends.is_broken {
-                ends.outbox.extend_from_slice(bytes);
-            }
+    /// Writes all of `bytes` if nothing waits, and otherwise none. Says whether it has.
+    pub(crate) fn offer(&self, bytes: &[u8]) -> bool {
+        let is_taken = self.0.change(|ends| {
+            let is_free = ends.outbox.is_empty() && !ends.is_broken;
+            ends.outbox.extend_from_slice(if is_free { bytes } else { &[] });
+            is_free
         });
         self.0.wake_by_ref();
+        is_taken
     }
 }
 

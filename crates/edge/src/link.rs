@@ -125,7 +125,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
             let is_needless = is_tick
                 && std::mem::take(&mut self.has_carried)
                 && !ticks.is_multiple_of(BUSY_TICKS_PER_BEAT);
-            let beats = self.beats.as_ref().filter(|_| !is_needless);
+            self.beats.iter_mut().for_each(|it| it.is_told &= is_tick);
+            let beats = self.beats.as_mut().filter(|it| !(is_needless && it.is_told));
             if let Some(Err(error)) = beats.map(|it| it.say(&*own.borrow())) {
                 return error;
             }

@@ -75,7 +75,7 @@ impl Links {
 
     /// Has the nodes ask this front's devices to leave, which are on so many `tunnels`.
     pub fn stop(&self, tunnels: usize) {
-        self.beat.send_if_modified(|beat| beat.leaving.replace(tunnels as u64).is_none());
+        self.beat.send_modify(|beat| beat.leaving = Some(tunnels as u64));
     }
 
     pub fn is_stopping(&self) -> bool {
