@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `ledger`, `locks` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `ledger`, `old_history`, `locks` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `removals` | The removed nodes, whatever the map says |
