@@ -39,6 +39,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Catching up: the send goes first](catching-up.md)
 - [Backlogs from memory](backlogs-from-memory.md)
 - [A standby that takes over](takeover.md)
+- [A death, in milliseconds](a-death-in-milliseconds.md)
+- [Brakes on false alarms](false-alarms.md)
 - [Homes and their inboxes](homes-and-inboxes.md)
 - [A return in one exchange](one-exchange.md)
 - [Cheap returns](cheap-returns.md)

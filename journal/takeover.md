@@ -50,7 +50,7 @@ These are the p99 and p99.9 of the worst 10 s, in ms, with 6,400 devices on each
 | `2c95c4c4` | 115; 228 | 265; 396 | 221; 401 | 10,489 |
 
 The goal of 500 ms at p99.9 is met, and so is that for a freeze. **The goal of 50 ms at p99 is missed.** We have not profiled what is left. The likely cause is that handshakes and sign-ins share one core with the sends,
-so the first things to try are a wider gap between idle devices, and a later start for new standbys.
+so the first things to try are a wider gap between idle devices, and a later start for new standbys. That guess was [mostly wrong](a-death-in-milliseconds.md).
 
 ## What it costs
 
