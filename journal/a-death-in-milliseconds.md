@@ -30,7 +30,7 @@ So their p99s say little (156 ms before, and 128 and 131 after the first two ste
 | Their longest round | Not logged. All messages waited until about 250. | 30 | 12 |
 | The first and the last of eight shards have leaders | | 52 and 85 | 33 and 56 |
 
-**Every node stood still for 200 ms.** A node whose link breaks looks at who is at that address, in case [a restore has replaced its peer](../docs/recovery.md), and does nothing until it knows.
+**Every node stood still for 200 ms.** A node whose link breaks looks at who is at that address, in case a restore has replaced its peer while it was paused, and does nothing until it knows.
 Peers' links already had high descriptors, so that Linux would close them ahead of the devices' sockets. The port had a low one, so it still took connections and answered none. The port now has the highest.
 The stall grew with the dead node's devices, at 80 sockets a millisecond. We don't know why one run of `2c95c4c4` had only 115 ms.
 
@@ -42,11 +42,11 @@ It now stands when that write ends. In the replica's simulator, all 16 shards ar
 
 **Senders waited for the crowd's lazy rounds.** With many sign-ins, a gateway lets its rounds ride with other traffic, for up to 25 ms each way. A device that signs in ahead of its time now gets a barrier of its own.
 
-**The crowd filled the cores for three seconds,** at 90 to 99%, and about 12 messages a second then took over 50 ms. Sign-ins now come 8 ms apart in place of 2, and lost standbys are dialled over twice as long.
+**The crowd filled the cores for three seconds,** at 90 to 99%, and up to 14 messages a second then took over 50 ms. Sign-ins now come 8 ms apart in place of 2, and lost standbys are dialled over twice as long.
 
 **The table of sessions stalled a core for 43 and 57 ms** as it grew. Both stalls came as a node passed 14,336 connections, where such a table doubles. Sessions are now boxed.
 
-The last four changes were measured only together, below.
+The gains of the last four changes were not measured one by one.
 
 ## Fronts
 
