@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_node::{Channel, Priority};
-use lanternpost_replica::NodeId;
+use lanternpost_replica::{NodeId, lane_of_host, node_of_host};
 use mio::event::Event;
 use mio::{Registry, Token};
 
@@ -186,6 +186,14 @@ impl Link {
     /// What waits on whichever connection has more.
     pub fn unsent_bytes(&self) -> usize {
         self.live.unsent_bytes().max(self.bulk.unsent_bytes())
+    }
+}
+
+/// What logs call a peer.
+pub(super) fn name(peer: NodeId) -> String {
+    match lane_of_host(peer) {
+        0 => format!("node {peer}"),
+        lane => format!("lane {lane} of node {}", node_of_host(peer)),
     }
 }
 

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_node::{Channel, Node, Priority};
-use lanternpost_replica::{NodeId, NodeInfo, NodeState, lane_of_host, node_of_host};
+use lanternpost_replica::{NodeId, NodeInfo, NodeState, node_of_host};
 use mio::Registry;
 use mio::event::Event;
 
 use super::front::{Dialler, Look};
-use super::link::Link;
+use super::link::{Link, name};
 use super::peer_check::Own;
 use super::rivals::Rivals;
 use super::stream::Scratch;
@@ -306,13 +306,6 @@ impl Links {
 
 fn is_heard(links: &BTreeMap<NodeId, Link>, peer: NodeId, now: Instant) -> bool {
     links.get(&peer).is_some_and(|link| now - link.heard < GIVE_WAY)
-}
-
-pub(super) fn name(peer: NodeId) -> String {
-    match lane_of_host(peer) {
-        0 => format!("node {peer}"),
-        lane => format!("lane {lane} of node {}", node_of_host(peer)),
-    }
 }
 
 /// Whether a twin has fewer peers than its rival. In a tie, the peer with the lowest number decides.

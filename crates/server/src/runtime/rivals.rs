@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_replica::NodeId;
 
-use super::link::Link;
+use super::link::{Link, name};
 use super::stream::Scratch;
 
 /// A rival is refused after this many rounds, which take over a second, and closed after as many more.
@@ -34,7 +34,7 @@ impl Rivals {
         self.0.retain(|peer, (link, rounds)| {
             *rounds += 1;
             if *rounds == ROUNDS {
-                let name = super::links::name(*peer);
+                let name = name(*peer);
                 tracing::warn!("refused a second link from {name}, whose first still works");
                 link.refuse(scratch);
             }
