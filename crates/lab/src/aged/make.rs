@@ -36,6 +36,9 @@ pub(crate) struct MakeArgs {
     /// Gives each conversation only this share of its entries.
     #[arg(skip = 1.0)]
     share: f64,
+    /// Writes many flushes' records side by side at once, where a node would regroup them step by step.
+    #[arg(long)]
+    quickly: bool,
     /// Three nodes, each with every shard, in place of one.
     #[arg(long)]
     three_nodes: bool,
@@ -59,7 +62,17 @@ type Circle = (Secrets, Vec<Secrets>);
 impl MakeArgs {
     /// Three nodes, with a `share` of a year that has so many `records`.
     pub fn part_of_year(dir: PathBuf, records: u64, share: f64, shards: u16) -> Self {
-        Self { dir, records, share, three_nodes: true, shards, readers: 2, contacts: 8, seed: 1 }
+        Self {
+            dir,
+            records,
+            share,
+            quickly: true,
+            three_nodes: true,
+            shards,
+            readers: 2,
+            contacts: 8,
+            seed: 1,
+        }
     }
 
     pub async fn run(self) -> Result<Findings> {
@@ -163,9 +176,11 @@ impl MakeArgs {
         let mut done = 0;
         for round in 1.. {
             let shards = years.par_iter_mut().zip(&mut store.replicas);
-            let most = ENTRIES_PER_SAVE / usize::from(self.shards);
-            let played =
-                shards.map(|(year, replica)| year.play(replica, most)).sum::<Result<usize>>()?;
+            let most =
+                ENTRIES_PER_SAVE * if self.quickly { 20 } else { 1 } / usize::from(self.shards);
+            let played = shards
+                .map(|(year, replica)| year.play(replica, most, !self.quickly))
+                .sum::<Result<usize>>()?;
             store.save()?;
             // So that Ctrl-C is heard.
             tokio::task::yield_now().await;

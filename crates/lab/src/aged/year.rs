@@ -47,12 +47,17 @@ impl Year {
         self.conversations.push((conversation, entries, entries));
     }
 
-    /// Plays up to `most` entries, and says how many there were.
-    pub fn play(&mut self, replica: &mut Preloading<Shard>, most: usize) -> Result<usize> {
+    /// Plays up to `most` entries, and says how many there were. It may end `flushes` as a node would.
+    pub fn play(
+        &mut self,
+        replica: &mut Preloading<Shard>,
+        most: usize,
+        flushes: bool,
+    ) -> Result<usize> {
         let flush_every_ms = Tuning::default().flush_every_ms;
         for played in 0..most {
             let Some(Reverse((at_ms, nth))) = self.due.pop() else { return Ok(played) };
-            if std::mem::replace(&mut self.flush, at_ms / flush_every_ms) != self.flush {
+            if std::mem::replace(&mut self.flush, at_ms / flush_every_ms) != self.flush && flushes {
                 replica.end_flush();
             }
             let (conversation, entries, left) = &mut self.conversations[nth];
