@@ -85,6 +85,26 @@ groups:
           severity: critical
         annotations:
           summary: The nodes' backup in the bucket is behind, or lacks some shards.
+      - alert: LanternpostOldHistoryLost
+        expr: sum by (job) (lanternpost_bucket_lost_objects) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: The bucket has lost old messages, which no one can read until `cluster mend` puts them back.
+      - alert: LanternpostBucketLosesObjects
+        expr: sum by (job) (delta(lanternpost_bucket_damaged_objects[1h])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: The bucket has lost or damaged objects, so a restore may have failed until they were mended.
+      - alert: LanternpostBucketNotTrimmed
+        expr: max by (job) (lanternpost_bucket_trimming_fails) > 0
+        for: 3h
+        labels:
+          severity: warning
+        annotations:
+          summary: The nodes can't delete from the bucket, so it grows over twice as fast as it should.
       - alert: LanternpostLedgerDown
         expr: sum by (job) (lanternpost_ledger_down_shards + lanternpost_ledger_waiting_shards) > 0
         for: 30s

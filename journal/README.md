@@ -122,6 +122,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Cuts without markers](cuts-without-markers.md)
 - [Backups in a bucket](backups-in-a-bucket.md)
 - [Old history in a bucket](old-history.md)
+- [Keeping a bucket: trimming, the scrub and the second copy](keeping-a-bucket.md)
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [The limits, read again](limits-read-again.md)

@@ -77,6 +77,8 @@ All four faults took the absence of something for an answer.
 
 ## What comes next
 
+[Deleting and the scrub](keeping-a-bucket.md) have since been built.
+
 1. **Deleting.** Put a rule for it into the ledger's model first: a DELETE follows an applied record that names it. Candidates are packs that every shard has folded past, and rows and bases behind the last copy. Those are over half of the bytes. A cut in a token or in `cuts/` must hold its objects.
 2. **Serving before the history,** which was then [built another way](old-history.md#which-objects). `Contents` already gives rows, segments and layers apart. A node would load the rows and layers, merge the segments' indexes into its own, and read runs on demand.
 3. **Merging segments.** A busy shard gets one every few minutes, so a quiet conversation's runs are short, and a copy's list grows by some 20 MB a year.
