@@ -35,7 +35,7 @@ For dropping history, it found that an abandoned object must never be deleted, a
 |---|---|---|
 | Read each shard's head every ten minutes | 1,300 million, for the layers alone | Too dear |
 | List what should be there | Few | An object that a power cut has emptied is listed. |
-| **Read each object's last bytes once, a minute after its PUT, and read everything weekly** | 70 million, and 48 million for each year of history | Chosen |
+| **Read each object's last bytes once, a minute after its PUT, and read everything weekly** | 70 million, and 60 million for each year of history | Chosen |
 
 The backup is mended by the copy that leaders make anyway. The follower asks the nodes what is lost, and stores it, so no node needs a way into its folder.
 

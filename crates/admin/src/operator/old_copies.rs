@@ -13,12 +13,12 @@ use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_store::{HistoryStep, Holdup, OldHistory, OldSegment};
 
-use super::{ClusterStatus, Line, ORDER_TIMEOUT, Operator};
+use super::{ClusterStatus, Line, ORDER_TIMEOUT, OldHistoryState, Operator};
 use crate::BackupPlace;
 use crate::ledger_store::LedgerStore;
 
-/// How long a follower rests between two passes, with old history and without.
-const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
+/// How long a follower rests between two passes, while something waits for it and otherwise.
+const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(15));
 /// How long the nodes may take to see that an object is back.
 const MENDING: Duration = Duration::from_secs(120);
 
@@ -50,6 +50,7 @@ impl OldCopies {
         let (outcome, dir) = (Arc::downgrade(&copies.0), dir.to_owned());
         std::thread::spawn(move || {
             while outcome.strong_count() > 0 {
+                let mut is_awaited = has_any;
                 // A cluster that does not answer is for the follower itself to report.
                 if let Ok(status) = operator.status() {
                     has_any |= status.old_history.is_some();
@@ -58,12 +59,13 @@ impl OldCopies {
                         copier.insert(own).pass(&operator, &status)
                     };
                     let result = if has_any { pass() } else { Ok(()) };
+                    is_awaited = result.is_err() || awaits_a_follower(&status);
                     if let Some(outcome) = outcome.upgrade() {
                         *outcome.lock().unwrap_or_else(PoisonError::into_inner) =
                             Some(result.map_err(|it| format!("{it:#}")));
                     }
                 }
-                std::thread::sleep(if has_any { REST.0 } else { REST.1 });
+                std::thread::sleep(if is_awaited { REST.0 } else { REST.1 });
             }
         });
         copies
@@ -153,6 +155,11 @@ impl OldCopier {
             first += segments.len() as u64;
         }
     }
+}
+
+fn awaits_a_follower(status: &ClusterStatus) -> bool {
+    status.old_history.iter().any(|it| it.state == OldHistoryState::NotCopied)
+        || status.bucket_backup.iter().any(|it| it.lost_objects > 0)
 }
 
 fn page(line: &mut Line, shard: ShardId, first: u64) -> Result<(OldHistory, Vec<OldSegment>)> {

@@ -34,8 +34,9 @@ const HURRY: (u64, u64) = (1_000, 4 << 30);
 /// For how long a rebuild of all history is watched.
 const SAMPLE: Duration = Duration::from_secs(8);
 const DAY_MS: u64 = 24 * 3_600_000;
-/// What a node holds at the target: a year of history, and besides that its accounts and two days' messages.
-const TARGET_BYTES: (f64, f64) = (5.5e12, 17e9 + 30e9);
+/// What a node holds at the target: a year of history, and besides that its accounts, their year of facts and
+/// secrets, and two days' messages.
+const TARGET_BYTES: (f64, f64) = (5.5e12, 17e9 + 200e9 + 30e9);
 const FIFTH_MORE: f64 = 1.2;
 
 /// What one node has read before it served, and how long that took.
