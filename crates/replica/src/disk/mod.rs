@@ -4,6 +4,7 @@ mod cached;
 mod checkpoint;
 mod cursor;
 mod flushed;
+mod fresh_keys;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod gap;

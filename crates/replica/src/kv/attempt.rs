@@ -48,7 +48,7 @@ pub(super) enum Found {
 }
 
 /// What earlier attempts have found in the cache, or had loaded for them. Unlike the cache it evicts
-/// nothing, so every attempt gets further than the last. It is also much quicker to search.
+/// nothing, so every attempt from the third on gets further than the last. It is also much quicker to search.
 #[derive(Default)]
 pub struct Loaded {
     /// It holds for one replica until its next flush ends.
@@ -125,7 +125,10 @@ pub(super) fn get(store: &dyn StateStore, slot: Slot, key: &[u8]) -> Result<Opti
         Some(Found::Value(value)) => Ok(value),
         _ => {
             let value = store.cache().get(slot, key).map_err(|Miss| miss(read()))?;
-            remember(|| (read(), Found::Value(value.clone())));
+            // Nearly all first attempts are the last, so only later ones keep what they find.
+            if ATTEMPT.with_borrow(|it| it.as_ref().is_some_and(|it| !it.loaded.found.is_empty())) {
+                remember(|| (read(), Found::Value(value.clone())));
+            }
             Ok(value)
         }
     }
