@@ -1,6 +1,8 @@
 //! The host: its parts, and the order of one round of work.
 
 mod api;
+#[cfg(test)]
+mod flush_tests;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 #[cfg(test)]

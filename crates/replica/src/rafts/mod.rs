@@ -168,8 +168,12 @@ impl<M: Machine> RaftHost<M> {
 
     /// When the groups must next be advanced, apart from ticks.
     pub fn due_ms(&self) -> Option<u64> {
-        let is_busy = !self.queue.is_empty() || self.storage.is_sealing();
-        is_busy.then_some(0).or(self.has_batches().then_some(self.storage.batch_at_ms))
+        let dues_ms = [
+            (!self.queue.is_empty()).then_some(0),
+            self.storage.next_seal_ms(),
+            self.has_batches().then_some(self.storage.batch_at_ms),
+        ];
+        dues_ms.into_iter().flatten().min()
     }
 
     pub fn is_voting_damaged(&self) -> bool {

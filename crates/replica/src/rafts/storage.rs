@@ -32,6 +32,9 @@ const STATE_STALL_MS: u64 = 60_000;
 const BULK_STALL_MS: u64 = 5 * STATE_STALL_MS;
 /// The longest that commands pile up behind a write, before they go to the followers without it.
 const BATCH_MS: u64 = 3;
+/// After freezing a shard for a flush, a lane freezes none for a millisecond for each so many keys. That
+/// is about four times as long as it took.
+const SEALED_KEYS_PER_MS: usize = 128;
 /// So many waiting chores get their turn between two flushes, each of which leaves up to two.
 const CHORES_PER_FLUSH: usize = 4;
 /// A file of the log can go only once a purge has copied forward the old entries that groups still hold.
@@ -56,6 +59,8 @@ pub(super) struct Storage {
     purge_after_ms: u64,
     flush: Flush,
     pub flush_at_ms: u64,
+    /// When the next shard may be frozen.
+    seal_at_ms: u64,
     /// The write to the log that holds all that the sealed flush covers.
     flush_after_write: u64,
     /// How many of the unflushed bytes the flush under way covers.
@@ -115,15 +120,16 @@ impl Retired {
 enum Flush {
     #[default]
     Idle,
-    /// One shard is frozen per round, so that no round is long.
+    /// Shards are frozen one at a time, with pauses, so that a message meets at most one long round.
     Sealing(Vec<ShardId>, Vec<StateWrite>),
     Sealed(Vec<StateWrite>),
     Writing,
 }
 
 impl Storage {
-    pub(super) fn is_sealing(&self) -> bool {
-        matches!(self.flush, Flush::Sealing(..))
+    /// When the flush that is beginning takes its next step.
+    pub(super) fn next_seal_ms(&self) -> Option<u64> {
+        matches!(self.flush, Flush::Sealing(..)).then_some(self.seal_at_ms)
     }
 
     pub(super) fn is_hung(&self, now_ms: u64) -> bool {
@@ -479,7 +485,7 @@ impl<M: Machine> RaftHost<M> {
                 storage.flushing_bytes = cx.shared.unflushed_bytes;
                 storage.flush = Flush::Sealing(self.groups.keys().copied().collect(), Vec::new());
             }
-            Flush::Sealing(..) => {
+            Flush::Sealing(..) if cx.now_ms >= storage.seal_at_ms => {
                 if !self.seal_next(cx)
                     && let Flush::Sealing(_, writes) = take(&mut self.storage.flush)
                 {
@@ -497,7 +503,12 @@ impl<M: Machine> RaftHost<M> {
         let Flush::Sealing(shards, writes) = &mut self.storage.flush else { return false };
         let mut rest = std::iter::from_fn(|| shards.pop());
         let write = rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx));
-        write.map(|write| writes.push(write)).is_some()
+        let Some(write) = write else { return false };
+        if cx.shared.unflushed_bytes < 2 * cx.control.config.tuning.flush_after_bytes {
+            self.storage.seal_at_ms = cx.now_ms + (write.keys.len() / SEALED_KEYS_PER_MS) as u64;
+        }
+        writes.push(write);
+        true
     }
 
     fn next_state_work(&mut self, cx: &mut Context<M>) -> Option<Work> {

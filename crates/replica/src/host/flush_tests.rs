@@ -1,0 +1,53 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::*;
+use crate::{Kv, MemoryDisk, NodeInfo, ShardId, Tuning};
+
+/// It writes many keys at each flush, and counts the flushes of all shards.
+struct Wide(Arc<AtomicUsize>);
+
+impl Machine for Wide {
+    type Config = Arc<AtomicUsize>;
+    type Output = ();
+
+    fn open(flushes: &Self::Config, _: ShardId, _: u64, _: &Kv) -> Self {
+        Self(flushes.clone())
+    }
+
+    fn apply(&mut self, _: u64, _: &Bytes, _: &mut Kv) {}
+
+    fn flush(&mut self, kv: &mut Kv) {
+        self.0.fetch_add(1, Relaxed);
+        (0..1_280_u16).for_each(|key| kv.put(&key.to_be_bytes(), "value"));
+    }
+}
+
+/// The times between the freezing of four shards, once each has applied a command of this size.
+fn pauses_ms(command_bytes: usize) -> Vec<u64> {
+    let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
+    let tuning = Tuning { flush_after_bytes: 4_000, ..Tuning::default() };
+    let (founders, version) = (vec![me.clone()], 6);
+    let config = Config { me, founders, shards: 4, replicas: 1, seed: 1, version, tuning };
+    let (flushes, mut times_ms) = (Arc::<AtomicUsize>::default(), Vec::new());
+    let mut host =
+        Host::<Wide>::open(config, flushes.clone(), MemoryDisk::new().disk(), 0).unwrap();
+    for now_ms in 0..2_000 {
+        if now_ms == 1_000 {
+            (0..4).for_each(|it| _ = host.propose(it, vec![0; command_bytes].into()).unwrap());
+        }
+        host.advance(now_ms);
+        while let Some(event) = host.next_event() {
+            if let Event::Job(job) = event {
+                host.job_done(job.run());
+            }
+        }
+        times_ms.extend((flushes.swap(0, Relaxed) > 0 && now_ms >= 1_000).then_some(now_ms));
+    }
+    times_ms.windows(2).map(|it| it[1] - it[0]).collect()
+}
+
+#[test]
+fn a_flush_pauses_between_shards_unless_it_is_overdue() {
+    assert_eq!([1_000, 2_000].map(pauses_ms), [[10; 3], [1; 3]]);
+}
