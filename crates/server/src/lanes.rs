@@ -27,6 +27,16 @@ pub fn usual_count(cpus: usize, memory_mib: u64) -> u8 {
     wanted.min(most).max(1) as u8
 }
 
+/// The node's part of its machine's CPUs, which it shares with the other founders at its address.
+pub(crate) fn own_cpus(settings: &Settings, machine_cpus: usize) -> usize {
+    fn host(addr: &str) -> Option<&str> {
+        addr.rsplit_once(':').map(|it| it.0)
+    }
+    let neighbours = settings.seeds.iter().filter(|it| host(&it.addr) == host(&settings.node.addr));
+    let own = Some(settings.cpus.len()).filter(|cpus| *cpus > 0).unwrap_or(usize::MAX);
+    own.min(machine_cpus / neighbours.count().max(1))
+}
+
 /// Among how many lanes the node in `dir` is to divide its shards. Unless its settings say, a founder
 /// chooses before it first joins, and keeps to that whatever becomes of its machine or its data.
 pub(crate) fn count(dir: &Path, settings: &Settings, machine_cpus: usize) -> Result<u8> {
@@ -35,14 +45,7 @@ pub(crate) fn count(dir: &Path, settings: &Settings, machine_cpus: usize) -> Res
     if let Some(count) = settings.lanes {
         return Ok(count);
     } else if is_founder && settings.joined_at.is_some() && !counter::has_joined(dir) {
-        let host = |addr: &str| addr.rsplit_once(':').map(|it| it.0.to_owned());
-        let neighbours =
-            settings.seeds.iter().filter(|it| host(&it.addr) == host(&settings.node.addr));
-        let own = Some(settings.cpus.len()).filter(|cpus| *cpus > 0).unwrap_or(usize::MAX);
-        let count = usual_count(
-            own.min(machine_cpus / neighbours.count().max(1)),
-            settings.limits.memory_mib,
-        );
+        let count = usual_count(own_cpus(settings, machine_cpus), settings.limits.memory_mib);
         if count > 1 || path.exists() {
             files::write(&path, &format!("{count}\n"))?;
         }

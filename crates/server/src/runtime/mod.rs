@@ -179,7 +179,10 @@ fn serve(dir: &Path) -> Result<()> {
     let seats = settings.limits.connections.min(sockets - sockets / 32);
     // Each thread keeps a heap and buffers of its own, so a small budget allows few of them.
     let most_threads = settings.limits.memory_share(BYTES_PER_CPU);
-    let cpus = std::thread::available_parallelism()?.get().min(most_threads);
+    let mut cpus = std::thread::available_parallelism()?.get().min(most_threads);
+    if settings.cpus.is_empty() {
+        cpus = cpus.min(crate::lanes::own_cpus(&settings, machine_cpus).max(2));
+    }
     let front_threads = cpus.div_ceil(4).min(4);
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
