@@ -2,12 +2,15 @@
 # Builds target/profiled/lanternpost, which is optimised by a profile of nodes under load.
 #
 # It needs an llvm-profdata of the same version as `rustc -vV` names: `rustup component add llvm-tools`
-# installs one, and LLVM_PROFDATA names any other.
+# installs one, as does Debian's `llvm-22` for LLVM 22, and LLVM_PROFDATA names any other.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 host=$(rustc --print host-tuple)
-profdata=${LLVM_PROFDATA:-$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata}
+llvm=$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
+profdata=$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata
+[ -x "$profdata" ] || profdata=llvm-profdata-$llvm
+profdata=${LLVM_PROFDATA:-$profdata}
 if ! command -v "$profdata" >/dev/null; then
   echo "$profdata is missing: run 'rustup component add llvm-tools', or set LLVM_PROFDATA" >&2
   exit 1
