@@ -76,7 +76,6 @@ impl Driver {
     }
 
     pub fn run(mut self) -> Result<()> {
-        crate::allocator::keep_freed_blocks();
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         self.take(Input::Faults);
         self.follow_map();

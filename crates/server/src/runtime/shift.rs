@@ -50,7 +50,6 @@ impl Shift {
     }
 
     fn run(mut self, mut poll: Poll) -> io::Result<()> {
-        crate::allocator::keep_freed_blocks();
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(MAX_CORES + 1));
         let mut began = Instant::now();
         loop {
