@@ -29,12 +29,21 @@ pub fn usual_count(cpus: usize, memory_mib: u64) -> u8 {
 
 /// The node's part of its machine's CPUs, which it shares with the other founders at its address.
 pub(crate) fn own_cpus(settings: &Settings, machine_cpus: usize) -> usize {
+    let own = Some(settings.cpus.len()).filter(|cpus| *cpus > 0).unwrap_or(usize::MAX);
+    own.min(machine_cpus / founders_here(settings).max(1))
+}
+
+fn founders_here(settings: &Settings) -> usize {
     fn host(addr: &str) -> Option<&str> {
         addr.rsplit_once(':').map(|it| it.0)
     }
-    let neighbours = settings.seeds.iter().filter(|it| host(&it.addr) == host(&settings.node.addr));
-    let own = Some(settings.cpus.len()).filter(|cpus| *cpus > 0).unwrap_or(usize::MAX);
-    own.min(machine_cpus / neighbours.count().max(1))
+    settings.seeds.iter().filter(|it| host(&it.addr) == host(&settings.node.addr)).count()
+}
+
+/// As [`usual_count`], for one of several nodes that may each use any CPU, and have so many apiece. Whatever
+/// else runs on such a machine takes its part too, so it is full before the lanes are.
+fn shared_count(cpus: usize, memory_mib: u64) -> u8 {
+    usual_count(cpus.saturating_sub(CPUS_PER_LATER_LANE), memory_mib)
 }
 
 /// Among how many lanes the node in `dir` is to divide its shards. Unless its settings say, a founder
@@ -45,7 +54,9 @@ pub(crate) fn count(dir: &Path, settings: &Settings, machine_cpus: usize) -> Res
     if let Some(count) = settings.lanes {
         return Ok(count);
     } else if is_founder && settings.joined_at.is_some() && !counter::has_joined(dir) {
-        let count = usual_count(own_cpus(settings, machine_cpus), settings.limits.memory_mib);
+        let is_shared = settings.cpus.is_empty() && founders_here(settings) > 1;
+        let choose = if is_shared { shared_count } else { usual_count };
+        let count = choose(own_cpus(settings, machine_cpus), settings.limits.memory_mib);
         if count > 1 || path.exists() {
             files::write(&path, &format!("{count}\n"))?;
         }
@@ -109,5 +120,6 @@ mod tests {
             (128, 1 << 20),
         ];
         assert_eq!(machines.map(|(cpus, mib)| usual_count(cpus, mib)), [1, 1, 2, 3, 6, 4, 8]);
+        assert_eq!([0, 5, 7, 10].map(|cpus| shared_count(cpus, 8_192)), [1, 1, 2, 3]);
     }
 }
