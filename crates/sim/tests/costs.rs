@@ -22,24 +22,26 @@ const SPELL_MS: u64 = 2_000;
 const SEND_EVERY_MS: u64 = 2;
 const RETURN_EVERY_MS: u64 = 10;
 
-/// Nodes and shards.
-const SHAPES: [(u16, u16); 6] = [(3, 12), (3, 96), (6, 12), (6, 96), (12, 12), (12, 96)];
+/// Nodes, shards and lanes.
+type Shape = (u16, u16, u8);
+const SHAPES: [Shape; 7] =
+    [(3, 12, 1), (3, 96, 1), (6, 12, 1), (6, 96, 1), (12, 12, 1), (12, 96, 1), (6, 96, 3)];
 
 /// The most of each count in each shape, with a quarter to spare. A change that lowers a count should lower its limit.
 const LIMITS: &[(&str, &str, [f64; SHAPES.len()])] = &[
-    ("a send", "messages", [11.0, 15.0, 15.0, 23.0, 27.0, 41.0]),
-    ("a send", "messages: Raft's heartbeats", [0.1; 6]),
-    ("a send", "messages: progress", [0.1, 0.1, 0.2, 0.2, 0.5, 0.7]),
-    ("a send", "urgent frames", [7.2, 7.2, 11.0, 11.0, 18.0, 19.0]),
-    ("a send", "syncs", [3.2, 3.1, 3.5, 3.5, 3.6, 3.7]),
-    ("a send", "allocations", [310.0, 340.0, 310.0, 320.0, 400.0, 420.0]),
-    ("a send", "kB allocated", [93.0, 94.0, 110.0, 110.0, 140.0, 150.0]),
-    ("a return", "messages", [20.0, 23.0, 42.0, 47.0, 110.0, 120.0]),
-    ("a return", "bytes between nodes", [550.0, 620.0, 1400.0, 1900.0, 4900.0, 6300.0]),
-    ("a return", "urgent frames", [12.0, 12.0, 30.0, 31.0, 81.0, 83.0]),
-    ("a return", "allocations", [290.0, 500.0, 470.0, 740.0, 1100.0, 1400.0]),
-    ("a return", "kB allocated", [110.0, 150.0, 200.0, 250.0, 480.0, 530.0]),
-    ("an idle second", "messages", [250.0, 240.0, 1200.0, 1200.0, 5200.0, 5200.0]),
+    ("a send", "messages", [9.8, 9.7, 14.0, 15.0, 24.0, 25.0, 18.0]),
+    ("a send", "messages: Raft's heartbeats", [0.1; 7]),
+    ("a send", "messages: progress", [0.1, 0.1, 0.1, 0.2, 0.5, 0.7, 0.4]),
+    ("a send", "urgent frames", [7.2, 7.0, 11.0, 11.0, 18.0, 18.0, 14.0]),
+    ("a send", "syncs", [3.2, 3.1, 3.5, 3.5, 3.6, 3.7, 3.7]),
+    ("a send", "allocations", [310.0, 340.0, 310.0, 320.0, 400.0, 420.0, 400.0]),
+    ("a send", "kB allocated", [90.0, 89.0, 110.0, 110.0, 140.0, 140.0, 120.0]),
+    ("a return", "messages", [7.4, 7.4, 24.0, 24.0, 78.0, 79.0, 62.0]),
+    ("a return", "bytes between nodes", [380.0, 520.0, 1400.0, 1900.0, 4900.0, 6300.0, 4500.0]),
+    ("a return", "urgent frames", [8.8, 8.8, 27.0, 27.0, 77.0, 76.0, 81.0]),
+    ("a return", "allocations", [200.0, 330.0, 360.0, 520.0, 900.0, 1100.0, 930.0]),
+    ("a return", "kB allocated", [59.0, 89.0, 130.0, 160.0, 330.0, 370.0, 330.0]),
+    ("an idle second", "messages", [250.0, 240.0, 1200.0, 1200.0, 5200.0, 5200.0, 2700.0]),
 ];
 
 type Costs = BTreeMap<(&'static str, String), f64>;
@@ -58,9 +60,10 @@ struct Town {
 
 impl Town {
     /// Every member has written in every group, so that no key or fact is still to be fetched.
-    fn new((nodes, shards): (u16, u16)) -> Self {
+    fn new((nodes, shards, lanes): Shape) -> Self {
         let (tuning, limits) = Default::default();
-        let setup = Setup { nodes, shards, zones: 3, cores: 1, tuning, limits, ..Setup::default() };
+        let setup =
+            Setup { nodes, shards, lanes, zones: 3, cores: 1, tuning, limits, ..Setup::default() };
         let mut world = World::with(1, setup);
         let name = |at: usize| format!("user{at}");
         let people = Vec::from_iter((0..PEOPLE).map(|at| world.sign_up(&name(at)).0));
@@ -108,7 +111,7 @@ impl Town {
 }
 
 /// A send and a return each include their share of what idle nodes do.
-fn costs(shape: (u16, u16)) -> Costs {
+fn costs(shape: Shape) -> Costs {
     let mut town = Town::new(shape);
     let idle = town.world.count(heap, |world| world.run_for(SPELL_MS));
     let sends = town.send();
@@ -133,8 +136,8 @@ fn sends_returns_and_idle_nodes_keep_to_their_budgets() {
     };
     println!(
         "{:52}{}",
-        "nodes x shards",
-        SHAPES.map(|it| format!("{:>7}x{:<3}", it.0, it.1)).concat()
+        "nodes x shards x lanes",
+        SHAPES.map(|it| format!("{:>6}x{}x{}", it.0, it.1, it.2)).concat()
     );
     for key in BTreeSet::from_iter(all.iter().flat_map(Costs::keys)) {
         println!("{:15}{:36}{}", key.0, key.1, row(key).map(|it| format!("{it:11.2}")).concat());
