@@ -181,6 +181,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Lanes](lanes.md)
 - [The last try for a third of the CPU](a-flat-profile.md)
 - [What a send itself costs](what-a-send-costs.md)
+- [Cold turns](cold-turns.md)
 - [Cheaper connections](cheaper-connections.md)
 
 ## Checking

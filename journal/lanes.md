@@ -70,7 +70,7 @@ The simulator's scripted stories were written for one lane. With three, 14 of th
 | A slow machine was not found, as above. | 1 |
 | A replica took the jitter of links for a new departure of a device, and woke it early. One lane did so too, in 1 of 12 seeds. | 1 |
 
-Three still fail with three lanes, and are run with one.
+Three still failed with three lanes, and were run with one. The second has since got [budgets for three](replaced-tests.md#the-costs-with-three-lanes).
 
 - At the peak the same load takes 78% of the nodes' CPU, against 67%. In 1 of 5 seeds the busier trial then needs about 34 s to get over a lost zone, where 30 are allowed. It is the same without the passing of round trips.
 - A send costs 29 messages in one of the cluster shapes of `costs`, where the budget is 27.

@@ -667,3 +667,7 @@ These changed after they had failed, and have had no second reader.
 | `old_history_moves_to_garage_and_on_to_minio`, and its twin | They had two people, who share one conversation, so the store rightly had more than one person's messages. They now have three, and ask the same. |
 | The mode `history`, before it landed | Its stray PUTs could outlast its wait, which stands for a day. They now take under half of it. [The design's notes](old-history.md#what-we-got-wrong-on-the-way) have the seed. |
 | `a_process_that_starts_with_a_moved_backlog_sends_elsewhere_while_the_bucket_is_silent`, before it landed | It first sent to the conversation whose backlog had moved, and failed. That is now a known issue, and the test sends to another. |
+
+## The costs with three lanes
+
+`sends_returns_and_idle_nodes_keep_to_their_budgets` failed with `SIM_LANES=3`, since its budgets were those of one lane. Each shape now names its lanes, and a new one has three, with budgets of its own. No budget rose, and most fell. It has had no second reader.

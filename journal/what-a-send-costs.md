@@ -69,7 +69,7 @@ It now flushes every 250 ms, and applies about 14 entries a second where it appl
 ## A profile-guided build
 
 `scripts/build-profiled.sh` trains on a workload of its own. The lab kills its nodes, so they count into mapped files. Its one whole run failed at the merge, since such files lack the profiles of values that their headers promise.
-A small program showed the same, and merged and compiled cleanly once those were turned off, as the script now does. **The mended script has not been run, and its gain is not measured.**
+A small program showed the same, and merged and compiled cleanly once those were turned off, as the script now does. [It later saved 13%.](cold-turns.md#what-we-tried)
 
 ## Where the time is now
 
