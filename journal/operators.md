@@ -42,6 +42,15 @@ Checking maps as they arrive was not built again. It turns a forged removal into
 
 What helps is to end the theft quickly. `revoke-node` uses the path that already refused a node whose removal the map had lost, so it needs neither the map's majority nor a drain.
 
+## What trying it found
+
+A cluster of 0.5.0 was upgraded node by node, and its authority replaced. The devices and the front of 0.5.0 went on, and showed a closing. That run also found that `operator revoke` hung on a lock of its own,
+and that a refused `drain` of 0.5.0 filled a screen of the log with its repeats, which are now counted.
+
+Reading it again found three more. A replacement ended the revocations of nodes with the key that had signed them, so the command now signs them again. With every operator revoked and the cluster down, no one could
+begin a restore. And a removed node could hold 8 MiB for ten minutes on each connection, before anyone had asked whether it was a member.
+
 ## What the tests don't show
 
-The simulator has no certificates, so only the signed changes are in it. Merging and who counts have unit tests, and the rest runs on real processes.
+The simulator has no certificates, so only the signed changes are in it. Merging and who counts have unit tests, and the rest runs on real processes, with a ledger in a folder and never in a bucket.
+No test has a front refuse the old authority's node.

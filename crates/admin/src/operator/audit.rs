@@ -133,7 +133,10 @@ impl Operator {
         let paths = fs::read_dir(self.dir.join(UNLOGGED))?.flatten().map(|it| it.path());
         let mut paths = Vec::from_iter(paths.filter(|it| it.extension() == Some("txt".as_ref())));
         paths.sort();
-        for path in paths {
+        // A follower may be sending from the same folder.
+        let turn = fs::File::open(self.dir.join(UNLOGGED))?;
+        turn.try_lock()?;
+        for path in paths.into_iter().filter(|it| it.exists()) {
             let (mut act, made) = (files::read_text(&path)?, path.metadata()?.modified()?);
             if made.elapsed().is_ok_and(|it| it > PROMPT) {
                 act += &format!(" (at {})", humantime::format_rfc3339_seconds(made));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_replica::{Admin, NodeInfo, NodeState};
 use lanternpost_server::audit::{
-    self, Entry, OPERATORS_VERSION, Revocation, Revoked, STANDING_PART, fingerprint,
+    self, AuditLog, Entry, OPERATORS_VERSION, Revocation, Revoked, STANDING_PART, fingerprint,
 };
 use lanternpost_server::control::AuditStatus;
 use lanternpost_server::files;
@@ -76,6 +76,12 @@ impl Operator {
         self.keys.credentials().operator().context("this folder's certificate is no operator's")
     }
 
+    /// Who has revoked this folder, as far as it has heard.
+    pub(super) fn revoked_by(&self) -> Result<Option<OperatorName>> {
+        let own = self.keys.credentials().public_key()?.to_string();
+        Ok(self.standing().operators.remove(&own).and_then(|it| it.revoked_by))
+    }
+
     /// Every operator under the present authority, by name.
     pub fn operators(&self) -> Result<Vec<OperatorInfo>> {
         let (status, own) = (self.status()?, self.keys.credentials().public_key()?);
@@ -99,7 +105,8 @@ impl Operator {
         let credentials = self.any_authority()?.issue_operator(name)?;
         ensure_no_keys(dir, None)?;
         let counts = match self.status() {
-            Err(error) if error.is::<Refused>() => false,
+            // Then no node need answer, since a restore may be what the new folder is for.
+            Err(error) if error.is::<Refused>() || self.revoked_by()?.is_some() => false,
             status => status?.ensure_has_operators().map(|()| true)?,
         };
         if counts {
@@ -114,14 +121,15 @@ impl Operator {
         let new = Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?;
         let roster = self.roster()?;
         let reports = Vec::from_iter(roster.listed().map(|node| new.report(&node.addr)));
-        if !reports.iter().any(Result::is_ok) {
-            return reports.into_iter().try_for_each(|it| it.map(drop));
+        let is_refused = |it: &Result<_>| it.as_ref().is_err_and(|it| it.is::<Refused>());
+        if !reports.iter().any(Result::is_ok) && (counts || reports.iter().any(is_refused)) {
+            return reports.into_iter().max_by_key(is_refused).transpose().map(drop);
         }
         for file in SHARED_FILES.into_iter().filter(|it| self.dir.join(it).exists()) {
             files::write(&dir.join(file), &files::read_text(&self.dir.join(file))?)?;
         }
         credentials.save(dir)?;
-        audit::append(dir, &new.known().lines_in(&[STANDING_PART]))?;
+        audit::append(dir, &AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]))?;
         files::write_json(&dir.join(ROSTER), &roster)
     }
 
@@ -169,10 +177,14 @@ impl Operator {
         Ok((spread, status.unavailable == 0 && nodes.iter().try_for_each(drain).is_ok()))
     }
 
-    fn revoke(&self, keys: impl Iterator<Item = Revoked>) -> Result<Spread> {
+    pub(super) fn sign_revocations(&self, keys: impl Iterator<Item = Revoked>) -> Result<()> {
         let credentials = self.keys.credentials();
         let sign = |revoked| Ok(Entry::Revocation(Revocation::new(revoked, &credentials)?).line());
-        self.learn(keys.map(sign).collect::<Result<_>>()?)?;
+        self.learn(keys.map(sign).collect::<Result<_>>()?)
+    }
+
+    fn revoke(&self, keys: impl Iterator<Item = Revoked>) -> Result<Spread> {
+        self.sign_revocations(keys)?;
         let mut spread = None;
         // Each look gives it to the nodes that lack it.
         let waited = self.wait(SAVING, |status| {

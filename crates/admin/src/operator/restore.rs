@@ -97,12 +97,12 @@ impl Operator {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
         let audit = self.audit_log_for(&backup, ledger.as_ref().map(|it| &it.store))?;
-        let (standing, own) = (self.standing(), self.keys.credentials());
-        let listed = standing.operators.get(&own.public_key()?.to_string());
-        if let Some(by) = listed.and_then(|it| it.revoked_by.clone()) {
-            bail!("{by} has revoked this operator's folder, so restore with another's");
+        if let Some(by) = self.revoked_by()? {
+            bail!(
+                "{by} has revoked this operator's folder; `cluster operator add` makes a new one"
+            );
         }
-        let generation = own.chain()?.len() - 1;
+        let (standing, generation) = (self.standing(), self.keys.credentials().chain()?.len() - 1);
         // That can take hours, in which nodes may have come back.
         self.ensure_stopped(&roster, &addresses)?;
         ledger.iter().for_each(|it| roster.spend(it.claimed_era));

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_server::audit::Revoked;
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::pki::Authority;
 use lanternpost_wire::Certified;
@@ -56,6 +57,9 @@ impl Operator {
         status.ensure_has_operators()?;
         let members = self.members_to_rotate(&status)?;
         let authority = self.begin_rotation()?;
+        // What the old key has signed is about to stop counting.
+        let revoked = self.standing().revoked_in(status.era).into_iter();
+        self.sign_revocations(revoked.map(|id| Revoked::Node(status.era, id)))?;
         for node in &members {
             self.give_key(&authority, node, status.era)
                 .with_context(|| unfinished(&node.info.name))?;

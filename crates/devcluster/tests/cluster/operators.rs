@@ -183,7 +183,7 @@ fn a_nodes_key_gives_no_order_and_an_operator_writes_no_act_of_another() {
 
 #[test]
 fn a_revoked_node_is_cut_off_while_it_still_holds_its_replicas() {
-    let mut cluster = Cluster::new(3);
+    let mut cluster = Cluster::with(3, |it| it.lanes = Some(2));
     let people = People::sign_up(&cluster.cluster_file(), 3);
     cluster.kill(1).unwrap();
     cluster.status_from(2);
@@ -193,14 +193,20 @@ fn a_revoked_node_is_cut_off_while_it_still_holds_its_replicas() {
     assert!(said.contains("Once another node has joined"), "{said}");
     let stolen = node_dir(&cluster, 2);
     assert!(answer(&cluster, &stolen, &Order::AuditDigests).contains("needs the operator's"));
+    assert!(exchange(tls(&cluster, CONTROL, Some(&stolen)), &[b'x'; 4096]).contains("needs the"));
     wait_until("it has been told that it is out", || !cluster.is_running(2));
-    people.all_send();
-    let again = format!("token n3={}", cluster.nodes()[2].addr);
-    fails(&cluster, "operator", &again, "is revoked");
     // No map says so, and there is no ledger.
     cluster.kill_together(&[0, 1]).unwrap();
     [0, 1, 2].into_iter().for_each(|node| cluster.restart(node).unwrap());
     wait_until("it is told again", || !cluster.is_running(2));
+    people.all_send();
+    cluster.wait_for_status("both serve", |it| {
+        it.unavailable == 0 && it.nodes.iter().flat_map(|it| &it.report).count() == 2
+    });
+    run(&cluster, "operator", "authority rotate");
+    let again = format!("token n3={}", cluster.nodes()[2].addr);
+    fails(&cluster, "operator", &again, "is revoked");
+    people.all_send();
     people.check(&cluster.cluster_file());
 }
 
@@ -245,10 +251,11 @@ fn a_revocation_and_the_audit_log_outlast_a_restore() {
     let line =
         format!("--authority operator/authority.key restore {backup} n9=SPARE --off n1,n2,n3");
     fails(&cluster, "ada", &line, "bob has revoked");
+    run(&cluster, "ada", "--authority operator/authority.key operator add cy --out cy");
     let first = cluster.restore().unwrap()[0];
     assert!(is_refused_by(&cluster, &ada, first));
-    cluster.wait_ready(PATIENCE).unwrap();
-    let log = run(&cluster, "bob", "audit");
+    run(&cluster, "operator", "wait --within 60");
+    let log = run(&cluster, "cy", "audit");
     for act in ["bob revokes the operator ada", "founder copies", "founder restores"] {
         assert!(log.contains(act), "{log}");
     }
@@ -275,7 +282,7 @@ fn a_revocation_outlasts_machines_that_are_all_put_back_and_trusted() {
 
 #[test]
 fn the_authority_is_replaced_while_the_cluster_serves() {
-    let mut cluster = Cluster::with(3, |it| it.invitations = true);
+    let mut cluster = Cluster::with(3, |it| (it.invitations, it.lanes) = (true, Some(2)));
     cluster.follow(PATIENCE).unwrap();
     let mut codes = cluster.operator().invite(4, None, None).unwrap();
     let unused = codes.remove(0).invitation;

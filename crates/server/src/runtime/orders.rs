@@ -24,6 +24,8 @@ use crate::control::{MAX_LINE_BYTES, Order, Reply};
 
 /// A caller who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// The time and the bytes that a node gets before it is known to be in the cluster.
+const FIRST_LINE: (Duration, u64) = (Duration::from_secs(10), 4096);
 
 /// What one connection's orders have left for its next.
 #[derive(Default)]
@@ -48,9 +50,11 @@ async fn take_orders(
     mut tls: BufReader<Accepted>,
 ) -> Result<()> {
     let mut kept = Kept::default();
+    let mut is_member = !matches!(caller, Caller::Node(_));
     loop {
         let mut line = String::new();
-        if timeout(PATIENCE, (&mut tls).take(MAX_LINE_BYTES).read_line(&mut line)).await?? == 0 {
+        let (patience, most) = if is_member { (PATIENCE, MAX_LINE_BYTES) } else { FIRST_LINE };
+        if timeout(patience, (&mut tls).take(most).read_line(&mut line)).await?? == 0 {
             return Ok(());
         }
         // A node's line is a look if it is empty or names a lane.
@@ -73,6 +77,7 @@ async fn take_orders(
         };
         send(&mut tls, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}")))).await?;
         kept.backup.stream(shared, &mut tls, PATIENCE).await?;
+        is_member = true;
     }
 }
 
