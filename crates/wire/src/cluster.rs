@@ -109,7 +109,7 @@ pub struct Retired {
     pub nodes: BTreeSet<NodeId>,
     /// If the first authority has been replaced, only this one's certificates count.
     #[n(3)]
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub authority: Option<Successor>,
 }
 

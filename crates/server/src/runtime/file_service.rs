@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 use super::piece_links::{self, PieceLinks};
 use super::socket::Accepted;
-use super::{Shared, input, orders, process, workers};
+use super::{Shared, input, inquiries, process, workers};
 use crate::control;
 use crate::pieces::S3Bucket;
 use crate::pki::Keys;
@@ -133,7 +133,7 @@ impl Runtime for Threads {
     fn file_log(&self, shard: ShardId, after: u64) -> BoxFuture<'_, Option<FileLog>> {
         Box::pin(async move {
             let reply =
-                orders::inquire(&self.shared, vec![Inquiry::AnyFileLog(shard, after)]).await;
+                inquiries::inquire(&self.shared, vec![Inquiry::AnyFileLog(shard, after)]).await;
             let Ok(control::Reply::Outcomes(mut outcomes, ..)) = reply else { return None };
             let Some(Ok(Outcome::FileLog(page))) = outcomes.pop() else { return None };
             Some(page)

@@ -34,6 +34,7 @@ mod health;
 mod http;
 mod inbox_files;
 mod input;
+mod inquiries;
 mod ledger;
 mod line;
 mod link;

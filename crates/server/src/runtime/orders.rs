@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use lanternpost_node::{Inquiry, Node};
+use lanternpost_node::Node;
 use lanternpost_replica::Admin;
 use lanternpost_store::Closure;
 use rcgen::KeyPair;
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::backup::Backup;
 use super::health::{probe_disk, report, wait_until};
 use super::input::{visit, visit_lanes};
+use super::inquiries::inquire;
 use super::permission::Caller;
 use super::socket::Accepted;
 use super::{Input, Shared, audit, ledger};
@@ -66,7 +67,7 @@ async fn take_orders(
         let reply = match caller.permit(shared, serde_json::from_str(&line).ok()).await {
             Ok(Order::HoldLedger(holder)) if ledger::admits(shared, &holder).await? => {
                 send(&mut tls, &Reply::Done).await?;
-                let _listed = shared.audit.list_follower(caller);
+                let _listed = caller.name().map(|it| shared.audit.list_follower(it));
                 return ledger::attach(shared, holder, tls).await;
             }
             Ok(order) => obey(shared, order, &mut kept).await,
@@ -172,20 +173,4 @@ async fn change(shared: &Shared, request: Admin, signature: Option<Vec<u8>>) -> 
     let (answer, answered) = oneshot::channel();
     shared.lane(0).send(Input::Change(request, signature, answer));
     Ok(answered.await??)
-}
-
-pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
-    let start = |node: &mut Node, inquiry| {
-        let (answer, answered) = oneshot::channel();
-        node.inquire(inquiry, |result| drop(answer.send(result)));
-        answered
-    };
-    let start_all =
-        move |node: &mut Node| Vec::from_iter(inquiries.into_iter().map(|it| start(node, it)));
-    let mut results = Vec::new();
-    for answered in visit(shared, start_all).await? {
-        results
-            .push(answered.await.map_err(|_| anyhow!("the node has not joined the cluster yet"))?);
-    }
-    Ok(Reply::Outcomes(results, shared.settings.accounts))
 }

@@ -17,8 +17,9 @@ use lanternpost_wire::Certified;
 use rustls::CommonState;
 
 use super::input::visit;
+use super::inquiries::inquire;
 use super::peer_check::Verdict;
-use super::{Shared, audit, orders};
+use super::{Shared, audit};
 use crate::audit::{AuditLog, Entry, Refusal, Revoked, STANDING_PART, fingerprint};
 use crate::control::{LedgerOrder, Order, Reply};
 use crate::ledger::Place;
@@ -72,6 +73,11 @@ impl Caller {
         let chain = connection.peer_certificates().unwrap_or_default();
         ensure!(shared.audit.keys.trusts(chain), "its authority has been replaced");
         Ok(node)
+    }
+
+    /// If it is an operator.
+    pub fn name(&self) -> Option<&OperatorName> {
+        if let Self::Operator(name, _) = self { Some(name) } else { None }
     }
 
     /// Ends once the caller no longer counts.
@@ -208,7 +214,7 @@ async fn describe_inquiry(shared: &Shared, inquiry: &Inquiry) -> Option<String> 
         | Inquiry::FilesCopied(..)
         | Inquiry::OldHistory(_, HistoryStep::Copied(..)) => None,
         Inquiry::Restrict(account, restriction, _) => {
-            let name = match orders::inquire(shared, vec![Inquiry::Profile(*account)]).await {
+            let name = match inquire(shared, vec![Inquiry::Profile(*account)]).await {
                 Ok(Reply::Outcomes(found, _)) => match found.first() {
                     Some(Ok(Outcome::Profile { name, .. })) => name.clone(),
                     _ => account.to_string(),

@@ -22,7 +22,6 @@ use tokio::time::timeout;
 
 use super::Shared;
 use super::input::visit;
-use super::permission::Caller;
 use crate::audit::{Act, AuditLog, Entry, STANDING_PART, Standing, change_digest, printable};
 use crate::control::AuditStatus;
 use crate::pki::{Keys, OperatorName};
@@ -150,13 +149,12 @@ impl Audit {
         }
     }
 
-    /// Counts the caller among the followers until the result is dropped.
-    pub fn list_follower(&self, caller: &Caller) -> Option<Arc<String>> {
-        let Caller::Operator(name, _) = caller else { return None };
+    /// Counts an operator among the followers until the result is dropped.
+    pub fn list_follower(&self, name: &OperatorName) -> Arc<String> {
         let (name, followers) = (Arc::new(name.to_string()), &mut self.state().followers);
         followers.retain(|it| it.strong_count() > 0);
         followers.push(Arc::downgrade(&name));
-        Some(name)
+        name
     }
 
     pub fn status(&self) -> AuditStatus {
