@@ -280,6 +280,8 @@ impl<T> Session<T> {
         self.rest_until_ms = 0;
         if link.watch == Watch::Watching {
             self.guarded_ms = now_ms;
+            let gap_ms = self.unguarded_ping_ms(now_ms, now_ms);
+            self.first_ping_ms = now_ms + self.nodes.jitter(2 * gap_ms) - gap_ms;
         }
         self.nodes.avoid(now_ms, link.node.id);
         let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);

@@ -146,6 +146,8 @@ pub(crate) struct Session<T> {
     needed_ms: u64,
     /// When a standby was last lost.
     guarded_ms: u64,
+    /// When its pings begin after that. A node's crowd loses its standbys together, and must not ping together.
+    first_ping_ms: u64,
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
     patience: u64,
     idle_ping_ms: u64,
@@ -196,6 +198,7 @@ impl<T> Session<T> {
             sent_away: false,
             needed_ms: 0,
             guarded_ms: 0,
+            first_ping_ms: 0,
             patience: 1,
             is_link_new: false,
             is_welcomed: false,
@@ -501,7 +504,10 @@ impl<T> Session<T> {
                 let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
                 heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
             }
-            None if self.is_unguarded() => heard_ms + self.unguarded_ping_ms(now_ms, heard_ms),
+            None if self.is_unguarded() => self
+                .first_ping_ms
+                .min(heard_ms + self.idle_ping_ms)
+                .max(heard_ms + self.unguarded_ping_ms(now_ms, heard_ms)),
             None => heard_ms + self.idle_ping_ms,
         };
         let pinged_ms =

@@ -179,3 +179,23 @@ fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
     world.run_for(3_000);
     assert_eq!(told.get(), crowd);
 }
+
+#[test]
+fn devices_that_lose_their_standbys_together_do_not_ping_together() {
+    let mut world = World::with(1, Setup { shards: 4, ..Setup::default() });
+    let all = Vec::from_iter((0..60).map(|nth| world.sign_up(&format!("user{nth}")).0));
+    world.run_for(20_000);
+    let node = world.nodes_of(all[0])[1];
+    let crowd = all.iter().filter(|it| world.nodes_of(**it).get(1) == Some(&node)).count();
+    let pings = Rc::new(Cell::new(0));
+    let counted = pings.clone();
+    world.filter(move |_, frame| {
+        if matches!(frame, Frame::Up(call) if call.request == Request::Ping) {
+            counted.update(|count| count + 1);
+        }
+        Verdict::Pass
+    });
+    world.kill_node(node);
+    world.run_for(50);
+    assert!(3 * pings.get() < crowd, "{} of {crowd}", pings.get());
+}
