@@ -48,6 +48,10 @@ It now stands when that write ends. In the replica's simulator, all 16 shards ar
 
 The gains of the last four changes were not measured one by one.
 
+**Every device that lost its standby pinged at once,** since its link had long been quiet. We found that last, in the simulator, when the story of a kill among 1,700 devices took 160 ms with three lanes.
+The 480 pings held up the elections, and that let the other devices' wait for a takeover run out, so they asked too. The first pings are now spread over their interval.
+The story's slowest message then fell from 145 to 35 ms, and from 160 to 50 with three lanes. With no idle devices it had been 35. The runs below are from before this change.
+
 ## Fronts
 
 A front closed all of a dead node's tunnels at once, ahead of its other work. It now closes 2,700 a second, and at once any whose device speaks or has spoken last. No run has had a node die behind fronts since, so that gain is unmeasured.
