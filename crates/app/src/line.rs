@@ -643,7 +643,8 @@ impl Line {
     /// Exact JSON on one line. Characters that a terminal or a line splitter acts on are escaped.
     pub fn to_json(&self) -> String {
         let json = serde_json::to_string(self).expect("lines have only string keys");
-        if !json.contains(crate::hazards::is_hazard) {
+        // JSON escapes all hazards below this one by itself.
+        if json.bytes().fold(0, u8::max) < 0x7f || !json.contains(crate::hazards::is_hazard) {
             return json;
         }
         json.chars().fold(String::new(), |mut safe, character| {
