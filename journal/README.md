@@ -148,6 +148,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Faults near capacity: every run](faults-at-capacity.md)
 - [What faults at full size led to](faults-at-full-size.md)
 - [Why throughput fell past capacity](demotions-under-overload.md)
+- [Answers that never left an overloaded node](answers-that-never-left.md)
 - [Going round a cut link](detours.md)
 - [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)

@@ -52,3 +52,20 @@ post-quantum keys that a reader does not need, so fetching less takes a new form
 
 The wrong guess, twice, was the busy account's home node alone. Spreading was the only change planned, and the beat had
 not been suspected, since its thresholds had been compared with sends and not with calls.
+
+## The calls for facts
+A later run counted 904,000 calls for facts beside a group of 1,000, and the plan was to batch them. We measured first: three nodes of two cores, 3,000 people, and 1,500 sends a second, of which 50 went to that group for 20 s.
+Both runs are void, since the generator lagged by 41 and 196 ms, so only their counts and large changes mean anything.
+
+| | Calls for facts | The p99 of all sends | A return's p99, beside the group | In calm |
+|---|---|---|---|---|
+| Light devices ask for one author at a time | 605,000 | 4.5 s | 13.5 s | 88 ms |
+| They ask for a backlog's authors together, as real ones do (`8f5f5bab`) | 667,000 | 0.5 s | 1.7 s | 16 ms |
+
+**So most of that tail was the lab's.** The second build also has other changes to the nodes, which we did not separate.
+
+The count is about the least that the formats allow. By calculation, some 630 members speak for the first time, and each of about 1,000 devices must check each one's journal, once in its life. The nodes' CPU rose from 1.6 cores to 4.3.
+A third of it went on sealing and sending bytes, 4% on encoding facts, and 5% on admitting all calls. A batch saves only part of the last, and only for returning devices, since a live one meets one new author at a time. So batches were not built.
+Fewer bytes need facts whose ids don't cover the post-quantum keys themselves.
+
+**A key change still costs 1.26 MB.** [Pair secrets](what-a-new-key-stores.md#what-to-build) help only an author who has written a record there before, and among 1,000 members the next author seldom has. They need the store to choose the author, and were not built.

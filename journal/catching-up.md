@@ -158,3 +158,16 @@ These are five interleaved runs of a development build, from an empty cache to `
 
 The first option was the first guess. It gained nothing, since most of the waiting was between the caller's questions, when none was open. The pause lasts a second at most, and ends with the first second after connecting.
 A cold `sync` and a cold `history @name` took 0.44 to 0.52 s either way. The figures are from before the pause got its own end, when each reconnect renewed it.
+
+## Where a sleeper's time goes
+One profile of `scripts/time-sleeper.sh`, on a machine so busy that the `sync` took 2.4 s, had two phases that hardly overlap.
+
+| Phase | Of the time | What works |
+|---|---|---|
+| Taking the backlog in | 55% | The device's thread, all the time. Commits are 16% of all CPU, and checking and decrypting 15%. |
+| Printing | 45% | The printer for 60% of it, and two other threads. Reading the messages back is 12% of all CPU, and printing 21%. |
+
+The reader makes several calls for each 512 lines, and each waits behind a commit of 4,096 entries, so it gets nowhere until all are in. The printer makes seven system calls for each line, so that a kill leaves only one in doubt.
+The goal of 0.5 s is **not met**. The device's thread has half of the CPU, so even a full overlap would leave about 0.7 s on a quiet machine. It also needs messages stored in blocks, and handed to the reader without being read back.
+
+Texts with no `@` are no longer searched for mentions, which was 5% of the CPU, and plain ASCII is no longer searched for hazards, which was 1%. Neither gain could be timed on that machine.
