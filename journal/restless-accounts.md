@@ -26,3 +26,11 @@ The first row is a release build, and the others are not. One run each can't tel
 That changes a defence, and needs an attack in the simulator first. Even without lulls the queue is busy over half the time, so 2 s also needs a link in about half the round trips. `Pending`, `Proposals` and the facts could be fetched together.
 
 The same workload with a cut was not run. A queue that is full also never drains after a heal, which would explain what was seen there.
+
+## A larger allowance, built and taken out
+The workload's own first 125 s, in one valid run on seven nodes, had 1.2, 4.4 and 10.7 s in its phases' worst 10 s. The slowest messages were again those of new devices that had yet to be linked.
+
+The commit "Let an account change twice a second before it meets lulls" raises the allowance fourfold, and leaves slower senders to the lulls that conversations ask for. It has the attack that was wanted: a member rotates, or links and removes,
+just slowly enough to meet no lull, beside senders 150 to 500 ms away. All their sends were saved, and the earlier tests of lulls passed.
+
+**Its gain was not measured.** Both runs with it were stopped at a limit of 200 s, before their reports, while other work filled the machine. The run without it had taken about 170 s. It loosens a defence, so it was reverted until a quiet machine has shown what that buys.

@@ -14,10 +14,8 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{ChatId, Stale, StaleReason, to_bytes};
 
-/// So many changes in a row meet no lull, nor does one in each gap after them. A sender that is slower
-/// than the gap has its conversation ask for lulls.
+/// So many changes in a row meet no lull, nor does one in each lull's length after them.
 const BURST: u64 = 16;
-const GAP_MS: u64 = 500;
 const LULL_MS: u64 = 2_000;
 /// It is the same for all accounts, so that several in one group leave a common lull.
 const PERIOD_MS: u64 = 3_000;
@@ -66,7 +64,7 @@ impl Lulls {
     /// Lets a change of `account` pass at this running time of the cluster, unless it must wait.
     pub fn admit(&self, account: AccountId, by: Author, now_ms: u64) -> Option<Admitted> {
         let owed_ms = self.rested_ms.get(&(account, by)).map_or(0, |it| it.saturating_sub(now_ms));
-        let has_lulls = owed_ms >= BURST * GAP_MS
+        let has_lulls = owed_ms >= BURST * LULL_MS
             || by == Author::Any && self.asked_until_ms.contains_key(&account);
         let must_wait = has_lulls && now_ms % PERIOD_MS < LULL_MS;
         (!must_wait).then_some(Admitted { account, by, now_ms })
@@ -105,7 +103,7 @@ impl Lulls {
         let rested_ms = self.rested_ms.entry((account, by)).or_default();
         let owed_ms = rested_ms.saturating_sub(now_ms);
         // A debt has to outlast one lull, and no more.
-        *rested_ms = now_ms + (owed_ms + GAP_MS).min(BURST * GAP_MS + 2 * LULL_MS);
+        *rested_ms = now_ms + owed_ms.min((BURST + 1) * LULL_MS) + LULL_MS;
     }
 }
 
@@ -121,17 +119,5 @@ mod tests {
                 .filter_map(|_| lulls.admit(AccountId([1; 32]), by, 0).map(|it| lulls.count(it)));
             assert_eq!(admitted.count() as u64, BURST);
         }
-    }
-
-    #[test]
-    fn an_account_may_keep_changing_twice_a_second() {
-        let meets_a_lull = |gap_ms: u64| {
-            let mut lulls = Lulls::default();
-            (0..500).any(|nth: u64| {
-                let admitted = lulls.admit(AccountId([1; 32]), Author::Any, nth * gap_ms);
-                admitted.map(|it| lulls.count(it)).is_none()
-            })
-        };
-        assert_eq!([500, 400].map(meets_a_lull), [false, true]);
     }
 }
