@@ -9,6 +9,7 @@ At half the peak a send, with its share of returns, took 1,536 to 1,751 µs, and
 
 This is `perf record -e cpu-clock -g` of six nodes of `687a86e5`, with one lane each, built without LTO. They shared twelve vCPUs of a Zen 3 machine with the generator, while compilers filled the other twenty. Each column is one run.
 The first two have no returns or changes, and people whose facts are known. The last is the second half-minute of `peak-on-one-machine` at a quarter, with a flush.
+The parts are summed from the call tree, to within about a twentieth.
 
 | µs a send | 3,120 sends a second | 5,200 | The mix, 2,600 | Limit |
 |---|---:|---:|---:|---:|
@@ -96,4 +97,6 @@ The work is the same. We did not measure the tail with and without it.
 
 - **The pacing can't give both goals.** With one lane, each millisecond of the p50 costs about 65 µs. Rounds of 0.5 ms meet the goal for the p99, and would be the choice if delay mattered more than CPU. We kept the rounds as they were, since the full size is short of CPU.
 - **Half the CPU needs turns that are several times fuller,** or a machine on which a sleep costs less. [Flat out](what-a-send-costs.md#what-we-tried-or-measured-and-left), a send alone took 194 µs.
+- **Twelve nodes still cost about 1.5 times six,** against a goal of 1.25. In single runs of a fifth of the peak on a crowded machine, they took 2,926 and 1,866 µs a send. Their threads woke 17 times a send, against 9.
+- **NATS was not compared again.** Debian's is 2.9, and the lab needs 2.10.
 - **35,000 sends a second do not fit one machine with their generators.** Six nodes with two lanes took 15.7 vCPUs and 586 µs a send, and the generators 12.2. That run was void, with a p99 of 13 s, and had no violation.
