@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternpost_client::{ChatCommand, ChatRef};
 use lanternpost_sim::{Frame, Setup, Verdict, World};
-use lanternpost_wire::Request;
+use lanternpost_wire::{FromNode, Notice, Request};
 
 /// TCP and TLS, which the simulator leaves out. The server's tests count those on real sockets.
 const TO_OPEN: usize = 2;
@@ -111,6 +111,48 @@ fn shards_asked(inbox_bytes: usize) -> [u64; 4] {
 fn a_return_to_its_home_asks_no_shard_unless_the_inbox_has_forgotten() {
     let [with, without] = [64 << 20, 0].map(shards_asked);
     assert!(with[1..] == [0, 0, 0] && without[2] > 0, "{with:?}, {without:?}");
+}
+
+/// How many shards a long visit asks when its node dies, and when it goes back there.
+fn shards_asked_after_a_long_visit(renews: bool) -> [u64; 2] {
+    let mut setup = Setup { nodes: 4, shards: 8, cores: 1, ..Setup::default() };
+    // It reaches back for about two minutes of these messages.
+    setup.limits.inbox_bytes = 400 << 10;
+    let mut world = World::with(1, setup);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    (0..12).for_each(|n| _ = world.create_group(ada, &format!("club {n}"), &["bob"]));
+    world.filter(move |_, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::RenewCursor), _) if !renews => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    for round in 0..55 {
+        world.say(bob, &format!("club {}", round % 12), &format!("{round:01500}"));
+        world.run_for(4_000);
+    }
+    world.set_online(bob, false);
+    let home = world.nodes_of(ada)[0];
+    let asked = |world: &World| -> u64 {
+        let nodes = world.node_ids().into_iter().filter(|id| *id != home);
+        nodes.filter_map(|id| world.node(id)).map(|node| node.stats().shards_asked).sum()
+    };
+    let before = asked(&world);
+    world.kill_node(home);
+    world.run_for(1_000);
+    world.sync(ada);
+    assert_eq!(world.shown(ada).len(), 55);
+    let at_death = asked(&world) - before;
+
+    world.start_node(home);
+    world.run_for(40_000);
+    let stats = world.node(home).unwrap().stats();
+    assert_eq!(stats.accounts_online, 1);
+    [at_death, stats.shards_asked]
+}
+
+#[test]
+fn a_long_visit_renews_its_cursor_and_so_asks_no_shard_when_it_moves() {
+    let [with, without] = [true, false].map(shards_asked_after_a_long_visit);
+    assert!(with == [0, 0] && !without.contains(&0), "{with:?}, {without:?}");
 }
 
 #[test]

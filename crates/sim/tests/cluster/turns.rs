@@ -16,6 +16,7 @@ struct Seen {
     entries: Vec<Who>,
     answered: Vec<Who>,
     removed: Vec<Who>,
+    resynced: Vec<Who>,
     /// The generation of each text that has left a device.
     texts: Vec<u64>,
 }
@@ -47,6 +48,7 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
             Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => seen.entries.push(who),
             Frame::Down(FromNode::Notice(Notice::Queued { .. }), _) => seen.in_line.push(who),
             Frame::Down(FromNode::Notice(Notice::Out), _) => seen.removed.push(who),
+            Frame::Down(FromNode::Notice(Notice::Resync), _) => seen.resynced.push(who),
             Frame::Down(..) => {}
         }
         Verdict::Pass
@@ -96,6 +98,56 @@ fn a_crowd_waits_in_line_and_each_asks_once() {
     assert_eq!(world.shown(last), ["hello", "while away", "while in line"]);
     let seen = seen.borrow();
     assert_eq!([seen.questions, seen.further, world.dials() - dials], [60, 0, 60]);
+}
+
+#[test]
+fn a_device_that_the_inbox_can_answer_passes_a_line_of_those_that_need_shards() {
+    let mut setup = Setup { nodes: 1, ..Default::default() };
+    (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (500, 0);
+    let mut world = World::with(1, setup);
+    let [writer, ada] = ["writer", "ada"].map(|name| world.sign_up(name).0);
+    world.say(writer, "@ada", "hello");
+    let crowd = crowd_away(&mut world, writer);
+    // The inbox forgets all, so only cursors from after this are of use.
+    world.set_drag(1, Drag::default());
+    world.kill_node(1);
+    world.start_node(1);
+    world.run_for(10_000);
+    world.sync(ada);
+    world.set_online(ada, false);
+    world.say(writer, "@ada", "while away");
+    world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });
+    let seen = watch(&mut world);
+    crowd.iter().for_each(|who| world.set_online(*who, true));
+    assert!(world.run_until(20_000, |_| seen.borrow().in_line.len() > 20));
+
+    world.set_online(ada, true);
+    world.run_for(200);
+    assert_eq!(world.shown(ada), ["hello", "while away"]);
+    assert!(seen.borrow().answered.len() < 20, "the line has gone");
+}
+
+#[test]
+fn a_device_whose_question_is_voided_in_line_does_not_line_up_again() {
+    let mut world = one_node();
+    let writer = world.sign_up("writer").0;
+    let crowd = crowd_away(&mut world, writer);
+    world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });
+    let seen = watch(&mut world);
+    crowd.iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(1_000);
+    let [who, last] = [14, 0].map(|nth| *seen.borrow().in_line.iter().nth_back(nth).unwrap());
+    let name = format!("user{}", crowd.iter().position(|it| *it == who).unwrap());
+    // A session is doubted when its account begins to use a further shard.
+    for n in (0..20).take_while(|_| !seen.borrow().resynced.contains(&who)) {
+        world.create_group(writer, &format!("club {n}"), &[&name]);
+        world.run_for(100);
+    }
+    assert!(seen.borrow().resynced.contains(&who));
+    assert!(!seen.borrow().answered.contains(&who), "it still waits");
+
+    assert!(world.run_until(60_000, |_| seen.borrow().answered.contains(&last)));
+    assert_eq!(seen.borrow().answered.iter().filter(|it| **it == who).count(), 2);
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::{
 /// The most that one connection may have in line, so that it can't push others back. A device
 /// asks one question at a time, and one more while it links another.
 const CALLS_PER_CONNECTION: u8 = 4;
+/// No more pass the line while so many that did have had to ask shards after all.
+const MISJUDGED_TURNS: usize = 64;
 const CALL_BYTES: u64 = 128 << 10;
 
 pub(crate) struct CatchUp {
@@ -73,17 +75,22 @@ impl CatchUp {
         self.turns.waiting()
     }
 
+    /// Whether there is a line, which a question may pass if it needs no shard. That one ends at once.
+    pub(super) fn is_worth_passing(&self) -> bool {
+        !self.turns.is_free() && self.turns.open() < self.turns.places() + MISJUDGED_TURNS
+    }
+
     /// Lets a question start that its session is ready for, or puts it in line.
     pub(super) fn enter(
         &mut self,
         cx: &Context,
         sessions: &mut Sessions,
-        others: Load,
+        (others, may_pass): (Load, bool),
         conn: ConnId,
         call: Checked,
     ) -> Verdict {
         let caller = Caller::of(conn, &call);
-        if self.called == Some((conn, call.id)) || self.turns.is_free() {
+        if self.called == Some((conn, call.id)) || self.turns.is_free() || may_pass {
             let turn = Some(self.turns.begin(cx.now_ms));
             return Verdict::Start(Caller { turn, ..caller }, call);
         }

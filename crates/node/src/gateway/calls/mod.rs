@@ -31,7 +31,9 @@ pub(crate) use self::{
 use crate::{
     ConnId,
     errand::ErrandId,
-    gateway::{Checked, Context, Gateway, Leaders, admission::Turn, sessions::Check},
+    gateway::{
+        Checked, Context, Gateway, Leaders, admission::Turn, plan::is_in_inbox, sessions::Check,
+    },
     outage::unavailable,
 };
 
@@ -194,9 +196,17 @@ impl Gateway {
                 && limits::session_allows(cx, sessions, router, conn, kind, &call)
                 && !meter.outruns_reports(sessions, conn, &call));
         let others = router.scheduler.others;
-        let verdict = if ready && matches!(call.request, Ok(Request::ChangesSince { .. })) {
+        let verdict = if ready && let Ok(Request::ChangesSince { cursor, backlog }) = &call.request
+        {
             self.renewals.note_question(cx.now_ms, sessions, conn);
-            self.catch_up.enter(cx, sessions, others, conn, call)
+            let batch = self.plans.shared_batch.as_ref().filter(|it| it.0 == conn);
+            let may_pass = backlog.is_some()
+                && self.catch_up.is_worth_passing()
+                && sessions.would_be_pushed(conn)
+                && batch.zip(sessions.user(conn)).is_some_and(|((_, leaders), user)| {
+                    is_in_inbox((&user.account, cursor), leaders, &cx.common.follower())
+                });
+            self.catch_up.enter(cx, sessions, (others, may_pass), conn, call)
         } else if ready {
             self.costly.enter(cx, (conn, sessions.user(conn).as_deref()), others.pieces, call)
         } else {

@@ -68,11 +68,7 @@ pub(crate) fn moved(
     cursor: &Bytes,
     backlog: Option<WantedBacklog>,
 ) -> Planned {
-    let known: Vec<Place> = match postcard::from_bytes(cursor) {
-        Ok((CURSOR_VERSION, places)) => places,
-        _ if cursor.is_empty() => Vec::new(),
-        _ => return Ok(forked()),
-    };
+    let Some(known) = parse(cursor) else { return Ok(forked()) };
     Ok(Plan::AwaitReadIndexBatch(Box::new(move |mut leaders| {
         let found = leaders.callers_shards.take();
         let step = leaders.ask(Query::Shards { account }, Freshness::Current);
@@ -91,10 +87,28 @@ pub(crate) fn moved(
     })))
 }
 
+/// Whether the inbox is likely to answer for all shards, given the batch that the account's sign-in has had.
+pub(crate) fn is_in_inbox(
+    (account, cursor): (&AccountId, &Bytes),
+    leaders: &Leaders,
+    follower: &Follower,
+) -> bool {
+    let all = leaders.callers_shards.as_ref().and_then(|shards| places(shards, parse(cursor)?));
+    all.map(|all| parts(account, all, leaders, follower))
+        .is_some_and(|(parts, covered)| parts.len() == covered.len())
+}
+
+fn parse(cursor: &Bytes) -> Option<Vec<Place>> {
+    match postcard::from_bytes(cursor) {
+        Ok((CURSOR_VERSION, places)) => Some(places),
+        _ => cursor.is_empty().then(Vec::new),
+    }
+}
+
 impl Question {
     fn answer(self, places: Vec<Place>, records: Records) -> Planned {
         let ((mut parts, covered), room_bytes) =
-            (self.parts(places, records.follower), self.room_bytes());
+            (parts(&self.account, places, &self.leaders, records.follower), self.room_bytes());
         if let Some((inbox, wanted)) = records.inbox.zip(self.backlog.as_ref()) {
             let outcomes = inbox.list(&self.account, &covered, (wanted, room_bytes));
             for (Covered { shard, .. }, outcome) in covered.into_iter().zip(outcomes) {
@@ -143,24 +157,6 @@ impl Question {
         })
     }
 
-    /// With the shards that this gateway has been fed by, from the cursor up to the ReadIndex batch.
-    fn parts(&self, places: Vec<Place>, follower: &Follower) -> (Vec<Part>, Vec<Covered>) {
-        let (home, mut covered) = (self.account.shard(self.leaders.shards()), Vec::new());
-        let part = |place @ Place { shard, cursor, period }| {
-            let fed = self.leaders.fed(shard).zip(follower.periods(shard));
-            let fed = fed.filter(|((_, stretch), periods)| periods.stretch() == *stretch);
-            let Some(((index, _), periods)) = fed else {
-                return Part { place, period: None, outcome: None };
-            };
-            covered.extend(period.filter(|it| it.commands <= index).and_then(|period| {
-                let lap = periods.first_lap_after(period, home)?;
-                Some(Covered { shard, cursor, after: period.commands, lap })
-            }));
-            Part { place, period: periods.latest(index), outcome: None }
-        };
-        (places.into_iter().map(part).collect(), covered)
-    }
-
     /// What a shard is asked, which is to bring `bytes` of the backlog.
     fn query(&self, &Place { shard, cursor, .. }: &Place, bytes: usize) -> Query {
         let backlog = self.backlog.as_ref().map(|all| {
@@ -174,6 +170,29 @@ impl Question {
         });
         Query::ChangesSince { shard, account: self.account, asker: self.asker, cursor, backlog }
     }
+}
+
+/// With the shards that this gateway has been fed by, from the cursor up to the ReadIndex batch.
+fn parts(
+    account: &AccountId,
+    places: Vec<Place>,
+    leaders: &Leaders,
+    follower: &Follower,
+) -> (Vec<Part>, Vec<Covered>) {
+    let (home, mut covered) = (account.shard(leaders.shards()), Vec::new());
+    let part = |place @ Place { shard, cursor, period }| {
+        let fed = leaders.fed(shard).zip(follower.periods(shard));
+        let fed = fed.filter(|((_, stretch), periods)| periods.stretch() == *stretch);
+        let Some(((index, _), periods)) = fed else {
+            return Part { place, period: None, outcome: None };
+        };
+        covered.extend(period.filter(|it| it.commands <= index).and_then(|period| {
+            let lap = periods.first_lap_after(period, home)?;
+            Some(Covered { shard, cursor, after: period.commands, lap })
+        }));
+        Part { place, period: periods.latest(index), outcome: None }
+    };
+    (places.into_iter().map(part).collect(), covered)
 }
 
 /// A place for each of `shards`. `None` if the cursor has one that the account has since lost.
