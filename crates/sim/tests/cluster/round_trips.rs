@@ -119,6 +119,7 @@ fn shards_asked_after_a_long_visit(renews: bool) -> [u64; 2] {
     // It reaches back for about two minutes of these messages.
     setup.limits.inbox_bytes = 400 << 10;
     let mut world = World::with(1, setup);
+    world.run_for(10_000);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     (0..12).for_each(|n| _ = world.create_group(ada, &format!("club {n}"), &["bob"]));
     world.filter(move |_, frame| match frame {
@@ -130,7 +131,9 @@ fn shards_asked_after_a_long_visit(renews: bool) -> [u64; 2] {
         world.run_for(4_000);
     }
     world.set_online(bob, false);
-    let home = world.nodes_of(ada)[0];
+    world.run_for(100);
+    let is_home = |id: &_| world.node(*id).is_some_and(|it| it.stats().accounts_online == 1);
+    let home = world.node_ids().into_iter().find(is_home).expect("it is online");
     let asked = |world: &World| -> u64 {
         let nodes = world.node_ids().into_iter().filter(|id| *id != home);
         nodes.filter_map(|id| world.node(id)).map(|node| node.stats().shards_asked).sum()
@@ -142,17 +145,24 @@ fn shards_asked_after_a_long_visit(renews: bool) -> [u64; 2] {
     assert_eq!(world.shown(ada).len(), 55);
     let at_death = asked(&world) - before;
 
+    world.set_online(bob, true);
+    (0..12).for_each(|n| _ = world.say(bob, &format!("club {n}"), "meanwhile"));
+    world.set_online(bob, false);
     world.start_node(home);
-    world.run_for(40_000);
-    let stats = world.node(home).unwrap().stats();
-    assert_eq!(stats.accounts_online, 1);
-    [at_death, stats.shards_asked]
+    let stats = |world: &World| world.node(home).expect("it runs").stats();
+    assert!(world.run_until(60_000, |world| stats(world).accounts_online == 1));
+    world.sync(ada);
+    [at_death, stats(&world).shards_asked]
 }
 
 #[test]
-fn a_long_visit_renews_its_cursor_and_so_asks_no_shard_when_it_moves() {
+fn a_long_visit_renews_its_cursor_and_so_is_answered_by_an_inbox_when_it_moves() {
     let [with, without] = [true, false].map(shards_asked_after_a_long_visit);
-    assert!(with == [0, 0] && !without.contains(&0), "{with:?}, {without:?}");
+    // The dead node's two shards are asked while they have no leader.
+    assert!(
+        with[0] <= 2 && with[1] == 0 && without.iter().all(|it| *it > 4),
+        "{with:?}, {without:?}"
+    );
 }
 
 #[test]

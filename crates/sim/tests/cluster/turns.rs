@@ -130,24 +130,28 @@ fn a_device_that_the_inbox_can_answer_passes_a_line_of_those_that_need_shards() 
 #[test]
 fn a_device_whose_question_is_voided_in_line_does_not_line_up_again() {
     let mut world = one_node();
-    let writer = world.sign_up("writer").0;
+    let [writer, ada] = ["writer", "ada"].map(|name| world.sign_up(name).0);
     let crowd = crowd_away(&mut world, writer);
     world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });
     let seen = watch(&mut world);
-    crowd.iter().for_each(|who| world.set_online(*who, true));
-    world.run_for(1_000);
-    let [who, last] = [14, 0].map(|nth| *seen.borrow().in_line.iter().nth_back(nth).unwrap());
-    let name = format!("user{}", crowd.iter().position(|it| *it == who).unwrap());
-    // A session is doubted when its account begins to use a further shard.
-    for n in (0..20).take_while(|_| !seen.borrow().resynced.contains(&who)) {
-        world.create_group(writer, &format!("club {n}"), &[&name]);
+    crowd[..12].iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(100);
+    world.start(ada, Command::Sync);
+    world.run_for(100);
+    // A session is told to resync when its account begins to use a further shard.
+    for n in (0..20).take_while(|_| !seen.borrow().resynced.contains(&ada)) {
+        world.create_group(writer, &format!("club {n}"), &["ada"]);
         world.run_for(100);
     }
-    assert!(seen.borrow().resynced.contains(&who));
-    assert!(!seen.borrow().answered.contains(&who), "it still waits");
+    let answers = || seen.borrow().answered.iter().filter(|it| **it == ada).count();
+    assert!(seen.borrow().resynced.contains(&ada) && answers() == 0, "it still waits");
+    crowd[12..].iter().for_each(|who| world.set_online(*who, true));
 
-    assert!(world.run_until(60_000, |_| seen.borrow().answered.contains(&last)));
-    assert_eq!(seen.borrow().answered.iter().filter(|it| **it == who).count(), 2);
+    let in_line = |world: &World| world.node(1).unwrap().stats().in_line;
+    assert!(world.run_until(60_000, |_| answers() == 1));
+    let ahead = in_line(&world);
+    assert!(world.run_until(60_000, |_| answers() == 2));
+    assert!(in_line(&world) > 0, "it has waited for all {ahead} others");
 }
 
 #[test]
