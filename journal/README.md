@@ -43,6 +43,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Brakes on false alarms](false-alarms.md)
 - [Homes and their inboxes](homes-and-inboxes.md)
 - [A return in one exchange](one-exchange.md)
+- [A return, profiled](a-return-profiled.md)
+- [Renewing a long visit's cursor](renewing-cursors.md)
 - [Cheap returns](cheap-returns.md)
 - [What a return costs, and the inbox timed](what-a-return-costs.md)
 - [Where a returning device learns what moved](what-moved.md)
@@ -153,6 +155,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)
 - [A crowd waits in line for its handshakes](storms-wait-in-line.md)
+- [Crowds that feed themselves](crowds-that-feed-themselves.md)
 - [One account's load on others](one-accounts-load.md)
 - [Limits for each account](limits-for-accounts.md)
 - [What a busy group or account costs everyone else](busy-groups-and-accounts.md)

@@ -30,3 +30,4 @@ In the simulator a short backlog is shown three round trips after dialling, in p
 
 It was not built. A takeover took the question out of a failure's first second, and an inbox answers a cursor of up to two hours ago with no shard. What is left is a visit that lasts longer than that.
 A cursor that moved with pushes would have to vouch for each of them across forks, and a lost last push would be lost for good. Asking again every half hour is simpler, but a question that meets a line stops its device's pushes, so it needs a class of its own first.
+[That was built later](renewing-cursors.md), with the node choosing the time.
