@@ -239,9 +239,8 @@ fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
         world.partition(&[gateway]);
         world.run_for(1_500);
         let (writer, _) = world.sign_up(name);
-        for title in ["one", "two", "three", "four"] {
-            world.create_group(writer, title, &[]);
-        }
+        // So many that every shard has one.
+        (0..24).for_each(|n| _ = world.create_group(writer, &format!("club {n}"), &[]));
         world.run_for(2_000);
         world.heal();
         world.run_for(5_000);

@@ -60,7 +60,11 @@ fn a_crowd_whose_other_calls_are_refused_is_told_to_return_one_by_one_too() {
         };
         matches!(failure, Failure::Unavailable { why: Outage::Overloaded, retry_ms: 251.. })
     });
-    people.iter().for_each(|who| world.set_online(*who, true));
+    // Only a sign-in that comes while others' roles are being asked for is refused.
+    for who in &people {
+        world.set_online(*who, true);
+        world.run_for(2);
+    }
     world.run_for(20_000);
     people.iter().for_each(|who| world.sync(*who));
     assert!(long_waits.get() > 0);
