@@ -671,3 +671,16 @@ These changed after they had failed, and have had no second reader.
 ## The costs with three lanes
 
 `sends_returns_and_idle_nodes_keep_to_their_budgets` failed with `SIM_LANES=3`, since its budgets were those of one lane. Each shape now names its lanes, and a new one has three, with budgets of its own. No budget rose, and most fell. It has had no second reader.
+
+## Returns
+
+These changed after they had failed, and have had no second reader.
+
+| Test | Change |
+|---|---|
+| `a_device_keeps_its_place_the_next_is_put_off_and_one_of_an_earlier_release_gets_in` | The acceptor now ends once it has sent its flight, so only an error counts as a lost place. The words before that flight are demanded as before. |
+| `proposals_are_announced_and_ended_although_their_notices_are_lost` | Its node met no gap, and so sent no `Resync`. It now makes 24 groups in place of four, so that every shard has a change. No assertion changed. |
+| `a_crowd_whose_other_calls_are_refused_is_told_to_return_one_by_one_too` | No sign-in came while the window was full, since a return no longer asks for its shards. The crowd now comes 2 ms apart. No assertion changed. |
+| `a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once` | Its queue has the new default of 16,384 places, in place of 4,096, and it has a third crowd of 30,000. Its bounds are the same. |
+
+The test of the handshakes' beat went with that beat.
