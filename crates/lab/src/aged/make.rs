@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_client::{ChatRef, Client, Options, Secrets, SendStatus, SignUp};
+use lanternpost_devcluster::LocalCluster;
 use lanternpost_identity::{Journal, MemoryKv};
 use lanternpost_replica::{Disk, Preload, Preloading, Tuning};
 use lanternpost_server::bytes_under;
@@ -25,6 +26,7 @@ use crate::scenario::Findings;
 /// Keys are written, and background work is done, after this many entries: about one full flush.
 const ENTRIES_PER_SAVE: usize = 100_000;
 const SET_UP_FLUSH_MS: u64 = 100;
+const STOPS: usize = 5;
 
 #[derive(clap::Args)]
 pub(crate) struct MakeArgs {
@@ -86,18 +88,10 @@ impl MakeArgs {
         for reader in 0..self.readers {
             circles.push(self.introduce(&local.file, reader).await?);
         }
-        local.cluster.wait_settled(PATIENCE)?;
-        // The year must start from state that every node has flushed.
-        tokio::time::sleep(Duration::from_millis(30 * SET_UP_FLUSH_MS)).await;
-        local.cluster.kill_together(&Vec::from_iter(0..nodes))?;
+        let folders: Vec<_> = local.cluster.nodes().iter().map(|node| node.data.clone()).collect();
+        let mut store = stop_at_rest(&mut local.cluster, &folders).await?;
         for node in 0..nodes {
             local.cluster.configure(node, |settings| settings.tuning = Tuning::default())?;
-        }
-        let folders: Vec<_> = local.cluster.nodes().iter().map(|node| node.data.clone()).collect();
-        let open = |data: &PathBuf| Preload::open(Disk::open(data)?, &Default::default());
-        let mut store = open(&folders[0])?;
-        for data in &folders[1..] {
-            ensure!(open(data)?.positions() == store.positions(), "the nodes had not come to rest");
         }
 
         let written = || io_figure(Path::new("/proc/self"), "wchar");
@@ -196,6 +190,24 @@ impl MakeArgs {
             |chat| (chat, all().filter(|it| it.0.chat == chat).map(|it| it.0.messages).sum());
         Ok(readers.into_iter().map(|chats| chats.into_iter().map(count).collect()).collect())
     }
+}
+
+/// The year must start from state that every node has flushed. Shards tidy up by themselves at times,
+/// and the nodes are started again if they were stopped amid that.
+async fn stop_at_rest(cluster: &mut LocalCluster, folders: &[PathBuf]) -> Result<Preload<Shard>> {
+    let open = |data: &PathBuf| Preload::open(Disk::open(data)?, &Default::default());
+    for _ in 0..STOPS {
+        cluster.restart_all()?;
+        cluster.wait_ready(PATIENCE)?;
+        cluster.wait_settled(PATIENCE)?;
+        tokio::time::sleep(Duration::from_millis(30 * SET_UP_FLUSH_MS)).await;
+        cluster.kill_together(&Vec::from_iter(0..folders.len()))?;
+        let mut stores = folders.iter().map(open).collect::<Result<Vec<Preload<Shard>>, _>>()?;
+        if stores.iter().all(|it| it.positions() == stores[0].positions()) {
+            return Ok(stores.swap_remove(0));
+        }
+    }
+    bail!("the nodes do not come to rest")
 }
 
 async fn sign_up(options: Options, name: &str) -> Result<Client> {
