@@ -54,3 +54,36 @@ placement would then no longer follow from the list of nodes alone.
 
 ## At size
 
+One run of `lanternpost-lab scenario old-history`, from a release build without LTO, on an idle machine with 32 vCPUs. Three nodes with one lane and 24 shards shared its disk with the bucket, which answered after 30 ms.
+The load was 600 messages a second from 100 accounts, and each p99 is of 6 s at most. The run took 11 minutes, of which over four went into making the stores, and it exits 1.
+
+| | 5.0 GB | 10.0 GB | Goal |
+|---|---|---|---|
+| A rebuild reads | 204 MB in 3.4 s | 358 MB in 5.4 s | A tenth: met. A fifth more: **missed**, at 75%. |
+| A restored node reads | 220 MB in 11.4 s | 366 MB in 10.9 s | A tenth: met. A fifth more: **missed**, at 66%. |
+| The same before history has moved | 5,118 MB in 61 s | | |
+| A rebuild and a restore at the target, calculated | | 70 and 90 minutes | 10 and 30: **missed** |
+| A cold page, p50 and p99 of 86 | | 36 and 72 ms | 80 ms: met |
+| Messages' p99, in calm and in the first backup | 23.9 and 34.1 ms | 7.1 and 9.9 ms | A fifth more: **missed** |
+| The same in a rebuild | 9.3 and 11.6 ms | 9.4 and 11.3 ms | **Missed**, at 24% and 20.2% |
+| The same while the bucket is silent | | 6.9 and 8.2 ms | Met, at 18% |
+| A node's peak memory | 624 MB | 834 MB | Within its budget: met. Ten times the data was not played. |
+| Messages that a loss of all nodes costs | 0.5 s | 0.7 s | 2 s: met |
+
+The ratios of p99 are from one short run each, so those near a fifth decide nothing. We did not trace what the backup's 3 ms are.
+
+### Where the time goes
+
+| At 10 GB | Took | The limit, and how we counted | The rest |
+|---|---|---|---|
+| A rebuild | 5.4 s | 2.7 s, for 358 MB from two senders at the 64 MiB/s that each is allowed. At 10 Gbit/s it is 0.3 s. | The bulk went at 106 MB/s, or 3.4 s, so it mostly waits for that setting. The other 2 s are the start and the promotions. |
+| A restore | 10.9 s | About 1 s: 0.3 s at 10 Gbit/s, and some 25 round trips to find, claim and read | 9.3 s until all nodes had loaded, and 1.6 s to found and serve. At the bulk rate of 83 MB/s, 4.4 s of that are bytes, and the rest is 4,919 requests, many of them in chains. |
+
+These are wall times of the phases, and rates. We did not profile them, so computing and waiting for the disk are not told apart, and three nodes on one machine show no tail.
+
+### What stands in the way
+
+- **3.1% of history stays on the disks,** which is 10 bytes a message. [The trail](old-history.md#what-stands-in-the-way) is four of them, and the index is under one. We take the rest for the key records, and did not count it.
+  At the target that is about 200 GB a node, and facts and secrets are as much again. With the rest, a node copies 445 GB, so ten minutes would take 740 MB/s.
+- **The rates are those of two senders, and of one loading thread.** At the target 23 nodes send, so a rebuild would be bound by its receiver, which once took 209 MB/s. That would be 35 minutes. A restored node fetches a batch and then stores it, and does neither during the other.
+- **The ledger is never trimmed,** and a restore still lists all of it. The calculated 90 minutes leave that out.

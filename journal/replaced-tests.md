@@ -684,3 +684,13 @@ These changed after they had failed, and have had no second reader.
 | `a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once` | Its queue has the new default of 16,384 places, in place of 4,096, and it has a third crowd of 30,000. Its bounds are the same. |
 
 The test of the handshakes' beat went with that beat.
+
+## With trimming and the scrub
+
+None of these had failed.
+
+| Test | What changed |
+|---|---|
+| `a_node_makes_two_puts_a_second_…` | It had counted only packs since receipts came. It counts every PUT again, and still counts the packs. |
+| `nothing_leaves_before_its_wait_…` | It starts a follower, since a drop now needs one. A new test demands that nothing leaves without. |
+| The stories of the mode `bucket` | A reader holds the bucket first. Stories that trim read less often, and check every head instead. Those that cut the bucket's power read no cut, and are judged once all is calm. The mark for a further base now counts those that are left. |
