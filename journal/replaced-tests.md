@@ -660,7 +660,7 @@ One harness changed after that review, and a second model reader accepted it lat
 
 ## Old history
 
-These changed after they had failed, and have had no second reader.
+These changed after they had failed.
 
 | Test | Change |
 |---|---|
@@ -670,11 +670,11 @@ These changed after they had failed, and have had no second reader.
 
 ## The costs with three lanes
 
-`sends_returns_and_idle_nodes_keep_to_their_budgets` failed with `SIM_LANES=3`, since its budgets were those of one lane. Each shape now names its lanes, and a new one has three, with budgets of its own. No budget rose, and most fell. It has had no second reader.
+`sends_returns_and_idle_nodes_keep_to_their_budgets` failed with `SIM_LANES=3`, since its budgets were those of one lane. Each shape now names its lanes, and a new one has three, with budgets of its own. No budget rose, and most fell.
 
 ## Returns
 
-These changed after they had failed, and have had no second reader.
+These changed after they had failed.
 
 | Test | Change |
 |---|---|
@@ -694,3 +694,49 @@ None of these had failed.
 | `a_node_makes_two_puts_a_second_…` | It had counted only packs since receipts came. It counts every PUT again, and still counts the packs. |
 | `nothing_leaves_before_its_wait_…` | It starts a follower, since a drop now needs one. A new test demands that nothing leaves without. |
 | The stories of the mode `bucket` | A reader holds the bucket first. Stories that trim read less often, and check every head instead. Those that cut the bucket's power read no cut, and are judged once all is calm. The mark for a further base now counts those that are left. |
+
+## A model review of all changes since `687a86e5`
+
+A model that wrote none of them read each commit that changed or deleted a line of a test, a story, a judge or the lab. That covers the five sections above. It went by reading, and ran only the tests that it tightened.
+
+### Looser
+
+| Test | How | What was done |
+|---|---|---|
+| `a_crowd_that_obeys_keeps_the_node_busy_…` | With 16,384 places, its two earlier crowds were never refused, and a node with little memory has fewer places. | The earlier queue is back beside the new one, and passes with its old bounds. |
+| The stories of the mode `bucket` | Only about a quarter still read cuts as often as all did. Those that cut the bucket's power are restored only after the nodes have mended it. | The test plays 60 seeds in place of 30, and demands a deletion and a power cut. A restore straight after a bucket's power cut is still in no story. The known issues say that only a running cluster mends. |
+| `a_crowd_whose_other_calls_are_refused_…` | The assertion is the same, but the crowd no longer comes at one moment. | A known issue, below |
+| `a_long_visit_renews_its_cursor_…`, which was not listed | It first allowed no question to a shard at a death, and now allows two, for the shards that have no leader. It also waits 10 s before anyone signs up. Its control is stricter. | A known issue, below |
+| `a_device_whose_question_is_voided_in_line_…`, which was not listed | It demanded the second answer before the last of the line had its first. It now demands only that the line is not empty by then, with a crowd that joins after the voiding. | That still tells the front of the line from its end, so it stays. |
+| `a_process_that_starts_with_a_moved_backlog_…` | It no longer sends to the conversation whose backlog has moved. | The known issues had that fault already. |
+| The mode `history` | Its stray PUTs take at most 400 ms, and the same bound shortens every late request. | No reading can beat a stray that outlasts the wait, and the promises state that assumption. The planted early drop is still demanded to be noticed. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `costs.rs` | No budget rose. Under `SIM_LANES=3` it now plays the same seven shapes, of which one has three lanes. |
+| `proposals_are_announced_and_ended_…` | More groups only make sure of the gap that it is about. |
+| `a_device_keeps_its_place_…` | It still reads every word, and then the handshake's first byte. |
+| The count of PUTs | It adds a bound and an idle check to the count of packs. |
+| `nothing_leaves_before_its_wait_…` | The follower is a premise, and has a test of its own. It also went from `skip` to skewed clocks, which was not listed. `skip` tells the nodes that the time has been served, so it was the wrong fault, and the skew is longer. |
+| `a_disk_that_has_given_up_more_…`, which was not listed | It names the node that is down as gone, as an operator has to. It asks the same. |
+| The two tests of old history on real stores | A third person, and the same checks |
+| The tests of operators, and of a closing's line in the log | They wait for events, and ask more. A known issue's test became one that demands the fix. |
+| The stories and tests of takeovers | A third of the stories tell standbys later, and no bound changed. The test that failed with three lanes was met by a fix to the device. |
+| The handshakes' beat | It is the only test that was deleted, and its code is gone. |
+| Those of certificates, gates, links, a store's objects and fronts' dials | They follow their code, or ask more. |
+| The lab | No rule of its judge and no earlier workload changed. A run that is cut short counts what was on its way as missing. Light devices ask for facts sooner, as real ones do, and renew their cursors, so compare two programs with one lab. |
+
+### What the looser ones hid
+
+- **A sign-in that waits for a round counts against no `open_calls`.** The crowd that came at one moment used to be refused at its next step, the question for its shards. That step is gone, and all 200 passed a limit of 8 with no long wait asked of them.
+- **A device that signs up just after a founding can stay on its second home.** It was seen once, for 220 s, and the test's first 10 s step around it.
+
+### Two changes beside P6 and P7
+
+A removed or barred device gains nothing by either, as far as reading shows.
+
+- **A sender's sign-in on its standby** takes the path that every sign-in takes on a quiet gateway, with the same question at the same freshness. No call starts before the answer. A removal that is pushed meanwhile outranks that answer, and the last moments are released as before.
+- **A return passes the line** only after a current answer to its sign-in, and only as a member that could be pushed any entry. Passing picks the time and nothing else, since the inbox checks that again when it answers. Shards that came with the sign-in are used only if no news came meanwhile, and never while device sets are being compared.
+- **A renewal** goes only to members, carries nothing, and is answered like any question. A kept place gives an earlier turn, in which the shards still check the device.
