@@ -56,11 +56,11 @@ Every device then dials again, several times at once, and the fronts serve those
 
 ### With two fronts beside each two generators
 
-Now only the traffic between fronts and nodes crossed the network, which leaves out two of a message's crossings. 2 million devices came online. The tables are of this try.
+Now only the traffic between fronts and nodes crossed the network, which leaves out two of a message's crossings. 2 million devices came online. The tables are of this try, but for making the accounts. A step of setup is timed from when half of the machines had ended the one before.
 
 | Phase | Limit | Half of the machines | 90% | The last | Why it was last |
 |---|---|---|---|---|---|
-| Making the accounts, s | | 378 | 388 | 407 | Its host withheld over half of its time. All others waited for the nodes' busiest lanes. |
+| Making the accounts, s | | 390 | 399 | 417 | Its host withheld over half of its time. All others waited for the nodes' busiest lanes. |
 | Reading each account's conversations, s | | 106 | 121 | 174 | The host again. The lab keeps only 3,200 open. |
 | Connecting, s | 172, the lab's pace | 187 | 199 | 551 | It had begun to collapse. A few such machines missed the start. |
 | Failover after the death | 0.02 s | Could not be told from the other moves | | | |
@@ -96,7 +96,7 @@ The nodes kept saving 9,000 to 12,000 sends a second, and 27,000 in the burst. I
 | Failed handshakes a second, thousands | 0 | 0.5 | 19 | 72 |
 | Devices in line, thousands | 0 | 6 | 860 | 0 |
 
-At the peak, the fronts took 134 cores and the generators 160, a third of each in the kernel or more. Their threads waited three to seven times as long for a CPU as they ran.
+At the peak, the fronts took 134 cores and the generators 160, a third of each in the kernel or more. Their threads waited 2.5 to 6.5 times as long for a CPU as they ran.
 
 **The machines were busy, but not with messages.** With no send at all, the nodes took two thirds of what they took at the peak.
 

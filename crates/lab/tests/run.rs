@@ -1,9 +1,12 @@
 //! The lab's program, on real node processes.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::UNIX_EPOCH;
 
 use lanternpost_lab::nodes::Local;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const LAB: &str = env!("CARGO_BIN_EXE_lanternpost-lab");
@@ -149,4 +152,32 @@ fn later_runs_find_the_circles_that_the_first_has_made_and_written_in() {
         assert!(log.contains(made), "{log}");
         assert!(count("light_devices") > 100 && count("shows") > 3_000, "{report:#}");
     }
+}
+
+#[test]
+fn a_part_waits_for_its_start_and_still_reports_when_it_is_cut_short() {
+    let nodes = Local::start(Path::new(LAB), None, 3, |options| options.shards = 6).unwrap();
+    let (dir, cluster) = (nodes.cluster.dir(), nodes.cluster.cluster_file());
+    let endless = "seed = 1\nscale = 1\nusers = 24\nonline_share = 1\ndevices = [[2, 2, 1]]\n\
+        contacts = [[1, 2, 1]]\nmessage_bytes = [[1, 9, 1]]\ncircles = { users = 6 }\n\
+        [[phase]]\nsecs = 1000\nrate = 100\n[[event]]\nat_s = 1\nkind = 'kill'\n";
+    std::fs::write(dir.join("endless.toml"), endless).unwrap();
+    let args = "run endless.toml --real-share 0 --parts 2 --part 1 --start-file start --cluster";
+    let mut command = command(&Vec::from_iter(args.split(' ')));
+    let mut lab = command.arg(cluster).current_dir(dir).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(lab.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.contains("waiting for a time")));
+    let start_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    std::fs::write(dir.join("start"), format!("{start_s}\n")).unwrap();
+    assert!(log.any(|line| line.contains("now due")));
+    kill_process(Pid::from_child(&lab), Signal::USR1).unwrap();
+    assert!(log.any(|line| line.contains("cut short")));
+
+    let output = lab.wait_with_output().unwrap().stdout;
+    let lines = serde_json::Deserializer::from_slice(&output).into_iter().map(Result::unwrap);
+    let [counts, report]: [Value; 2] = Vec::from_iter(lines).try_into().unwrap();
+    let seconds = counts["histograms"]["shown"].as_object().unwrap().values();
+    let buckets = seconds.flat_map(|second| second.as_object().unwrap().values());
+    let shown: u64 = buckets.map(|count| count.as_u64().unwrap()).sum();
+    assert!(report["online"] == 24 && report["phases"][0]["due"] == shown, "{report:#}");
 }

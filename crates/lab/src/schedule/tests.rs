@@ -26,6 +26,24 @@ fn a_circle_is_the_same_with_other_traffic_and_in_a_larger_population() {
 }
 
 #[test]
+fn parts_share_out_the_circles_and_the_sends_and_draw_apart() {
+    let text = include_str!("../../../../workloads/quarter-million.toml");
+    let whole =
+        Workload { users: 1_500, groups: 450, ..Workload::parse(text, Some(0.05)).unwrap() };
+    let parts = [0, 1, 2].map(|index| {
+        let mut part = whole.clone();
+        part.keep_part(index, 3).unwrap();
+        Schedule::of(&part)
+    });
+    let seeds = |it: &Schedule| Vec::from_iter(it.circles.iter().map(|circle| circle.0));
+    assert_eq!(parts.each_ref().map(seeds).concat(), seeds(&Schedule::of(&whole)));
+    let sends = parts.iter().map(|it| it.messages.len()).sum::<usize>() as f64;
+    assert!((sends / (whole.phases[0].rate * whole.secs()) - 1.0).abs() < 0.05, "{sends}");
+    assert_eq!(BTreeSet::from_iter(parts.iter().map(|it| it.steps[0].at_us)).len(), 3);
+    assert!(everyday(1).keep_part(0, 3).is_err() && whole.clone().keep_part(3, 3).is_err());
+}
+
+#[test]
 fn without_turns_all_circles_take_part_and_only_online_devices_send_what_is_missed() {
     let text = include_str!("../../../../workloads/old-cursors.toml");
     let schedule = Schedule::of(&Workload::parse(text, Some(0.025)).unwrap());
