@@ -38,7 +38,8 @@ The stall grew with the dead node's devices, at 80 sockets a millisecond. We don
 Now a standby takes over with its next message, or in its turn at 16 a millisecond, and each account's entries are chained. We first had those with recent entries take over at once, which was the round of 12 ms. They now only go first.
 
 **Elections waited for ticks.** The successor already stood with no random wait, and all shards' votes already shared packets and syncs. But if its last write was under way, or it had refused a shorter log, it stood only at the next tick.
-It now stands when that write ends. In the replica's simulator, all 16 shards are then served 25 to 35 ms after a kill under load.
+It now stands when that write ends. The gain is small. In the replica's simulator, a shard is served 20 to 25 ms after such a write ends, where it took 20 to 40.
+Over random kills under load it made a difference in about one of ten, and a few still took 50 to 65 ms, which we did not trace.
 
 **Senders waited for the crowd's lazy rounds.** With many sign-ins, a gateway lets its rounds ride with other traffic, for up to 25 ms each way. A device that signs in ahead of its time now gets a barrier of its own.
 

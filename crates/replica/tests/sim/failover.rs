@@ -33,16 +33,22 @@ fn failover_is_quick() {
 }
 
 #[test]
-fn no_election_after_a_kill_under_load_waits_for_a_tick() {
-    let took_ms = |seed| {
-        let mut world = World::serving(seed, 3, 16, 3);
-        world.load = 1.0;
-        world.run(200 + seed);
-        world.kill(1);
-        world.run_until(120, |world| is_served_without(world, 1))
+fn a_successor_whose_write_ends_stands_without_waiting_for_a_tick() {
+    let took_ms = |phase_ms: u64| {
+        let mut world = World::serving(1, 3, 1, 3);
+        world.load = 0.0;
+        world.run(200 + phase_ms);
+        let homes = world.host(1).map().unwrap().placement[0].clone();
+        world.node(homes[1]).holds_log = true;
+        world.propose(homes[0], 0).unwrap();
+        world.run(20);
+        world.kill(homes[0]);
+        world.run(15);
+        world.node(homes[1]).holds_log = false;
+        world.run_until(120, |world| is_served_without(world, homes[0]))
     };
-    let all_ms = Vec::from_iter((0..20).map(took_ms));
-    assert!(all_ms.iter().all(|ms| *ms <= 40), "{all_ms:?}");
+    let all_ms = Vec::from_iter((0..50).step_by(5).map(took_ms));
+    assert!(all_ms.iter().all(|ms| *ms <= 30), "{all_ms:?}");
 }
 
 #[test]

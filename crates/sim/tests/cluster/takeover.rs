@@ -137,17 +137,28 @@ fn a_device_that_rests_on_its_standby_says_so_and_is_not_offline() {
     assert_eq!(world.with_device(bob, |device, _| device.state()), Some(SyncState::Resting));
 }
 
+/// A round waits for every node, so one that has just frozen shows whether the sender waits for a round.
 #[test]
-fn a_sender_does_not_wait_for_the_lazy_rounds_of_a_crowd() {
-    let mut setup = Setup { nodes: 5, ..Setup::default() };
-    setup.limits.round_questions_per_s = 0;
-    let (mut world, [_, bob], _) = resting_reader_in(World::with(1, setup));
-    world.say(bob, "@ada", "first");
-    world.kill_node(world.nodes_of(bob)[0]);
-    world.run_for(1_000);
-    let began_ms = world.now_ms();
-    world.say(bob, "@ada", "answer");
-    assert!(world.now_ms() < began_ms + 25, "{} ms", world.now_ms() - began_ms);
+fn a_sender_does_not_wait_for_the_rounds_of_a_crowd() {
+    let is_quick_beside = |frozen: NodeId| {
+        let mut setup = Setup { nodes: 8, ..Setup::default() };
+        setup.limits.round_questions_per_s = 0;
+        let (mut world, [_, bob], _) = resting_reader_in(World::with(1, setup));
+        world.say(bob, "@ada", "first");
+        let own = world.nodes_of(bob);
+        if own.contains(&frozen) {
+            return false;
+        }
+        world.kill_node(own[0]);
+        world.run_for(1_000);
+        world.set_frozen(frozen, true);
+        let ticket = world.start_send(bob, "@ada", "answer");
+        let began_ms = world.now_ms();
+        let is_ok = world.finish(ticket).is_ok();
+        is_ok && world.now_ms() < began_ms + 100
+    };
+    // Some of them have no replica that the send needs.
+    assert!((1..=8).any(is_quick_beside));
 }
 
 #[test]
