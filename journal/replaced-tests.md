@@ -740,3 +740,12 @@ A removed or barred device gains nothing by either, as far as reading shows.
 - **A sender's sign-in on its standby** takes the path that every sign-in takes on a quiet gateway, with the same question at the same freshness. No call starts before the answer. A removal that is pushed meanwhile outranks that answer, and the last moments are released as before.
 - **A return passes the line** only after a current answer to its sign-in, and only as a member that could be pushed any entry. Passing picks the time and nothing else, since the inbox checks that again when it answers. Shards that came with the sign-in are used only if no news came meanwhile, and never while device sets are being compared.
 - **A renewal** goes only to members, carries nothing, and is answered like any question. A kept place gives an earlier turn, in which the shards still check the device.
+
+## Two tests of a failover
+
+Both were new, and passed with their fixes taken out. Their successors fail then, and have had no second reader.
+
+| Test | Successor |
+|---|---|
+| `no_election_after_a_kill_under_load_waits_for_a_tick` | `a_successor_whose_write_ends_stands_without_waiting_for_a_tick` holds that write back. Its bound of 30 ms was chosen from runs with and without the fix. |
+| `a_sender_does_not_wait_for_the_lazy_rounds_of_a_crowd` | `a_sender_does_not_wait_for_the_rounds_of_a_crowd` freezes a node that the send does not need, since the simulator delays no lazy frame. |
