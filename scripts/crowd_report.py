@@ -193,7 +193,8 @@ def main() -> int:
     print("Times: p50; p90; p99; p99.9; most. Worst 10 s: p99; p99.9. Machines: half; 90%; last.")
     print("Threads: cores in user space; in the kernel; waiting for a CPU; the busiest one's.")
     span = range(0)
-    for nth, phases in enumerate(zip(*(report["phases"] for report in reports), strict=True)):
+    for nth in range(max(len(report["phases"]) for report in reports)):
+        phases = [report["phases"][nth] for report in reports if nth < len(report["phases"])]
         span = range(span.stop, span.stop + round(phases[0]["secs"]))
         rates = [sum(it[name] for it in phases) for name in ("saved_per_s", "connects_per_s")]
         live = statistics.median(it["live_deliveries_per_send"] or 0 for it in phases)
