@@ -28,11 +28,25 @@ pub struct Checkpoints {
     /// Whether that has come up again since the store was last asked, so that its answer is too old.
     #[serde(skip)]
     is_doubted_anew: bool,
+    /// Whether the only cause for doubt is that there was no room for a loose one.
+    #[serde(skip)]
+    lacked_room: bool,
     #[serde(skip)]
     recent: VecDeque<Checkpoint>,
     /// While a fork is being narrowed down, the history checkpoints that may be the last to stand, lowest first.
     #[serde(skip)]
     history_checkpoints: Option<Vec<Checkpoint>>,
+}
+
+/// Which checkpoints a question names. The later kinds are for when old history is out of reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    #[default]
+    All,
+    /// The first stands if the last does, so a question can do without it, unless the answer shows a fork.
+    WithoutFirst,
+    /// It makes nothing sure, and only makes room.
+    Loose,
 }
 
 /// The store's word on [`Checkpoints::question`].
@@ -80,7 +94,7 @@ impl Checkpoints {
     }
 
     pub fn doubt(&mut self) {
-        (self.is_doubted, self.is_doubted_anew) = (true, true);
+        (self.is_doubted, self.is_doubted_anew, self.lacked_room) = (true, true, false);
     }
 
     pub fn is_loose(&self, checkpoint: Checkpoint) -> bool {
@@ -149,11 +163,13 @@ impl Checkpoints {
         true
     }
 
-    /// What the store is to be asked. The first checkpoint stands if the last does, so a question can do without
-    /// it, unless the answer shows a fork.
-    pub fn question(&mut self, has_first: bool) -> Vec<Checkpoint> {
+    /// What the store is to be asked.
+    pub fn question(&mut self, scope: Scope) -> Vec<Checkpoint> {
         self.is_doubted_anew = false;
-        let linked = [self.last].into_iter().chain(has_first.then_some(self.first));
+        if scope == Scope::Loose {
+            return self.loose.keys().copied().collect();
+        }
+        let linked = [self.last].into_iter().chain((scope == Scope::All).then_some(self.first));
         let all = linked.chain(self.loose.keys().copied());
         let history_checkpoints = self.history_checkpoints.as_deref().unwrap_or_default();
         let room = MAX_LOOSE - self.loose.len();
@@ -222,6 +238,22 @@ impl Checkpoints {
         Verdict::Stands
     }
 
+    /// Whether a question of the loose ones alone could make room.
+    pub fn can_merge(&self) -> bool {
+        self.loose.len() > 1
+    }
+
+    /// Takes the answer to such a question. If the store has them all, its head stands in for them.
+    /// They are then no longer loose, although they are not linked.
+    pub fn merge(&mut self, question: &[Checkpoint], checked: &Checked) {
+        if !answers(question, checked).all(|(it, held)| held && it.seq > self.last.seq) {
+            return self.doubt();
+        }
+        self.loose.retain(|it, _| !question.contains(it));
+        self.is_doubted &= !self.lacked_room || self.is_doubted_anew;
+        self.see_head(checked.head);
+    }
+
     fn has(&self, checkpoint: Checkpoint) -> bool {
         checkpoint == self.last || self.recent.contains(&checkpoint)
     }
@@ -265,7 +297,9 @@ impl Checkpoints {
     /// Says whether there was room.
     fn loosen(&mut self, checkpoint: Checkpoint, step: Option<LogHash>) -> bool {
         if self.loose.len() == MAX_LOOSE && !self.is_loose(checkpoint) {
+            let has_other_cause = self.is_doubted && !self.lacked_room;
             self.doubt();
+            self.lacked_room = !has_other_cause;
             return false;
         }
         let known = self.loose.entry(checkpoint).or_default();

@@ -5,7 +5,7 @@ use lanternpost_wire::{Answer, ChatId, Checkpoint, ERA_SHIFT, Entry, Head};
 use crate::api::chat::{ChatEvent, Held};
 use crate::chat::calls;
 use crate::chat::chains::Chains;
-use crate::chat::checkpoints::Verdict;
+use crate::chat::checkpoints::{Scope, Verdict};
 use crate::chat::common::facts;
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Alarm;
@@ -64,7 +64,7 @@ pub struct Conversation {
     pub reported: Vec<Held>,
     /// Where the log ended when that was last found to be so.
     reported_to: u64,
-    check: Check,
+    pub check: Check,
 
     /// Present only while there is something to send.
     pub outbox: Option<Box<Outbox>>,
@@ -296,6 +296,10 @@ impl Conversation {
             }
             Purpose::Open { for_outbox, .. } => self.sender(around).on_open(cx, for_outbox, answer),
             Purpose::Check { question, serial } => {
+                if self.check.scope == Scope::Loose {
+                    // They would pass for linked once their ends have been merged.
+                    self.fetch.forget_loose_pages();
+                }
                 if let Some((verdict, head)) =
                     self.check.on_answer(cx, &mut self.log, (&question, serial), answer)
                 {

@@ -4,7 +4,7 @@ use lanternpost_wire::{Answer, Checkpoint, Failure, Outage, Request};
 
 use crate::calls::Purpose;
 use crate::chat::calls;
-use crate::chat::checkpoints::Verdict;
+use crate::chat::checkpoints::{Scope, Verdict};
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;
 use crate::chat::history_checkpoints;
@@ -22,12 +22,12 @@ pub struct Check {
     /// Since when reading on could not make the checkpoints sure.
     stuck_ms: Option<u64>,
     retry: Retry,
-    /// Whether an answer had to be dropped for want of a link. Reading on may need that very answer.
+    /// Whether something waits for it: a first message, or an answer that was dropped for want of a link.
     pub is_awaited: bool,
-    /// Whether the last call got no answer.
+    /// Whether the last try has left the matter open.
     pub has_failed: bool,
-    /// Whether the next question leaves out the first checkpoint, since old history is out of reach.
-    is_short: bool,
+    /// That of the open question, or else of the next.
+    pub scope: Scope,
     /// All that was seen before this [serial](crate::chat::shared::Shared::next_serial) was drawn
     /// has been found to stand since.
     pub passed: u64,
@@ -51,10 +51,15 @@ impl Check {
         let due_ms = if is_urgent { Some(0) } else { patient_ms };
         if !self.is_asking && due_ms.is_some_and(|it| alarm.is_due(cx, it.max(self.retry.due_ms))) {
             (self.is_asking, self.is_awaited) = (true, false);
-            let question = log.checkpoints.question(!self.is_short);
+            let question = log.checkpoints.question(self.scope);
             let request = Request::Check { chat: log.chat, checkpoints: question.clone() };
             calls::call(cx, log, Purpose::Check { question, serial }, request);
         }
+    }
+
+    /// Whether the store is being asked, or is about to be.
+    pub fn is_under_way(&self) -> bool {
+        self.is_asking || self.is_awaited
     }
 
     pub fn on_answer(
@@ -66,16 +71,23 @@ impl Check {
     ) -> Option<(Verdict, Checkpoint)> {
         (self.is_asking, self.stuck_ms) = (false, None);
         self.retry.back_off(cx, 2, MAX_RETRY_MS);
-        let was_short = std::mem::take(&mut self.is_short);
-        self.is_short = !was_short
-            && matches!(
-                answer,
-                Err(Lost::Failed(Failure::Unavailable { why: Outage::OldHistory, .. }))
-            );
-        self.has_failed = answer.is_err() && !self.is_short;
+        let asked = std::mem::take(&mut self.scope);
+        if let Err(Lost::Failed(Failure::Unavailable { why: Outage::OldHistory, .. })) = answer {
+            self.scope = match asked {
+                Scope::All => Scope::WithoutFirst,
+                Scope::WithoutFirst if log.checkpoints.can_merge() => Scope::Loose,
+                _ => Scope::All,
+            };
+        }
+        self.has_failed = (answer.is_err() || asked == Scope::Loose) && self.scope == Scope::All;
         let Ok(Answer::Checked(checked)) = answer else { return None };
+        if asked == Scope::Loose {
+            log.checkpoints.merge(question, &checked);
+            log.reach(checked.head.seq, 0);
+            return None;
+        }
         let verdict = log.checkpoints.answer(question, &checked);
-        if was_short && verdict != Verdict::Stands {
+        if asked == Scope::WithoutFirst && verdict != Verdict::Stands {
             log.checkpoints.doubt();
             return None;
         }

@@ -269,6 +269,14 @@ impl Fetch {
         }
     }
 
+    /// Has the pages that wait for a link read again.
+    pub fn forget_loose_pages(&mut self) {
+        let slots = self.reads.iter_mut().flat_map(BTreeMap::values_mut);
+        for slot in slots.filter(|it| matches!(it.state, SlotState::Loose(_))) {
+            slot.state = SlotState::Due;
+        }
+    }
+
     pub fn has_loose_page(&self) -> bool {
         self.reads.iter().flatten().any(|(_, slot)| matches!(slot.state, SlotState::Loose(_)))
     }

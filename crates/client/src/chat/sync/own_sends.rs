@@ -91,8 +91,9 @@ impl FindOwnSends {
         for at @ Position { chat, seq } in sent {
             if scheduler.if_loaded(chat).is_some_and(|it| it.awaits_check()) {
                 is_done = false;
-                if !scheduler.get(&cx.db, chat).log.checkpoints.are_doubted() {
-                    scheduler.update(cx, chat, |_, it, _| it.log.checkpoints.doubt());
+                // A doubt would stop this conversation's sends for as long as the store can't say.
+                if !scheduler.get(&cx.db, chat).check.is_under_way() {
+                    scheduler.update(cx, chat, |_, it, _| it.check.is_awaited = true);
                 }
             } else if is_cache_old && !has_read(cx, scheduler, at) {
                 match self.lookups.get(&chat).map(|it| (it.answer, it.retry.tries)) {
