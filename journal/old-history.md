@@ -57,6 +57,19 @@ Queries run on threads that may wait for a disk, but a hung bucket would take th
   so the promise assumes that no request is under way for most of a day, and the story now keeps its strays under half of its wait.
 - **A copy may lower a floor,** after `trust-disk`. The receiver's last record then matches, and the records that it has swept would never be sent. It now starts afresh.
 
+## What a tester found
+
+No story on MinIO or Garage lost a message. Three left the old ones unreadable, and all three came from tying history to something that only usually goes with it.
+
+- **Its key was the ledger's.** After a restore without the ledger, no node had one. `status` and `wait` now hand out the key of each bucket that a shard names.
+- **Only the scrub could call an object lost.** One that devices failed to read stayed lost for up to a week, or for good once the backup had ended, while `mend` said that it had nothing to do. Nodes now report what reads find, and try those runs again,
+  which also ends a stale `out_of_reach`. `mend` reads everything.
+- **The backup could move without it,** by `backup --follow` after the ledger had left, or by a `cluster history` that failed halfway. That backup kept up, and a restore from it looked for old history there. History is now copied first.
+
+**A device whose last checkpoint had moved could not send there.** A new process doubted the log only to hurry its check, and a doubt stops sends. It now asks without doubting, and so stands where a process that kept running does: the store still refuses an entry
+that follows a lost one, or a lost key. Each later entry then left a loose checkpoint, and the 63rd stopped it again. So it asks about the loose ones alone, and lets the head stand for them. We did not let the shard vouch for a moved checkpoint by its place,
+since an old rollback may have used that place twice. A device that has missed several key records still waits, since a page can't say that it leaves a seal out.
+
 ## Measured
 
 One run of three nodes with one lane and 8 shards, 3 million messages and MinIO, all in memory, on a machine that other work kept at a load of about 50. The wait was 5 s. `lanternpost-lab scenario old-history` has the figures under load.

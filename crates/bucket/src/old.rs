@@ -24,14 +24,21 @@ pub fn copy(
     block_on(all(segments.iter().map(copy)))?.into_iter().collect()
 }
 
-/// Copies one, whatever `to` has.
-pub fn replace(
+/// Reads them at `to`, and copies those that it can't give. It tries all, and returns the first failure, or
+/// else how many it has copied.
+pub fn mend(
     shard: ShardId,
-    segment: &OldSegment,
+    segments: &[OldSegment],
     from: &dyn Objects,
     to: &dyn Objects,
-) -> Result<(), Error> {
-    block_on(store(shard, segment, from, to))
+) -> Result<usize, Error> {
+    let mend = |segment| async move {
+        match read(shard, segment, to).await {
+            Ok(_) => Ok(Ok(0)),
+            Err(_) => Ok(store(shard, segment, from, to).await.map(|()| 1)),
+        }
+    };
+    block_on(all(segments.iter().map(mend)))?.into_iter().sum()
 }
 
 /// Reads them, and returns their size.

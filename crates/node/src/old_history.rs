@@ -1,8 +1,8 @@
 //! What a node reports of its shards' old history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Kv, ShardId};
+use lanternpost_replica::{Kv, ObjectId, ShardId};
 use lanternpost_store::{Holdup, OldHistory, Times};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct OldHistoryReport {
     pub shards: BTreeMap<ShardId, ShardOldHistory>,
     /// Why old history can't be read, if its last try has failed.
     pub trouble: Option<String>,
+    /// Some of the objects that its reads have found missing or damaged, until they are back.
+    pub damaged: BTreeSet<(ShardId, ObjectId)>,
 }
 
 /// How far one shard has come.
@@ -30,6 +32,7 @@ impl OldHistoryReport {
     /// Adds what another lane says.
     pub fn join(mut self, other: Self) -> Self {
         self.shards.extend(other.shards);
+        self.damaged.extend(other.damaged);
         Self { trouble: self.trouble.or(other.trouble), ..self }
     }
 }

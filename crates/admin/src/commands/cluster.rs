@@ -141,7 +141,7 @@ enum Command {
         after_help = "Example:\n  lanternpost cluster history https://s3.example.com/chat --region eu-1 --credentials s3.key"
     )]
     History(super::history::Moving),
-    /// Put back the old history that `status` says the bucket has lost, from a backup in another store
+    /// Read all old history in the bucket, and put back what it has lost, from a backup in another store
     Mend {
         /// The backup's folder, or its bucket as https://HOST/BUCKET
         #[arg(value_name = "DIR|BUCKET")]
@@ -333,7 +333,8 @@ impl ClusterArgs {
             Command::Mend { backup, key } => {
                 key.keep(backup, &self.operator)?;
                 let count = open()?.mend_history(&BackupPlace::find(backup, &self.operator)?)?;
-                let text = format!("{count} objects are back, and no other is known to be lost.");
+                let text =
+                    format!("{count} objects were put back, and the bucket has all the others.");
                 say(json, json!({"status": "done", "mended_objects": count}), text)?;
             }
             Command::RetireBackup { dir } => {
@@ -344,6 +345,14 @@ impl ClusterArgs {
                 }
                 operator.retire_backup(dir)?;
                 let ledger = operator.wait_for_ledger(ledger::COPYING)?;
+                if let Some(old) = operator.status().ok().and_then(|it| it.old_history)
+                    && bucket_url(dir) == Some(old.place.as_str())
+                {
+                    remark(
+                        "Do not delete that bucket: old history is still read from it. To move that, \
+                         run `cluster history BUCKET`.",
+                    );
+                }
                 let text =
                     format!("Nothing waits for {} now. {}", dir.display(), sentence(&ledger));
                 say(json, json!({"status": "done", "ledger": ledger}), text)?;

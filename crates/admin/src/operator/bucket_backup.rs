@@ -29,6 +29,7 @@ impl Operator {
         access: &Access,
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<()> {
+        self.ensure_history_is_in(&access.place().text())?;
         self.keep_ledger_in(access)?;
         self.back_up_beside_ledger(access)?;
         self.await_bucket_backup(tell)

@@ -190,10 +190,11 @@ impl Operator {
     /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back, and
     /// gives them a key that they have missed. Returns whether there were any.
     pub(super) fn remind_of_ledger(&self, status: &ClusterStatus, roster: &Roster) -> bool {
+        let mut has_told = self.hand_out_history_key(status);
         let (Some(word), Some(place)) = (&roster.ledger, roster.live_ledger()) else {
-            return false;
+            return has_told;
         };
-        let (access, mut has_told) = (Access::load(&self.dir, &place).ok().flatten(), false);
+        let access = Access::load(&self.dir, &place).ok().flatten();
         for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
             let report = node.report.as_ref();
             let Some(report) = report.filter(|it| it.status.active_version >= LEDGER_VERSION)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_bucket::{Objects, old};
@@ -21,6 +21,9 @@ use crate::ledger_store::LedgerStore;
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(15));
 /// How long the nodes may take to see that an object is back.
 const MENDING: Duration = Duration::from_secs(120);
+
+/// Takes some of a shard's dropped segments, and the bucket that they are in.
+type Visit<'a> = dyn FnMut(ShardId, &str, &[OldSegment]) -> Result<()> + 'a;
 
 /// Copies the segments that the shards name to a backup's folder.
 pub(super) struct OldCopier {
@@ -112,7 +115,7 @@ impl OldCopier {
         }
         // Status goes on saying what can't be put back.
         if self.follows {
-            put_back(status, &self.folder, &bucket).ok();
+            operator.put_back(status, &self.folder, &bucket);
         }
         let unseen =
             status.shards - self.shards.values().filter(|it| it.seen.policy.is_some()).count();
@@ -169,35 +172,97 @@ fn page(line: &mut Line, shard: ShardId, first: u64) -> Result<(OldHistory, Vec<
     }
 }
 
-/// Gives `bucket` what the nodes have found it to lack.
-fn put_back(status: &ClusterStatus, backup: &dyn Objects, bucket: &dyn Objects) -> Result<()> {
-    let reports = status.nodes.iter().flat_map(|it| &it.report);
-    let wanted = reports.flat_map(|it| &it.bucket_backup.upkeep.wanted);
-    let outcomes = wanted.map(|(shard, segment)| old::replace(*shard, segment, backup, bucket));
-    Ok(Vec::from_iter(outcomes).into_iter().collect::<Result<(), _>>()?)
-}
-
 impl Operator {
-    /// Puts back, from `backup`, the objects of old history that the nodes have found lost or damaged.
-    /// Returns how many there were.
+    /// Puts back, from `backup`, the objects of old history that the bucket lacks or has damaged. It begins
+    /// with those that the nodes have found, and then reads all. Returns how many there were.
     pub fn mend_history(&self, backup: &BackupPlace) -> Result<usize> {
-        let (objects, mut status) = (backup.objects()?, self.status()?);
-        let place =
+        let (objects, status) = (backup.objects()?, self.status()?);
+        let summary =
             status.old_history.as_ref().context("the cluster keeps no history in a bucket")?;
-        let bucket = self.open_history(&place.place)?;
-        let lost = |it: &ClusterStatus| it.bucket_backup.as_ref().map_or(0, |it| it.lost_objects);
-        let (count, mut least, mut moved) = (lost(&status), usize::MAX, Instant::now());
-        while lost(&status) > 0 {
-            if lost(&status) < least {
-                (least, moved) = (lost(&status), Instant::now());
-                put_back(&status, &*objects, &bucket)
-                    .with_context(|| format!("can't mend it all from {backup}"))?;
-            }
-            ensure!(moved.elapsed() < MENDING, "{least} objects are still lost; repeat this");
-            std::thread::sleep(Duration::from_millis(500));
-            status = self.status()?;
-        }
+        ensure!(
+            summary.unknown_shards == 0,
+            "{} shards have no leader, or have missed `cluster history`",
+            summary.unknown_shards
+        );
+        let bucket = self.open_history(&summary.place)?;
+        // What this can't put back fails again below.
+        let mut count = self.put_back(&status, &*objects, &bucket);
+        self.for_dropped(&status, &|_| true, &mut |shard, _, segments| {
+            count += old::mend(shard, segments, &*objects, &bucket)?;
+            Ok(())
+        })
+        .with_context(|| format!("can't mend it all from {backup}"))?;
+        self.wait(MENDING, |status| {
+            let lost = status.bucket_backup.as_ref().map_or(0, |it| it.lost_objects);
+            let lost = lost.max(status.damaged_history().len());
+            (lost > 0).then(|| format!("{lost} objects are still taken for lost"))
+        })?;
         Ok(count)
+    }
+
+    /// Gives `bucket` what it can of what the scrub and reads have found it to lack. Returns how much that was.
+    fn put_back(
+        &self,
+        status: &ClusterStatus,
+        backup: &dyn Objects,
+        bucket: &dyn Objects,
+    ) -> usize {
+        let mend = |shard, it: &OldSegment| old::mend(shard, &[*it], backup, bucket).unwrap_or(0);
+        let reports = status.nodes.iter().flat_map(|it| &it.report);
+        let wanted = reports.flat_map(|it| &it.bucket_backup.upkeep.wanted);
+        let mut count: usize = wanted.map(|(shard, segment)| mend(*shard, segment)).sum();
+        let damaged = status.damaged_history();
+        let is_affected = |shard| damaged.iter().any(|it| it.0 == shard);
+        self.for_dropped(status, &is_affected, &mut |shard, _, segments| {
+            let found = segments.iter().filter(|it| damaged.contains(&(shard, it.id)));
+            count += found.map(|it| mend(shard, it)).sum::<usize>();
+            Ok(())
+        })
+        .ok();
+        count
+    }
+
+    /// Gives the bucket at `place` the old history that has left the disks for another.
+    pub(super) fn gather_history(&self, status: &ClusterStatus, place: &str) -> Result<()> {
+        let to = self.open_history(place)?;
+        self.for_dropped(status, &|_| true, &mut |shard, from, segments| {
+            if from == place {
+                return Ok(());
+            }
+            old::copy(shard, segments, &self.open_history(from)?, &to).with_context(|| {
+                format!(
+                    "old history stays in {from}; repeat this to move it. If that bucket is lost, \
+                     first run `cluster copy-backup FOLDER {place}` on a follower's folder"
+                )
+            })
+        })
+    }
+
+    /// Shows `visit` the dropped segments of the chosen shards that have a leader, and their bucket. It goes on
+    /// after a failure, and returns the first.
+    fn for_dropped(
+        &self,
+        status: &ClusterStatus,
+        is_chosen: &dyn Fn(ShardId) -> bool,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        for node in &status.nodes {
+            let shards = node.report.iter().flat_map(|it| it.old_history.shards.keys().copied());
+            for shard in shards.filter(|it| is_chosen(*it)) {
+                let mut first = 0;
+                loop {
+                    // A visit can take longer than a line stays open.
+                    let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
+                    let (state, mut segments) = page(&mut line, shard, first)?;
+                    segments.truncate(state.dropped.saturating_sub(first) as usize);
+                    let Some(policy) = state.policy.filter(|_| !segments.is_empty()) else { break };
+                    outcome = outcome.and(visit(shard, &policy.place, &segments));
+                    first += segments.len() as u64;
+                }
+            }
+        }
+        outcome
     }
 
     fn open_history(&self, place: &str) -> Result<LedgerStore> {

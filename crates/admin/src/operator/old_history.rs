@@ -1,123 +1,32 @@
-//! Having old history move to a bucket, and what `cluster status` says of that.
+//! Having old history move to a bucket, and keeping it within the nodes' reach.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
-use lanternpost_bucket::Cut;
+use anyhow::{Result, bail, ensure};
 use lanternpost_node::Inquiry;
-use lanternpost_server::control::Report;
+use lanternpost_replica::{ObjectId, ShardId};
+use lanternpost_server::control::LedgerOrder;
 use lanternpost_server::ledger::{Access, Place};
-use lanternpost_store::{HistoryPolicy, HistoryStep, Holdup};
-use serde::Serialize;
+use lanternpost_store::{HistoryPolicy, HistoryStep};
 
 use super::{BackupEvent, ClusterStatus, Operator};
 
-/// The history that is in a bucket, or on its way there.
-#[derive(Clone, Debug, Serialize)]
-pub struct OldHistoryStatus {
-    /// The bucket.
-    pub place: String,
-    /// How it is doing.
-    pub state: OldHistoryState,
-    /// Whether the operator has declared that store durable.
-    pub is_durable: bool,
-    /// For how long the disks keep what the bucket has.
-    pub keep_ms: u64,
-    /// What has left the disks, counting each byte once.
-    pub moved_bytes: u64,
-    /// What the bucket has, and the disks still have too.
-    pub waiting_bytes: u64,
-    /// How many shards have no leader that could say, or have not been told.
-    pub unknown_shards: usize,
-    /// Why some of it could not be read.
-    pub cause: Option<String>,
-}
-
-/// See [`OldHistoryStatus`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum OldHistoryState {
-    /// History leaves the disks as its wait ends.
-    Moving,
-    /// Some stays, since no backup in another store has it.
-    NotCopied,
-    /// All further history stays, since the nodes don't back up to that bucket.
-    NotBackedUp,
-    /// A node's last read of it has failed.
-    OutOfReach,
-}
-
-impl OldHistoryStatus {
-    pub(super) fn of<'a>(
-        shards: usize,
-        reports: impl Iterator<Item = &'a Report> + Clone,
-    ) -> Option<Self> {
-        let all = BTreeMap::from_iter(reports.clone().flat_map(|it| &it.old_history.shards));
-        let policies = all.values().filter_map(|it| it.state.policy.as_ref());
-        let HistoryPolicy { place, wait_ms: keep_ms, .. } = policies.clone().next()?.clone();
-        let choice = reports.clone().filter_map(|it| it.ledger.choice.as_ref()).max();
-        let cause = reports.clone().find_map(|it| it.old_history.trouble.clone());
-        let is_followed = reports.clone().any(|it| it.followers.iter().any(|it| it.1));
-        let is_durable = policies.clone().any(|it| it.is_durable);
-        let state = if cause.is_some() {
-            OldHistoryState::OutOfReach
-        } else if choice.is_none_or(|it| it.backup().is_none() || it.place != place) {
-            OldHistoryState::NotBackedUp
-        } else if all.values().any(|it| {
-            it.holdup == Some(Holdup::NotCopied)
-                || !is_durable && !is_followed && it.state.waiting_bytes > 0
-        }) {
-            OldHistoryState::NotCopied
-        } else {
-            OldHistoryState::Moving
-        };
-        Some(Self {
-            state,
-            is_durable,
-            keep_ms,
-            moved_bytes: all.values().map(|it| it.moved_bytes).sum(),
-            waiting_bytes: all.values().map(|it| it.state.waiting_bytes).sum(),
-            unknown_shards: shards.saturating_sub(policies.filter(|it| it.place == place).count()),
-            place,
-            cause,
-        })
-    }
-}
-
-impl fmt::Display for OldHistoryStatus {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [moved, waiting] =
-            [self.moved_bytes, self.waiting_bytes].map(|it| it.div_ceil(1 << 20));
-        write!(f, "old history in {:?}: {moved} MiB have left the disks, and ", self.place)?;
-        match self.state {
-            OldHistoryState::Moving => write!(f, "{waiting} MiB wait for their time"),
-            OldHistoryState::NotCopied => write!(
-                f,
-                "{waiting} MiB stay until a backup in another store has them; start a follower, or \
-                 declare the store durable with `cluster history --durable`"
-            ),
-            OldHistoryState::NotBackedUp => write!(
-                f,
-                "the rest stays, since the nodes don't back up there; run `cluster history BUCKET`"
-            ),
-            OldHistoryState::OutOfReach => {
-                write!(f, "some is out of reach ({})", self.cause.as_deref().unwrap_or_default())
-            }
-        }?;
-        match self.unknown_shards {
-            0 => Ok(()),
-            count => write!(f, ". That leaves out {count} shards"),
-        }
-    }
-}
-
 impl ClusterStatus {
-    /// Another bucket than `place` in which some shard has its old history.
-    fn old_history_elsewhere(&self, place: &str) -> Option<String> {
+    /// The buckets in which shards have their old history.
+    fn history_places(&self) -> BTreeSet<String> {
         let reports = self.nodes.iter().flat_map(|it| &it.report);
         let shards = reports.flat_map(|it| it.old_history.shards.values());
-        shards.filter_map(|it| Some(it.state.policy.clone()?.place)).find(|it| it != place)
+        shards.filter_map(|it| Some(it.state.policy.clone()?.place)).collect()
+    }
+
+    fn old_history_elsewhere(&self, place: &str) -> Option<String> {
+        self.history_places().into_iter().find(|it| it != place)
+    }
+
+    /// The objects that reads have found missing or damaged.
+    pub(super) fn damaged_history(&self) -> BTreeSet<(ShardId, ObjectId)> {
+        let reports = self.nodes.iter().flat_map(|it| &it.report);
+        reports.flat_map(|it| it.old_history.damaged.iter().copied()).collect()
     }
 }
 
@@ -131,23 +40,62 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<ClusterStatus> {
         let place = access.place().text();
+        let gather = || {
+            let status = self.status()?;
+            ensure!(status.unavailable == 0, "every shard must serve ({})", status.progress());
+            if let Some(old) = status.old_history_elsewhere(&place) {
+                let reports = status.nodes.iter().flat_map(|it| &it.report);
+                let told = BTreeSet::from_iter(reports.flat_map(|it| it.old_history.shards.keys()));
+                ensure!(
+                    told.len() == status.shards,
+                    "some shards have not said what they have in {old}. Repeat this, and if that does \
+                     not help, first run `cluster history {old}`"
+                );
+                self.gather_history(&status, &place)?;
+            }
+            Ok(status)
+        };
+        // The backup follows only then, since a restore looks for old history beside it.
+        if self.status().is_ok_and(|it| it.old_history_elsewhere(&place).is_some()) {
+            self.add_bucket(access)?;
+            gather()?;
+        }
         self.name_ledger_in(access)?;
         self.back_up_beside_ledger(access)?;
         self.await_bucket_backup(tell)?;
-        let status = self.status()?;
-        ensure!(status.unavailable == 0, "every shard must serve ({})", status.progress());
-        if let Some(old) = status.old_history_elsewhere(&place) {
-            let from = Access::load(&self.dir, &Place::parse(&old))?;
-            let from = self.open_ledger(&from.with_context(|| format!("{old} needs a key"))?)?;
-            let to = self.open_ledger(access)?;
-            let copied = Cut::latest(&to).and_then(|cut| cut.gather_old_history(&from, &to));
-            copied
-                .with_context(|| format!("old history stays in {old}; repeat this to move it"))?;
-        }
+        // More may have been dropped before the backup moved.
+        let status = gather()?;
         let step = HistoryStep::Policy(HistoryPolicy { place, is_durable, wait_ms });
         let steps = (0..status.shards as u16).map(|shard| Inquiry::OldHistory(shard, step.clone()));
         self.desk()?.ask_all(steps)?.into_iter().try_for_each(|it| it.map(drop))?;
         self.status()
+    }
+
+    /// Gives nodes the key to old history if they lack it, since a token has only that of the ledger.
+    /// Returns whether there were any.
+    pub(super) fn hand_out_history_key(&self, status: &ClusterStatus) -> bool {
+        let mut has_told = false;
+        for place in status.history_places() {
+            let Ok(Some(access)) = Access::load(&self.dir, &Place::parse(&place)) else { continue };
+            for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
+                if node.report.as_ref().is_some_and(|it| !it.ledger_routes.contains(&place)) {
+                    let grant = LedgerOrder::Grant(access.clone());
+                    has_told |= self.order_ledger(&node.info.addr, grant).is_ok();
+                }
+            }
+        }
+        has_told
+    }
+
+    /// Fails if the nodes' backup in `place` would lack old history.
+    pub(super) fn ensure_history_is_in(&self, place: &str) -> Result<()> {
+        if let Some(old) = self.status().ok().and_then(|it| it.old_history_elsewhere(place)) {
+            bail!(
+                "nothing was changed, since a backup there would lack the old history in {old}. To \
+                 move that too, run `cluster history {place}`"
+            );
+        }
+        Ok(())
     }
 
     /// Fails if the ledger, and with it the backup, would leave old history behind for `place`.

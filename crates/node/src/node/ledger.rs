@@ -84,7 +84,7 @@ impl Node {
         let read =
             |shard| Some((shard, self.host.read(shard, |_, kv| ShardOldHistory::of(kv, times))??));
         let shards = led.into_iter().filter_map(read).collect();
-        OldHistoryReport { shards, trouble: self.shards.old_history_trouble() }
+        OldHistoryReport { shards, ..self.shards.old_history_reads() }
     }
 
     /// The time of its last turn.

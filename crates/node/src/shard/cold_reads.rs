@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_backup::{Op, Reply};
-use lanternpost_replica::{Run, RunRecords, ShardId};
+use lanternpost_replica::{ObjectId, Run, RunRecords, ShardId};
 use lanternpost_store::{OldHistory, old_object_name};
 use quick_cache::{Weighter, unsync::Cache};
 
@@ -21,6 +21,10 @@ const PATIENCE_MS: u64 = 2_000;
 const SILENT_MS: u64 = 10_000;
 /// A read is refused while so many requests are out.
 const MOST_REQUESTS: usize = 512;
+/// So many objects that could not be read are remembered.
+const MOST_FAILURES: usize = 64;
+/// How often each is tried again, which shows when it is back.
+const RETRY_MS: u64 = 5_000;
 /// What a record takes in memory beyond its bytes.
 const RECORD_OVERHEAD_BYTES: u64 = 40;
 
@@ -44,6 +48,7 @@ pub(super) struct ColdReads {
     asked: BTreeSet<Run>,
     last_ticket: u64,
     silent_until_ms: u64,
+    failures: BTreeMap<(ShardId, ObjectId), FailedRun>,
     /// Why a read has failed, unless a later one has succeeded.
     pub trouble: Option<String>,
 }
@@ -54,6 +59,14 @@ struct Request {
     run: Run,
     is_repeated: bool,
     asked_ms: u64,
+}
+
+#[derive(Debug)]
+struct FailedRun {
+    run: Run,
+    /// Whether the bucket has answered, and lacks it.
+    is_damaged: bool,
+    retry_ms: u64,
 }
 
 #[derive(Clone)]
@@ -74,8 +87,14 @@ impl Default for ColdReads {
 impl ColdReads {
     pub fn new(cache_bytes: usize) -> Self {
         let cache = Cache::with_weighter((cache_bytes >> 14).max(1), cache_bytes as u64, ByBytes);
-        let (waiting, requests, asked) = Default::default();
-        Self { cache, waiting, requests, asked, last_ticket: 0, silent_until_ms: 0, trouble: None }
+        let (waiting, requests, asked, last_ticket, silent_until_ms, failures, trouble) =
+            Default::default();
+        Self { cache, waiting, requests, asked, last_ticket, silent_until_ms, failures, trouble }
+    }
+
+    /// The objects that reads have found missing or damaged.
+    pub fn damaged(&self) -> BTreeSet<(ShardId, ObjectId)> {
+        self.failures.iter().filter(|it| it.1.is_damaged).map(|it| *it.0).collect()
     }
 
     /// Takes a read that wants runs. It has no verdict yet if it waits.
@@ -106,6 +125,7 @@ impl ColdReads {
     fn ask(&mut self, request: Request, cx: &mut Context) {
         let Request { shard, run, .. } = request;
         let Some(Some(policy)) = cx.host.read(shard, |_, kv| OldHistory::load(kv).policy) else {
+            self.failures.remove(&(shard, run.object));
             return;
         };
         self.last_ticket += 1;
@@ -138,6 +158,7 @@ impl ColdReads {
         } else if result.is_err() {
             self.silent_until_ms = cx.now_ms + SILENT_MS;
         }
+        let (object, is_damaged) = ((shard, run.object), result.is_ok());
         let opened = result.and_then(|reply| {
             let records = if let Reply::Object(Some(it)) = reply { run.open(&it) } else { None };
             let name = || old_object_name(shard, &run.object);
@@ -147,11 +168,18 @@ impl ColdReads {
             Ok(records) => records,
             Err(cause) => {
                 self.note_trouble(cause);
+                if self.failures.len() < MOST_FAILURES || self.failures.contains_key(&object) {
+                    let retry_ms = cx.now_ms + RETRY_MS;
+                    self.failures.insert(object, FailedRun { run, is_damaged, retry_ms });
+                }
                 let failed = self.waiting.extract_if(.., |it| is_wanted(it));
                 return failed.map(|(_, (_, it))| Verdict::OutOfReach(it)).collect();
             }
         };
         self.trouble = None;
+        if self.failures.get(&object).is_some_and(|it| it.run == run) {
+            self.failures.remove(&object);
+        }
         self.cache.insert(run, records.clone());
         let done = self.waiting.extract_if(.., |(_, (read, _))| {
             if read.fetched.wanted.remove(&run) {
@@ -162,8 +190,15 @@ impl ColdReads {
         done.map(|(_, waiter)| Verdict::Fetched(waiter)).collect()
     }
 
-    /// Gives up on the reads that have waited for too long.
-    pub fn sweep(&mut self, now_ms: u64) -> Vec<Verdict> {
+    /// Gives up on the reads that have waited for too long, and tries again what has failed.
+    pub fn sweep(&mut self, cx: &mut Context) -> Vec<Verdict> {
+        let now_ms = cx.now_ms;
+        let due = self.failures.iter().filter(|(_, it)| it.retry_ms <= now_ms);
+        for (shard, run) in Vec::from_iter(due.map(|(object, it)| (object.0, it.run))) {
+            if !self.asked.contains(&run) {
+                self.ask(Request { shard, run, is_repeated: true, asked_ms: now_ms }, cx);
+            }
+        }
         let overdue = self.waiting.extract_if(.., |(until_ms, _)| now_ms >= *until_ms);
         let verdicts = Vec::from_iter(overdue.map(|(_, (_, it))| Verdict::OutOfReach(it)));
         if !verdicts.is_empty() {

@@ -161,8 +161,10 @@ impl Shards {
         self.server.end_waits(verdicts, cx);
     }
 
-    pub fn old_history_trouble(&self) -> Option<String> {
-        self.server.cold.trouble.clone()
+    /// What reads have found, which leaves out the shards.
+    pub fn old_history_reads(&self) -> crate::OldHistoryReport {
+        let (trouble, damaged) = (self.server.cold.trouble.clone(), self.server.cold.damaged());
+        crate::OldHistoryReport { trouble, damaged, ..Default::default() }
     }
 
     pub fn advance_host(&mut self, cx: &mut Context) {
@@ -323,7 +325,7 @@ impl Shards {
     pub fn sweep(&mut self, cx: &mut Context) {
         self.server.lulls.sweep(cx.now_ms);
         self.server.held.sweep(cx.now_ms, cx.links);
-        let overdue = self.server.cold.sweep(cx.now_ms);
+        let overdue = self.server.cold.sweep(cx);
         self.server.end_waits(overdue, cx);
         self.feed.sweep(cx, &self.limits);
         self.outbox.retry_failed();

@@ -47,11 +47,12 @@ impl World {
         lanes.flat_map(|it| it.old_history().shards).collect()
     }
 
-    /// How many lanes have failed at their last read of old history.
+    /// How many lanes report that a read of old history has failed.
     pub fn old_history_troubles(&mut self) -> usize {
         let lanes =
             self.nodes.values_mut().flat_map(|it| &mut it.process).flat_map(|it| &mut it.lanes);
-        lanes.filter_map(|it| it.old_history().trouble).count()
+        let reports = lanes.map(|it| it.old_history());
+        reports.filter(|it| it.trouble.is_some() || !it.damaged.is_empty()).count()
     }
 
     /// All the segments of a shard, as its leader has them.

@@ -219,7 +219,7 @@ fn lost_history_is_stored_again_while_the_disks_have_it_and_is_reported_afterwar
         |it: &World| Vec::from_iter(it.bucket_upkeep().into_iter().flat_map(|it| it.wanted));
     assert!(world.run_until(25_000, |it| wanted(it) == [(0, segments[0])]));
     let bucket = std::sync::Mutex::new(world.ledger_store(BUCKET).clone());
-    old::replace(0, &segments[0], &*other.objects, &bucket).unwrap();
+    assert_eq!(old::mend(0, &segments[..1], &*other.objects, &bucket).unwrap(), 1);
     *world.ledger_store(BUCKET) = bucket.into_inner().unwrap();
     assert!(world.run_until(6_000, |it| wanted(it).is_empty()));
     world.rebuild(bob);

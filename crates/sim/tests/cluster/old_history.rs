@@ -5,6 +5,7 @@ use lanternpost_client::{Command, Event, SendStatus};
 use lanternpost_replica::MemoryDisk;
 use lanternpost_sim::{BUCKET, Setup, Who, World};
 use lanternpost_store::{HistoryStep, Holdup};
+use lanternpost_wire::limits::MAX_CHECKPOINTS;
 use lanternpost_wire::{
     Answer, Append, ChatId, End, Failure, Filter, Outage, Page, Read, Request, VERSION,
 };
@@ -308,6 +309,50 @@ fn a_process_that_starts_with_a_moved_backlog_sends_elsewhere_while_the_bucket_i
 }
 
 #[test]
+fn a_device_with_a_moved_backlog_goes_on_sending_in_that_conversation_without_the_bucket() {
+    for (restarts, is_silent) in [(true, false), (false, false), (true, true)] {
+        let mut scene = Scene::new(16, 1);
+        scene.world.say(scene.bob, "@ada", "before");
+        scene.texts.push("before".into());
+        scene.talk(1);
+        scene.world.sync(scene.bob);
+        scene.world.stop(scene.bob);
+        scene.talk(60);
+        let mut scene = scene.move_all();
+        scene.world.check_current(true);
+        scene.world.set_ledger_up(BUCKET, false);
+        for id in scene.world.node_ids() {
+            scene.world.kill_node(id);
+            scene.world.start_node(id);
+            scene.world.set_cut_from_ledger(id, is_silent);
+            scene.world.run_for(3_000);
+        }
+        scene.world.restart(scene.bob);
+        // Each round leaves checkpoints that can't be linked, and there is room for only so many.
+        for round in 0..MAX_CHECKPOINTS {
+            let text = format!("answer {round}");
+            scene.world.say(scene.bob, "@ada", &text);
+            scene.texts.push(text);
+            if restarts {
+                scene.world.stop(scene.bob);
+            }
+            scene.talk(1);
+            if restarts {
+                scene.world.restart(scene.bob);
+            }
+        }
+        assert!(scene.world.call(scene.bob, Command::Sync).is_err());
+        assert_eq!(scene.world.texts(scene.ada, "@bob"), scene.texts);
+        scene.world.set_ledger_up(BUCKET, true);
+        for id in scene.world.node_ids() {
+            scene.world.set_cut_from_ledger(id, false);
+        }
+        scene.world.run_for(12_000);
+        assert_eq!(scene.world.texts(scene.bob, "@ada"), scene.texts);
+    }
+}
+
+#[test]
 fn a_device_that_doubts_a_log_is_sure_again_without_the_bucket() {
     let mut scene = Scene::new(13, 1);
     scene.world.sync(scene.bob);
@@ -354,7 +399,10 @@ fn a_damaged_run_is_out_of_reach_and_the_others_are_read() {
     assert_eq!(scene.read(0), Err(OUT_OF_REACH));
     assert_eq!(scene.read(100).unwrap().entries.len(), 102);
     assert!(scene.world.bucket_now().is_ok_and(|it| it.cut.verify(&*it.objects).is_err()));
+    // The damage is reported in spite of later reads, and no longer than it lasts.
+    assert_eq!(scene.world.old_history_troubles(), 1);
     scene.world.ledger_store(BUCKET).0.insert(name, sound);
+    assert!(scene.world.run_until(8_000, |it| it.old_history_troubles() == 0));
     scene.assert_all_is_read();
 }
 

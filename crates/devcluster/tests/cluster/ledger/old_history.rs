@@ -1,6 +1,8 @@
 //! Old history in a real bucket, and in a follower's folder.
 
 mod bucket {
+    use std::path::{Path, PathBuf};
+
     use lanternpost_admin::{ClusterStatus, OldHistoryState};
     use lanternpost_backup::Op;
     use lanternpost_server::ledger::Store;
@@ -15,6 +17,14 @@ mod bucket {
         status.bucket_backup.as_ref().map_or(0, |it| it.lost_objects)
     }
 
+    /// A file of old history in a backup's folder, and its name in a bucket.
+    fn an_object_in(dir: &Path) -> (PathBuf, String) {
+        let mut files = walkdir::WalkDir::new(dir.join("backup/old")).into_iter().flatten();
+        let file = files.find(|it| it.file_type().is_file()).unwrap().into_path();
+        let name = file.strip_prefix(dir).unwrap().to_str().unwrap().into();
+        (file, name)
+    }
+
     /// Empties one object, and has the nodes begin their scrubs anew.
     fn lose_an_object(cluster: &mut Cluster, server: &S3Server, name: &str) {
         let key = InvitationKey::load(&cluster.dir().join("operator")).unwrap();
@@ -25,19 +35,52 @@ mod bucket {
         cluster.restart_all().unwrap();
     }
 
+    fn way_to(it: &S3Server) -> String {
+        format!("{} --region here --credentials {}", it.access().url(), it.s3.credentials.display())
+    }
+
+    #[test]
+    #[ignore = "it needs the programs `garage` and `minio`, which .ci/run installs"]
+    fn old_history_is_read_mended_and_never_left_behind_once_its_bucket_is_retired() {
+        let mut cluster =
+            Cluster::with(1, |it| (it.replicas, it.shards, it.tuning.flush_every_ms) = (1, 2, 200));
+        let (shell, [mut server, other]) = (Shell::new(), [S3Server::garage(), S3Server::minio()]);
+        let operator = format!("cluster --operator {}/operator", cluster.dir().display());
+        let (url, copy) = (server.access().url(), shell.path("copy"));
+        let mut people = People::sign_up(&cluster.cluster_file(), 3);
+        people.start(2_000, std::time::Duration::ZERO);
+        people.wait_for_saves(100);
+        people.stop();
+        shell.run(&format!("{operator} history {} --durable --unsafe-keep-ms 1", way_to(&server)));
+        cluster.wait_for_status("it has left the disks", |status| {
+            status.old_history.iter().any(|it| it.moved_bytes > 100_000 && it.waiting_bytes == 0)
+        });
+        shell.run(&format!("{operator} retire-backup {url}"));
+        shell.run(&format!("{operator} backup {}", copy.display()));
+        shell.fails(&format!("{operator} backup {} --follow", way_to(&other)), "cluster history");
+
+        // No scrub runs, and no one has read it.
+        lose_an_object(&mut cluster, &server, &an_object_in(&copy).1);
+        cluster.wait_ready(PATIENCE).unwrap();
+        assert!(shell.run(&format!("{operator} mend {}", copy.display())).starts_with("1 "));
+
+        // With no ledger, the token has no key.
+        cut_power(&mut cluster);
+        cluster.restore_from(&copy).unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+        assert!(people.stored(&cluster.cluster_file(), 0).starts_with(&people.saved(0)));
+
+        server.kill();
+        shell.fails(&format!("{operator} history {}", way_to(&other)), "copy-backup");
+        assert!(cluster.status().unwrap().bucket_backup.is_none());
+    }
+
     #[test]
     #[ignore = "it needs the programs `garage` and `minio`, which .ci/run installs"]
     fn a_follower_copies_old_history_and_puts_back_what_the_bucket_loses() {
         let mut cluster = Cluster::with(3, |it| (it.shards, it.tuning.flush_every_ms) = (2, 200));
         let (shell, [server, other]) = (Shell::new(), [S3Server::garage(), S3Server::minio()]);
         let operator = format!("cluster --operator {}/operator", cluster.dir().display());
-        let way_to = |it: &S3Server| {
-            format!(
-                "{} --region here --credentials {}",
-                it.access().url(),
-                it.s3.credentials.display()
-            )
-        };
         let mut people = People::sign_up(&cluster.cluster_file(), 3);
         people.start(2_000, std::time::Duration::ZERO);
         people.wait_for_saves(100);
@@ -54,9 +97,7 @@ mod bucket {
         let (folder, copy) = (cluster.backup_dir(), shell.path("copy"));
         shell.run(&format!("{operator} backup {}", folder.display()));
         shell.run(&format!("{operator} copy-backup {} {}", folder.display(), copy.display()));
-        let mut files = walkdir::WalkDir::new(copy.join("backup/old")).into_iter().flatten();
-        let file = files.find(|it| it.file_type().is_file()).unwrap().into_path();
-        let name = file.strip_prefix(&copy).unwrap().to_str().unwrap();
+        let (file, name) = &an_object_in(&copy);
 
         lose_an_object(&mut cluster, &server, name);
         let status = cluster.wait_for_status("the scrub finds it", |it| lost(it) == 1);
@@ -70,7 +111,7 @@ mod bucket {
         shell.run(&format!("{operator} verify {}", server.access().url()));
 
         shell.run(&format!("{operator} copy-backup {} {}", copy.display(), way_to(&other)));
-        std::fs::remove_file(&file).unwrap();
+        std::fs::remove_file(file).unwrap();
         shell.fails(&format!("cluster verify {}", copy.display()), "lacks old history");
         cut_power(&mut cluster);
         cluster.restore_from(other.access().url().as_ref()).unwrap();
