@@ -102,8 +102,10 @@ mod bucket {
         people.wait_for_saves(100);
         people.stop();
         let history_bytes = |cluster: &Cluster, node: usize| {
-            let files = walkdir::WalkDir::new(&cluster.nodes()[node].data).into_iter().flatten();
-            let own = files.filter(|it| it.path().iter().any(|part| part == "history"));
+            let data = &cluster.nodes()[node].data;
+            let files = walkdir::WalkDir::new(data).into_iter().flatten();
+            let depth = data.iter().count();
+            let own = files.filter(|it| it.path().iter().skip(depth).any(|part| part == "history"));
             own.flat_map(|it| it.metadata())
                 .filter(|it| it.is_file())
                 .map(|it| it.len())
