@@ -10,8 +10,8 @@ use lanternpost_node::Time;
 use lanternpost_replica::{ShardId, Tapped};
 use lanternpost_store::OldSegment;
 
+use super::notes::Recent;
 use super::site::{Leading, Look, Opening};
-use super::upkeep::Recent;
 use super::{BucketStatus, Pace, Upkeep};
 use crate::format::{BaseLink, Files, Head, Lead, Stamp};
 use crate::objects::Span;

@@ -5,8 +5,8 @@ use futures_util::future::BoxFuture;
 use lanternpost_backup::{Op, Reply};
 
 use super::BucketService;
+use super::notes::Recent;
 use super::site::Target;
-use super::upkeep::Recent;
 use crate::Objects;
 
 /// How long the first try may take. Each later one gets twice as long, up to the second of these.

@@ -4,6 +4,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `site` | What it asks of its node and its runtime |
+//! | `notes` | What it notes for its scrub and its trimming |
 //! | `backlog` | Each replica's latest writes, and how far the bucket has them |
 //! | `line` | Requests that are repeated until they are answered |
 //! | `packing` | One pack a second, with the latest writes of all those shards |
@@ -19,6 +20,7 @@ mod files;
 mod leading;
 mod line;
 mod moving;
+mod notes;
 mod packing;
 mod scrub;
 mod site;
@@ -36,9 +38,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use self::backlog::State;
+pub use self::notes::Upkeep;
 pub use self::site::Site;
 use self::site::Target;
-pub use self::upkeep::Upkeep;
 use crate::bases::PART_BYTES;
 use crate::objects::AT_ONCE;
 

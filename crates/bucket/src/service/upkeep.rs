@@ -1,15 +1,12 @@
 //! What a node does for the bucket as a whole: it looks again at what it has stored, and trims.
 
 use bytes::Bytes;
-use lanternpost_backup::Op;
 use lanternpost_files::PieceName;
-use lanternpost_replica::ShardId;
-use lanternpost_store::OldSegment;
-use serde::{Deserialize, Serialize};
 
 use super::BucketService;
 use super::backlog::State;
 use super::line::Errand;
+use super::notes::Recent;
 use super::site::Target;
 use crate::format::FILES;
 use crate::objects::read_range;
@@ -17,43 +14,6 @@ use crate::trimming::{Floors, Trimmed};
 
 /// How many objects may wait to be looked at again. Earlier ones are left to the scrub.
 const MOST_RECENT: usize = 4_096;
-/// How much of an object's end is compared.
-const END_BYTES: usize = 16;
-
-/// What a node's scrub and trimming have done since it began to write to the bucket.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Upkeep {
-    /// How much the scrub has read.
-    pub checked_bytes: u64,
-    /// How many objects it has found lost or damaged.
-    pub damaged: u64,
-    /// The shards that are being copied again for that reason.
-    pub mending: Vec<ShardId>,
-    /// How many such objects of old history no disk has any more, and have yet to be put back.
-    pub lost: usize,
-    /// The first of those in each shard.
-    pub wanted: Vec<(ShardId, OldSegment)>,
-    /// How many objects it has deleted.
-    pub deleted: u64,
-    /// Why its last trimming has failed.
-    pub untrimmed: Option<String>,
-}
-
-/// An object that the store has said it has, and may not have synced.
-pub(super) struct Recent {
-    name: String,
-    bytes: u64,
-    end: Vec<u8>,
-    at_ms: u64,
-}
-
-impl Recent {
-    pub fn of(op: &Op) -> Option<Self> {
-        let Op::Put { name, bytes } = op else { return None };
-        let end = bytes.rchunks(END_BYTES).next()?.to_vec();
-        Some(Self { name: name.clone(), bytes: bytes.len() as u64, end, at_ms: 0 })
-    }
-}
 
 impl State {
     pub fn note_stored(&mut self, object: Recent) {
