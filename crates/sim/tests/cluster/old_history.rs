@@ -234,9 +234,12 @@ fn the_seals_of_replaced_keys_move_too_and_sends_need_none_of_them() {
         scene.talk(1);
         scene.world.say(scene.ada, "team", "hello");
     }
+    // Records count only once they have been flushed.
+    scene.world.run_for(1_000);
     let before = scene.on_disks()[0];
     let mut scene = scene.move_all();
-    assert!(scene.moved_bytes() > 24 * 1_170 && scene.on_disks()[0] < before - 20 * 1_170);
+    assert!(scene.moved_bytes() > 24 * 1_170);
+    assert!(scene.on_disks()[0] < before - 20 * 1_170);
     scene.world.set_ledger_up(BUCKET, false);
     for who in [scene.ada, scene.bob] {
         scene.world.crash(who);

@@ -68,6 +68,7 @@ mod bucket {
         cut_power(&mut cluster);
         cluster.restore_from(&copy).unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
+        shell.run(&format!("{operator} wait"));
         assert!(people.stored(&cluster.cluster_file(), 0).starts_with(&people.saved(0)));
 
         server.kill();
