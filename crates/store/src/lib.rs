@@ -26,6 +26,7 @@ mod log_hash;
 mod mend;
 mod offers;
 mod old_history;
+mod old_segments;
 mod outcome;
 mod placement;
 mod query;
@@ -46,7 +47,7 @@ pub use account::wakeups::WakeupQuery;
 pub use caller::{Caller, Origin, Resigner, Say, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NEEDS_SECOND_DEVICE, NewFacts, Offered, RESIGNATIONS_VERSION};
-pub use chat::{MovedNotes, SegmentSizes, pick_old_records};
+pub use chat::{OldRecords, SegmentSizes, pick_old_records};
 pub use closure::Closure;
 pub use command::{Command, ROLL_CALL_VERSION};
 pub use device_set::AccountChange;
@@ -57,9 +58,10 @@ pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use old_history::{
-    Dropping, HistoryPolicy, HistoryStep, Holdup, OLD_HISTORY_VERSION, OldHistory, OldRecords,
-    OldSegment, OldSegments, old_object_name,
+    Dropping, HistoryPolicy, HistoryStep, Holdup, MovedNotes, OLD_HISTORY_VERSION, OldHistory,
+    OldSegment, old_object_name,
 };
+pub use old_segments::OldSegments;
 pub use outcome::{
     Applied, Change, Held, Listeners, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
     Telling, Work, Written,

@@ -4,8 +4,6 @@
 //! on the disks until the segment is *dropped*. Every replica checks for itself that the time for that has
 //! come. `journal/old-history.md` has the reasons.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
 use lanternpost_crypto::Hash;
@@ -17,7 +15,6 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Times;
-use crate::chat::{self, MovedNotes};
 use crate::keys::{Key, Space, decode};
 
 /// The version that must be active before any step.
@@ -126,6 +123,11 @@ pub struct Dropping {
     pub notes: MovedNotes,
 }
 
+/// What a shard is to keep of a segment's messages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct MovedNotes(#[cbor(n(0), with = "cbor::bytes")] pub(crate) Bytes);
+
 /// The name of an object of old history.
 pub fn old_object_name(shard: ShardId, id: &ObjectId) -> String {
     format!("backup/old/{shard:05}/{:032x}", u128::from_be_bytes(*id))
@@ -190,17 +192,26 @@ impl OldHistory {
         (self.dropped < self.stored).then(|| OldSegment::load(self.dropped, kv))?
     }
 
-    /// Returns whether the step has fitted.
-    pub(crate) fn take_step(step: HistoryStep, kv: &mut Kv) -> bool {
+    /// Returns whether the step has fitted. The notes of a drop go to `keep`.
+    pub(crate) fn take_step(
+        step: HistoryStep,
+        keep: fn(&MovedNotes, &mut Kv),
+        kv: &mut Kv,
+    ) -> bool {
         let mut state = Self::load(kv);
-        let fits = state.change(step, kv).is_some();
+        let fits = state.change(step, keep, kv).is_some();
         if fits {
             Space::OldHistory.key().put(kv, &Tagged(state));
         }
         fits
     }
 
-    fn change(&mut self, step: HistoryStep, kv: &mut Kv) -> Option<()> {
+    fn change(
+        &mut self,
+        step: HistoryStep,
+        keep: fn(&MovedNotes, &mut Kv),
+        kv: &mut Kv,
+    ) -> Option<()> {
         match step {
             HistoryStep::Policy(policy) => {
                 self.leave_for(&policy.place, kv);
@@ -226,7 +237,7 @@ impl OldHistory {
                 let is_due = segment.holdup(policy, dropping.times).is_none();
                 (dropping.fits(&segment, kv) && is_due).then_some(())?;
                 kv.move_out(&dropping.runs);
-                chat::keep_notes(&dropping.notes, kv);
+                keep(&dropping.notes, kv);
                 self.dropped += 1;
                 self.waiting_bytes -= segment.bytes;
             }
@@ -261,52 +272,3 @@ impl Dropping {
             && self.runs.iter().map(|run| u64::from(run.bytes)).sum::<u64>() == segment.bytes
     }
 }
-
-/// One shard's segments, read from a backup without loading it.
-#[derive(Default)]
-pub struct OldSegments {
-    state: OldHistory,
-    segments: BTreeMap<u64, OldSegment>,
-    /// What later commands have stored, and have dropped.
-    later: (Vec<OldSegment>, BTreeSet<ObjectId>),
-}
-
-impl OldSegments {
-    /// Takes a row, or its deletion.
-    pub fn see_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let number = key.strip_prefix(Space::OldSegment.key().bytes());
-        if let Some(number) = number.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes) {
-            self.segments.remove(&number);
-            self.segments.extend(value.map(|row| (number, decode::<Tagged<OldSegment>>(row).0)));
-        } else if let Some(row) = value.filter(|_| key == Space::OldHistory.key().bytes()) {
-            Tagged(self.state) = decode(row);
-        }
-    }
-
-    /// Takes a command that came after the rows. It counts even if the shard has refused it.
-    pub fn see_command(&mut self, bytes: &[u8]) {
-        let Ok((_, crate::Command::OldHistory { step, .. })) = crate::Command::decode(bytes) else {
-            return;
-        };
-        match step {
-            HistoryStep::Stored(_, segment, _) => self.later.0.push(segment),
-            HistoryStep::Drop(it) => self.later.1.extend(it.runs.first().map(|run| run.object)),
-            _ => {}
-        }
-    }
-
-    /// How far the shard had come.
-    pub fn state(&self) -> &OldHistory {
-        &self.state
-    }
-
-    /// Those whose records the shard no longer has, so that a backup of it needs them.
-    pub fn dropped(&self) -> impl Iterator<Item = &OldSegment> {
-        let waiting = self.segments.range(self.state.dropped..).map(|it| it.1).chain(&self.later.0);
-        let later = waiting.filter(|it| self.later.1.contains(&it.id));
-        self.segments.range(..self.state.dropped).map(|it| it.1).chain(later)
-    }
-}
-
-/// Records on their way to a segment, by log and position.
-pub type OldRecords = BTreeMap<(u64, u64), Bytes>;

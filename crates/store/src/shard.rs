@@ -688,10 +688,12 @@ impl Shard {
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
             }
-            Command::OldHistory { step, .. } => match crate::OldHistory::take_step(step, kv) {
-                true => (Answer::Done, None),
-                false => return Ok((Work::Ready(Ok(Outcome::Overtaken)), None)),
-            },
+            Command::OldHistory { step, .. } => {
+                match crate::OldHistory::take_step(step, crate::chat::keep_notes, kv) {
+                    true => (Answer::Done, None),
+                    false => return Ok((Work::Ready(Ok(Outcome::Overtaken)), None)),
+                }
+            }
             Command::Echo { number, .. } => (Answer::Turn(number), None),
             Command::StanceTurn { .. } => (Answer::Turn(account_index), None),
             Command::SetStance { account, mut taken, by } => {

@@ -44,7 +44,7 @@ pub(crate) use group::{
 };
 pub use group::{NEEDS_SECOND_DEVICE, NewFacts, RESIGNATIONS_VERSION};
 pub(crate) use moving::keep_notes;
-pub use moving::{MovedNotes, SegmentSizes, pick_old_records};
+pub use moving::{OldRecords, SegmentSizes, pick_old_records};
 pub use redact::Offered;
 use skips::Skips;
 pub(crate) use state::expelled;

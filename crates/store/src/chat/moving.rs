@@ -8,33 +8,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use lanternpost_cbor as cbor;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::DeviceId;
 use lanternpost_replica::{DiskError, Export, Kv};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Body, LogHash, MessageId, Saved};
-use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Authorship, Control, Message, Record, SEALS_PER_ENTRY};
 use super::shelf::{Author, Shelf};
 use super::state::Writer;
-use crate::OldRecords;
 use crate::keys::{Key, Space, decode, encode};
+use crate::old_history::MovedNotes;
 
 /// A segment ends once its drop would write about so many rows, since the shard waits for that.
 const MOST_ROWS: usize = 512;
 
+/// Records on their way to a segment, by log and position.
+pub type OldRecords = BTreeMap<(u64, u64), Bytes>;
+
 /// With the window's two bytes, a fresh id passes for an old one once in 10^12 sends, or less.
 type Print = [u8; 5];
 
-/// What a shard is to keep of a segment's messages. It is a list of [`Note`]s.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(transparent)]
-pub struct MovedNotes(#[cbor(n(0), with = "cbor::bytes")] Bytes);
-
-/// The messages of one device in one epoch.
+/// The messages of one device in one epoch. [`MovedNotes`] are a list of these.
 #[derive(Serialize, Deserialize)]
 struct Note {
     shelf: Shelf,
