@@ -668,6 +668,7 @@ These changed after they had failed.
 | The same two | They counted a node's whole folder as history if the temporary folder's own path had a part of that name, and then failed. They now look only below the data folder. |
 | `old_history_is_read_mended_and_never_left_behind_once_its_bucket_is_retired`, before it landed | It ran `mend` before the restarted node listened, and left out the `cluster wait` that ends a restore. It now has both. |
 | `the_seals_of_replaced_keys_move_too_and_sends_need_none_of_them` | With three lanes it failed its comparison of sizes. It now lets the disk flush before it takes the first size, and has the same bounds. |
+| The mode `history`, in its check of P5 | In seed 39 a member's removal waited for the ledger, whose bucket was down, and the bar kept one message from that member. The mode `outages` excuses the messages between such an offer and its end, and `history` now excuses the same ones. |
 | The mode `history`, before it landed | Its stray PUTs could outlast its wait, which stands for a day. They now take under half of it. [The design's notes](old-history.md#what-we-got-wrong-on-the-way) have the seed. |
 | `a_process_that_starts_with_a_moved_backlog_sends_elsewhere_while_the_bucket_is_silent`, before it landed | It first sent to the conversation whose backlog had moved, and failed. That is now a known issue, and the test sends to another. |
 

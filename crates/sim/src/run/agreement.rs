@@ -263,7 +263,8 @@ impl Run {
                 Ok(Reply::Chat(ChatReply::Messages(history))) => history,
                 _ => Vec::new(),
             };
-            if self.mode == super::Mode::Outages {
+            // Both keep the ledger away for long enough that a pending removal bars a member.
+            if matches!(self.mode, super::Mode::Outages | super::Mode::History) {
                 let excused = self.wire.borrow().bars.excused(account, log);
                 let is_held = |seq| history.iter().any(|it| it.seq == seq);
                 expected.retain(|&(seq, _)| !excused.contains(&seq) || is_held(seq));
