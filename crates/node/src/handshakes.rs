@@ -130,8 +130,8 @@ mod tests {
 
     /// How long a crowd that comes within a second takes, and how often it is refused. Turns are so many
     /// `times` slower in the first two seconds, in which each refusal is also one of so many `copies`.
-    fn serve(count: u32, (times, copies): (u64, u32)) -> (u64, u32) {
-        let (mut queue, mut line) = (HandshakeQueue::new(16_384), VecDeque::new());
+    fn serve(places: usize, count: u32, (times, copies): (u64, u32)) -> (u64, u32) {
+        let (mut queue, mut line) = (HandshakeQueue::new(places), VecDeque::new());
         let mut due = BinaryHeap::from_iter(
             (0..count).map(|it| Reverse((u64::from(it * 1_000 / count), it))),
         );
@@ -164,8 +164,9 @@ mod tests {
 
     #[test]
     fn a_crowd_that_obeys_keeps_the_node_busy_and_is_refused_about_once() {
-        for count in [1_000, 10_000, 30_000] {
-            let (took_ms, refusals) = serve(count, (1, 1));
+        for (places, count) in [(4_096, 1_000), (4_096, 10_000), (16_384, 10_000), (16_384, 30_000)]
+        {
+            let (took_ms, refusals) = serve(places, count, (1, 1));
             assert!(took_ms <= u64::from(count) * GAP_MS * 21 / 20, "{count} took {took_ms} ms");
             assert!(refusals <= count.saturating_sub(1_000), "{refusals} refusals of {count}");
         }
@@ -174,7 +175,7 @@ mod tests {
     #[test]
     fn a_slow_start_and_devices_that_are_refused_twice_leave_the_node_no_idle_time() {
         for count in [3_000, 6_000, 20_000] {
-            let (took_ms, _) = serve(count, (4, 2));
+            let (took_ms, _) = serve(16_384, count, (4, 2));
             assert!(took_ms <= 1_600 + u64::from(count) * GAP_MS, "{count} took {took_ms} ms");
         }
     }

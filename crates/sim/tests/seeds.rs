@@ -127,8 +127,10 @@ fn a_bucket_that_the_nodes_write_to_restores_whole() {
         "a shard got a further base",
         "a restored cluster went on in the bucket",
         "a copy was restored",
+        "an object was deleted",
+        "the bucket's power was cut",
     ];
-    all_pass(Mode::Bucket, 30, &reached);
+    all_pass(Mode::Bucket, 60, &reached);
 }
 
 #[test]
