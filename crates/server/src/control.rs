@@ -54,8 +54,9 @@ pub enum Order {
     AuditDigests,
     /// The caller's lines in these parts of the audit log. Answered [`Reply::Lines`].
     SwapAudit(Vec<u8>, Vec<String>),
-    /// Log this, which the operator has done with her folder alone.
-    Note(String),
+    /// Log this, which the operator has done with her folder alone. It comes with a number, by which a
+    /// repeat is known.
+    Note(u64, String),
     /// Draw a key, for this connection's next order. Answered [`Reply::PublicKey`].
     DrawKey,
     /// Use that key, with these certificates, and go on trusting the outgoing authority.

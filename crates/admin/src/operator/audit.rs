@@ -141,7 +141,9 @@ impl Operator {
             if made.elapsed().is_ok_and(|it| it > PROMPT) {
                 act += &format!(" (at {})", humantime::format_rfc3339_seconds(made));
             }
-            self.call(addr, 2 * super::REPORT_TIMEOUT)?.ask(&Order::Note(act))?;
+            let name = path.file_stem().unwrap_or_default().to_string_lossy();
+            let note = Order::Note(u64::from_str_radix(&name, 16).unwrap_or_default(), act);
+            self.call(addr, 2 * super::REPORT_TIMEOUT)?.ask(&note)?;
             fs::remove_file(path)?;
         }
         Ok(())

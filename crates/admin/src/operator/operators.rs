@@ -115,11 +115,15 @@ impl Operator {
                 self.standing().current().all(|it| it.name != *name),
                 "there is already an operator named {name}; choose another name, or revoke that one"
             );
+        }
+        // A folder that can't be written must not use up the name.
+        let roster = self.roster()?;
+        files::write_json(&dir.join(ROSTER), &roster)?;
+        if counts {
             self.note_now(format!("adds the operator {name}"))?;
         }
         // The nodes list her before her key is on any disk, so that it can always be revoked.
         let new = Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?;
-        let roster = self.roster()?;
         let reports = Vec::from_iter(roster.listed().map(|node| new.report(&node.addr)));
         let is_refused = |it: &Result<_>| it.as_ref().is_err_and(|it| it.is::<Refused>());
         if !reports.iter().any(Result::is_ok) && (counts || reports.iter().any(is_refused)) {
@@ -129,8 +133,7 @@ impl Operator {
             files::write(&dir.join(file), &files::read_text(&self.dir.join(file))?)?;
         }
         credentials.save(dir)?;
-        audit::append(dir, &AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]))?;
-        files::write_json(&dir.join(ROSTER), &roster)
+        audit::append(dir, &AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]))
     }
 
     /// Ends every key of that name, with its open connections and its unused invitations. Safe to repeat.

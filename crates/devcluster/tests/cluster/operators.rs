@@ -80,6 +80,7 @@ fn signs_up(cluster: &Cluster, name: &str, code: &str) -> bool {
 #[test]
 fn a_revoked_operator_loses_her_connections_her_invitations_and_every_command() {
     let cluster = Cluster::with(4, |it| it.invitations = true);
+    fails(&cluster, "operator", "operator add ada --out cluster.json/ada", "can't write");
     let ada = add(&cluster, "ada");
     fails(&cluster, "operator", "operator add Ada --out again", "already an operator");
     fails(&cluster, "operator", "operator add a\u{1b}b", "letters");
@@ -163,7 +164,7 @@ fn a_nodes_key_gives_no_order_and_an_operator_writes_no_act_of_another() {
         Order::Change(Admin::Remove(3)),
         Order::SignedChange(Admin::Drain(3), vec![1]),
         Order::TrustDisk(vec![3], 1),
-        Order::Note("was here".into()),
+        Order::Note(1, "was here".into()),
         Order::DrawKey,
         Order::DropOutgoingAuthority,
     ] {
@@ -177,6 +178,12 @@ fn a_nodes_key_gives_no_order_and_an_operator_writes_no_act_of_another() {
     let lie = Order::SwapAudit(vec![], vec![act.into()]);
     assert!(answer(&cluster, &founder, &lie).contains("only nodes"));
     assert!(answer(&cluster, &node, &lie).contains("Lines"));
+    // The first answer may have come too late.
+    for number in [1, 1, 2] {
+        answer(&cluster, &founder, &Order::Note(number, "is here".into()));
+    }
+    let (acts, _) = cluster.operator().audit().unwrap();
+    assert_eq!(acts.iter().filter(|it| it.act == "is here").count(), 2);
     assert!(run(&cluster, "operator", "audit").contains(r"ada \u{1b}[2Jlies\n"));
     assert!(cluster.status_from(4).nodes.iter().all(|it| it.state == Some(NodeState::Active)));
 }

@@ -109,7 +109,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         Order::SwapAudit(parts, lines) => {
             return Ok(Reply::Lines(audit::swap(shared, &parts, lines).await));
         }
-        Order::Note(_) => {}
+        Order::Note(..) => {}
         Order::DrawKey => {
             return Ok(Reply::PublicKey(key.insert(crate::pki::new_key()?).public_key_pem()));
         }

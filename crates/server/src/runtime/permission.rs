@@ -43,6 +43,8 @@ enum Need {
     Backup,
     /// It is logged, in these words, before it is obeyed.
     Act(String),
+    /// It has been logged, but its answer came too late.
+    Repeat,
 }
 
 impl Caller {
@@ -115,6 +117,7 @@ impl Caller {
                 // A node that has been away hears of her revocation here.
                 audit::spread(shared).await;
             }
+            Need::Repeat => audit::spread(shared).await,
         }
         shared.audit.standing().refusal(key).map_or(Ok(order), |refusal| bail!(refusal))
     }
@@ -177,7 +180,8 @@ async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
             };
             format!("{act} in {:?}", Place::parse(&word.place).name())
         }
-        Order::Note(words) => words.clone(),
+        Order::Note(number, words) if shared.audit.take_note(key, *number) => words.clone(),
+        Order::Note(..) => return Ok(Need::Repeat),
         Order::UseKey(_) => "gives the node a new key".into(),
         Order::DropOutgoingAuthority => "ends the outgoing authority".into(),
     }))

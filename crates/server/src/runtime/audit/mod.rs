@@ -54,6 +54,8 @@ struct State {
     /// The lines that the present ledger is known to have.
     in_ledger: BTreeSet<Hash>,
     backups_noted: BTreeMap<OperatorName, Instant>,
+    /// The numbers of the notes that it has logged since it started, with their operators' keys.
+    notes: BTreeSet<(String, u64)>,
     /// Each lives as long as its operator's follower is connected.
     followers: Vec<std::sync::Weak<String>>,
 }
@@ -107,6 +109,11 @@ impl Audit {
 
     pub fn has(&self, line: &str) -> bool {
         self.state().log.has(line)
+    }
+
+    /// Returns whether this note of that operator is news.
+    pub fn take_note(&self, key: &str, number: u64) -> bool {
+        self.state().notes.insert((key.into(), number))
     }
 
     pub fn digests(&self) -> Vec<u64> {
