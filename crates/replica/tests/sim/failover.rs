@@ -473,3 +473,16 @@ fn elections_end_soon_after_a_power_cut_with_slow_syncs_on_most_disks() {
         println!("all shards served after {ms} ms");
     }
 }
+
+#[test]
+fn a_kill_under_load_stops_no_shard_for_over_40_ms() {
+    let took_ms = |seed| {
+        let mut world = World::serving(seed, 3, 16, 3);
+        world.load = 1.0;
+        world.run(200 + seed);
+        world.kill(1);
+        world.run_until(120, |world| is_served_without(world, 1))
+    };
+    let all_ms = Vec::from_iter((0..20).map(took_ms));
+    assert!(all_ms.iter().all(|ms| *ms <= 40), "{all_ms:?}");
+}

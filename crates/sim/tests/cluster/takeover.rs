@@ -210,3 +210,16 @@ fn devices_that_lose_their_standbys_together_do_not_ping_together() {
     world.run_for(50);
     assert!(3 * pings.get() < crowd, "{} of {crowd}", pings.get());
 }
+
+#[test]
+fn a_sender_on_a_busy_standby_is_saved_within_25_ms() {
+    let mut setup = Setup { nodes: 5, ..Setup::default() };
+    setup.limits.round_questions_per_s = 0;
+    let (mut world, [_, bob], _) = resting_reader_in(World::with(1, setup));
+    world.say(bob, "@ada", "first");
+    world.kill_node(world.nodes_of(bob)[0]);
+    world.run_for(1_000);
+    let began_ms = world.now_ms();
+    world.say(bob, "@ada", "answer");
+    assert!(world.now_ms() < began_ms + 25, "{} ms", world.now_ms() - began_ms);
+}
