@@ -712,8 +712,10 @@ A model that wrote none of them read each commit that changed or deleted a line 
 | `a_crowd_whose_other_calls_are_refused_…` | The assertion is the same, but the crowd no longer comes at one moment. | A known issue, below |
 | `a_long_visit_renews_its_cursor_…`, which was not listed | It first allowed no question to a shard at a death, and now allows two, for the shards that have no leader. It also waits 10 s before anyone signs up. Its control is stricter. | A known issue, below |
 | `a_device_whose_question_is_voided_in_line_…`, which was not listed | It demanded the second answer before the last of the line had its first. It now demands only that the line is not empty by then, with a crowd that joins after the voiding. | That still tells the front of the line from its end, so it stays. |
-| `a_process_that_starts_with_a_moved_backlog_…` | It no longer sends to the conversation whose backlog has moved. | The known issues had that fault already. |
+| `a_process_that_starts_with_a_moved_backlog_…` | It no longer sends to the conversation whose backlog has moved. | The device has since been fixed, and `a_device_with_a_moved_backlog_goes_on_sending_…` sends there. |
 | The mode `history` | Its stray PUTs take at most 400 ms, and the same bound shortens every late request. | No reading can beat a stray that outlasts the wait, and the promises state that assumption. The planted early drop is still demanded to be noticed. |
+| The mode `history`, in its check of P5 | It excuses what a member lacks between the offer of her removal and its end, even while the ledger is up. | Accepted. A bar is [meant to](../docs/groups.md) keep those from her, and the rule is the one that `outages` has. It excuses nothing for a member who stays. But only `outages` also checks that a bar holds. |
+| [The two tests of a failover](#two-tests-of-a-failover) | Their successors show the fixes. But one dropped 20 seeds under load, and the other went from 25 to 100 ms, for any one of eight nodes. | Both earlier tests are back beside them, under names that say what they show. |
 
 ### As strict, or stricter
 
@@ -725,7 +727,8 @@ A model that wrote none of them read each commit that changed or deleted a line 
 | The count of PUTs | It adds a bound and an idle check to the count of packs. |
 | `nothing_leaves_before_its_wait_…` | The follower is a premise, and has a test of its own. It also went from `skip` to skewed clocks, which was not listed. `skip` tells the nodes that the time has been served, so it was the wrong fault, and the skew is longer. |
 | `a_disk_that_has_given_up_more_…`, which was not listed | It names the node that is down as gone, as an operator has to. It asks the same. |
-| The two tests of old history on real stores | A third person, and the same checks |
+| The two tests of old history on real stores | A third person, and the same checks. They count only folders below a node's own. |
+| `the_seals_of_replaced_keys_move_too_…`, and the test of a retired bucket | They wait for a flush or for the cluster, with the same bounds. |
 | The tests of operators, and of a closing's line in the log | They wait for events, and ask more. A known issue's test became one that demands the fix. |
 | The stories and tests of takeovers | A third of the stories tell standbys later, and no bound changed. The test that failed with three lanes was met by a fix to the device. |
 | The handshakes' beat | It is the only test that was deleted, and its code is gone. |
@@ -747,7 +750,7 @@ A removed or barred device gains nothing by either, as far as reading shows.
 
 ## Two tests of a failover
 
-Both were new, and passed with their fixes taken out. Their successors fail then, and have had no second reader.
+Both were new, and passed with their fixes taken out. Their successors fail then.
 
 | Test | Successor |
 |---|---|
