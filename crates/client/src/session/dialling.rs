@@ -24,6 +24,8 @@ use crate::{LinkId, Output};
 const HEDGE_DIAL_MS: u64 = 300;
 /// The same for a tunnel that has opened. Its front is well, and would have refused a silent node.
 const HEDGE_TUNNEL_MS: u64 = 2_000;
+/// While a command waits, the second of two tunnels that have yet to open gives way after this long.
+const RETRY_TUNNEL_MS: u64 = 1_000;
 /// The gap between unanswered dials halves down to this.
 const LEAST_GAP_MS: u64 = 10;
 const MAX_REACHED: usize = 3;
@@ -104,7 +106,22 @@ impl<T> Session<T> {
         self.spares.iter().map(after).max().unwrap_or(0)
     }
 
+    /// Both dials may have met the same frozen front. The first stays, in case the line is just slow,
+    /// and once that has timed out the device keeps failing, so a crowd makes only a few such tries.
+    fn is_retrying_tunnel(&self) -> bool {
+        let is_unopened =
+            |link: &Link| link.is_tunnel && link.progress_ms.is_none() && link.binding.is_none();
+        self.hurried
+            && self.active.is_none()
+            && !self.nodes.keeps_failing()
+            && self.spares.len() == MAX_TUNNELS
+            && self.spares.iter().all(is_unopened)
+    }
+
     fn sweep_due_ms(&self) -> Option<u64> {
+        if self.is_retrying_tunnel() {
+            return self.spares.last().map(|link| link.dialled_ms + RETRY_TUNNEL_MS);
+        }
         if self.is_skimming() {
             return Some(self.skim_due_ms());
         }
@@ -152,6 +169,12 @@ impl<T> Session<T> {
     /// Dials a node, or else puts off the next attempt.
     fn dial_next(&mut self, now_ms: u64, urgent: bool) {
         self.spare_sought_ms = now_ms;
+        if self.is_retrying_tunnel()
+            && let Some(link) = self.spares.pop()
+        {
+            self.outputs.push_back(Output::Close(link.id));
+            self.nodes.set_swept(link.node.id, false);
+        }
         let hopeful = |link: &&Link| link.is_reached() || now_ms < link.dialled_ms + UNANSWERED_MS;
         let links = self.active.iter().chain(&self.spares).filter(hopeful);
         let taken: Vec<_> = links.map(|link| link.node.id).collect();

@@ -239,6 +239,18 @@ fn a_dial_that_meets_a_frozen_front_is_soon_raced() {
 }
 
 #[test]
+fn a_waiting_command_is_not_held_up_by_two_dials_that_meet_a_frozen_front() {
+    for nodes in [2, 3, 24] {
+        let mut bench = Bench::new(1, vec![Behind::BlackHole; nodes]).through_fronts();
+        bench.session.hurried = true;
+        bench.run_until_up(2_000);
+        bench.behind.fill(Behind::Node);
+        bench.run_until_up(3_000);
+        assert_eq!((bench.ups, bench.dials, bench.most_links), (1, 4, 2), "{nodes} nodes");
+    }
+}
+
+#[test]
 fn a_device_that_gets_no_standby_pings_ever_less_often() {
     let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
     bench.behind[1..].fill(Behind::BlackHole);
