@@ -228,6 +228,7 @@
 - [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md)
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
 - [Writes that ran out of space were not undone](bug-new-retries-on-a-full-disk.md)
+- [A purge of the log stops a node](bug-new-purge-stops-a-node.md)
 
 ## Clocks
 - [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md)

@@ -17,6 +17,9 @@ We tried 12,000 devices on three fronts that shared one core. Before, they were 
 That run was void for lag, and its first 10 s served almost no one. We blamed a line that put callers out after 4 s or past an eighth of its room, since they came straight back.
 So the line now holds half of the room for as long as callers stay, and a dial that timed out is followed by a pause. **We have not run that again.**
 
+Two dials were too few for a frozen front. With one of two frozen behind a balancer that picks at random, 6 of 60 runs of `send` failed after 10 s, and 9 more took 8 s. With 0.5.0's program none failed.
+So while a command waits, the second dial is now replaced each second, until the first times out. Then none of 60 failed, and the slowest took 4.3 s. That adds up to five dials for such a device, and has not been tried with a crowd.
+
 ## At the nodes' handshakes
 
 Of 17,500 devices that returned to three one-core nodes, half waited for over 12 s and the last for 28. In the first 5 s the nodes refused 34,000 dials and served 4,300 devices. **They then stood idle for 5 s.**
