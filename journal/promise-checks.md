@@ -547,3 +547,37 @@ whose own removal the restore has lost may be the one who barred it, and it may 
 
 Its story had a device remove itself, and then had another account read. But such a removal only takes effect for readers once a remaining device has made a new key, so nothing was held. On five nodes, frozen shards sometimes held a message by luck.
 The story now runs `rotate` on the remaining device, which ends before it can finish the removal, and it counts as not staged unless a `sync` exits 4. P9 was then exercised, and held, on three nodes and on five, and its planted fault was caught.
+
+## Lanes, fronts and old history, on the way to 0.6.0
+
+A model that had written none of the code ran four soaks of `f04725ec`, built without LTO, with the judge unchanged. Each had five nodes with three lanes, a front, and all of the churn.
+The load average was 200 to 350 on 32 cores, and the disk was saturated, so that a `status --no-sync` took up to 5 s. No run had a restore.
+
+| Seed | Set-up and faults | Saved | Held | Broken | Not exercised |
+|---|---|---|---|---|---|
+| 101 | Kills, a pause, cuts, the front's death, a rolling restart and an unfinished removal | 28,069 | 55, with P9 | F2 | 9 |
+| 102 | Old history in MinIO, kept for 5 s and read with no cache. Kills, pauses, a split, an empty and an old disk, and MinIO's death | 21,339 | 49 | P4, C8 | 14 |
+| 103 | A backup in MinIO, three twins and a wipe | 10,130 | 48 | P4, C4 | 15 |
+| 103 | The same in memory, with one twin | 11,917 | 49 | C8 | 15 |
+
+No message was lost, repeated or shown wrongly. Every break is a wait or a refusal. In the second run, `cluster token` timed out, so no node was added.
+
+**One is a bug of old history.** At the end of the second run, three new or rebuilt devices did not become current in 90 s or more, and said that they waited for a removal that had been confirmed.
+A script repeats this on a calm cluster with default settings. Someone leaves a group, a phone writes 1,000 messages there among 12 MB of others, history moves, and the phone is removed.
+The leaver's new device then needs a proof of that phone's chain. The store follows the chain backwards, and at each run that has moved it makes one request and begins the page again. We saw 20 to 50 requests a second for 334 runs, and a gateway gives up after 5 s.
+The device was not current after 62 s. Without the removal, or with the history on the disks, it was current within a second.
+
+We did not prove that the load alone caused the other breaks.
+
+| Promise | What happened |
+|---|---|
+| P4 | Four `watch` commands showed messages 30 to 50 s late, and two accounts' devices were not all current for 31 and 34 s. |
+| C4 | An `edit` with a timeout of 3 s took 37 s, on a device that had just been linked and was still catching up. The manual lets catching up outlast the timeout, and the judge does not. |
+| C8 | Twice, a `send` on a device that had just been linked gave up after 4 s, since the home's owner had not answered. |
+| F2 | One `download` timed out after 11 s. The next, from the same group, worked. |
+
+An earlier run with a backup in MinIO had shown two messages as `unreadable`. None of these four records has that word, or `repaired`. We had guessed that a device which is linked during a rotation lacks that epoch's secret.
+But the store takes a new device only on one head, and 57 such races with a rotation or a removal showed no placeholder. So the cause is still unknown.
+
+Of the 298 scripted cases, 281 held, 3 failed, and 14 could not be judged, as on 0.5.0. Two of the three failed before this work too. The third missed its limit of 11 s, as the earlier program did under the same load, and then met it.
+One of the 281 held only once its client spoke version 5 in place of 4.
