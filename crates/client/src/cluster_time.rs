@@ -3,6 +3,9 @@
 use lanternpost_wire::{Head, Stored, Uptime};
 use serde::{Deserialize, Serialize};
 
+/// How far a date may lie ahead of the cluster's present through a link's delay alone.
+const DELAY_MS: u64 = 5_000;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterTime {
     pub date_ms: u64,
@@ -23,6 +26,23 @@ impl ClusterTime {
         let compares =
             |it: Self| it.uptime.zip(other.uptime).and_then(|(a, b)| a.has_reached(b)).is_some();
         !compares(self) && (!compares(now) || self.uptime.is_some() && self.has_reached(other))
+    }
+
+    /// Whether it is from before the restart after which the cluster has been up from `other` until `now`.
+    /// Nodes that were apart can have two uptimes at once, so this overrules only a date that lies in
+    /// the future, and is therefore wrong.
+    pub fn is_misdated_before(self, other: Self, now: Self) -> bool {
+        let (Some(own), Some(then), Some(present)) = (self.uptime, other.uptime, now.uptime) else {
+            return false;
+        };
+        then.origin == present.origin
+            && own.origin != then.origin
+            && self.date_ms > now.date_ms.saturating_add(DELAY_MS)
+    }
+
+    /// So much later.
+    pub fn plus(self, ms: u64) -> Self {
+        Self { date_ms: self.date_ms.saturating_add(ms), uptime: self.uptime.map(|it| it.plus(ms)) }
     }
 
     /// Moved on, if need be, to just after `other`.

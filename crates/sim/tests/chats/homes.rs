@@ -602,6 +602,26 @@ fn a_rebuild_warns_only_if_all_nodes_restart_before_it_has_found_a_chat() {
 }
 
 #[test]
+fn a_rebuild_in_an_outage_shows_nothing_again_after_all_nodes_have_restarted_slow() {
+    let (mut world, [ada, bob], club) = club(37);
+    world.say(ada, "club", "old");
+    world.sync(bob);
+    let nodes = world.node_ids();
+    nodes.iter().for_each(|node| world.kill_node(*node));
+    for node in nodes {
+        world.skew_clock(node, -60_000);
+        world.start_node(node);
+    }
+    world.run_for(10_000);
+    lose_shard(&mut world, vec![bob], club);
+    world.rebuild(bob);
+    world.run_for(3_000);
+    world.release();
+    assert_eq!(world.texts(bob, "club"), ["old"]);
+    assert_eq!(world.shown(bob), ["old"], "a message was shown again");
+}
+
+#[test]
 fn a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart() {
     let (mut world, [ada, bob], club) = club(34);
     let set_clocks = |world: &mut World, skew_ms| {

@@ -118,10 +118,12 @@ impl FirstHeads {
             return;
         }
         let at = ClusterTime::from(head);
-        if at.rests_on_dates(began, cx.session_state.signed_in) {
+        let since_ms = cx.now_ms.saturating_sub(cx.session_state.signed_in_steady_ms);
+        let now = cx.session_state.signed_in.plus(since_ms);
+        if at.rests_on_dates(began, now) {
             cx.warn(Kept::NewsByClocks);
         }
-        if at.has_reached(began) {
+        if at.has_reached(began) && !at.is_misdated_before(began, now) {
             self.heads.remove(&head.chat);
             scheduler.update(cx, head.chat, |_, it, _| {
                 (it.log.news_ms, it.log.news_uptime) = (Some(began.date_ms), began.uptime)
