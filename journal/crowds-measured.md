@@ -75,3 +75,53 @@ Each was played once, on `7a24d5f3`, and neither gives a valid figure.
 The death and the freeze were injected. Our own limit of 350 s stopped the run about 50 s after its last phase was due to end, before any report, so **nothing of it was judged or timed**. It needs a limit of ten minutes.
 
 The rolling restarts, the fronts' faults, growing storms and old cursors were not run.
+
+## The other rows, once each
+
+These are single runs of `687a86e5`.
+
+| Row | Result |
+|---|---|
+| `restart` | The worst p99 was 15.7 while the nodes restarted in turn. |
+| `fronts` | The worst p99 was 37 when a front was killed, and 370 when one froze. **The rolling restart of fronts collapsed for good.** The fronts took 8.3 cores, the generators 10.5 and the nodes 4.9. After a drain of 300 s, 191 sends were unfinished, and the checker counted 42,060 `missing` or `diverged`. |
+| `quarter-million` | **It never drained, and gave no report in 800 s,** with 20 cores busy. |
+| `storms` | 2,415 devices were back with a p99 of 190, 7,244 with a p50 and p99 of 1.3 and 2.9 s, and 19,317 with 12 and 24 s. Messages' p99 was then 23 s, while the nodes used only 1.7 of their 3 cores. |
+
+The restart of fronts has [recovered since](a-death-in-milliseconds.md#the-result), in one run. [Crowds that feed themselves](crowds-that-feed-themselves.md) has the work on storms. We have no later run of 250,000 devices on one machine.
+
+## Against 0.5.0 again
+
+The programs of `311860d9` and `36840dfd` took turns as before, with the lab of `36840dfd`. No run was left out or repeated, and all twelve were valid, with no violation and no unfinished send.
+Each program's cluster for `death` was made before the first turn. The numbers of devices and shows were as above.
+
+| Each run, in order | 0.5.0 | `36840dfd` |
+|---|---|---|
+| The vCPUs' wait for the host in that turn of about 175 s, s | **464**; 50; 18 | 47; 6; **581** |
+| **6,400 on each node** | | |
+| Calm: p50 | 1.8; 1.7; 1.7 | 1.8; 1.8; 5.8 |
+| Calm: p99 | 6.1; 4.4; 4.9 | 5.4; 4.1; 22.7 |
+| Calm: the nodes' cores | 1.67; 1.38; 1.43 | 1.53; 1.31; 2.28 |
+| Calm: the nodes' GiB | 4.2; 3.7; 3.7 | 3.9; 3.3; 3.4 |
+| A death: worst p99 | 642; 552; 730 | 8.6; 6.6; 73.8 |
+| A death: worst p99.9 | 1,153; 1,053; 1,346 | 15.0; 14.4; 154 |
+| That phase: p50 | 1.9; 1.9; 1.8 | 2.1; 2.0; 9.8 |
+| That phase: the nodes' cores | 1.82; 1.80; 1.82 | 2.45; 2.25; 3.50 |
+| That phase: a return's p50 | 3.5; 3.8; 3.6 | 3.0; 2.9; 17.1 |
+| That phase: a return's p99 | 811; 701; 987 | 61; 61; 130 |
+| That phase: the generators' lag | 0.5; 0.5; 0.5 | 0.5; 0.5; 6.0 |
+| **Half the peak, healthy** | | |
+| CPU for a send, µs | 1,625; 1,371; 1,386 | 1,296; 1,265; 1,547 |
+| p50 | 27.6; 10.9; 11.1 | 9.9; 9.6; 19.8 |
+| p99 | 140; 33.6; 34.9 | 20.3; 18.9; 55.0 |
+| A return's p50 | 76.8; 38.3; 38.4 | 17.1; 16.7; 29.6 |
+| A return's p99 | 338; 102; 102 | 52.0; 50.3; 108 |
+| The nodes' cores in the warm-up | 4.83; 4.78; 4.86 | 4.41; 4.52; 6.23 |
+| The generators' lag | 9.9; 1.8; 1.8 | 1.8; 1.7; 5.0 |
+
+**In two runs a death hardly showed, and the third missed the goal of 50.** In that turn the host withheld a tenth of the machine, and the calm p99 was already four or five times the others'. Its lag was valid, so it counts.
+One run of `1beeccce` had 46. Since then the pings after a death were spread and returns were made cheaper, and this build has link-time optimisation and no extra logging. We did not separate those.
+None of this carries over to the full size, where [a death cost ten seconds](where-the-time-goes.md#the-second-run-it-holds-and-a-death-costs-ten-seconds).
+
+**The CPU for a send fell by 5 to 9% in the quiet turns, where the goal is half.** With the disturbed turns the ranges overlap. A return takes under half as long, and every goal at half the peak is still missed.
+
+**0.5.0 did better than in the first comparison,** with 552 to 730 at a death against 927 to 1,415. The machine and the lab's devices have both changed, and we don't know which did that. So compare only within one table.

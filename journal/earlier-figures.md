@@ -474,3 +474,24 @@ They had 1,859 faults, 58 of them restores, no violation in 22.7 million shows, 
 All three shared one machine, whose load average was 20 to 80. [The journal](chaos.md#after-the-round-of-fixes) has later, shorter runs.
 
 [The latest sweeps](promise-checks.md#sweeps-after-returning-devices-took-turns) played 21,200 seeds across the eleven modes. One story failed, on a [known issue](../docs/known-issues.md#an-answer-can-be-wrong) of rebuilding in an outage.
+
+## The quarter peak of 0.4.0
+
+The two commits took turns, each with its own lab, on a 32-vCPU Zen 3 machine that ran nothing else.
+The quarter peak is `lanternpost-lab run --nodes 6` with real devices and nothing pinned: 2,600 sends and 775 connects a second for 40 s. Its workload is
+`mix.toml` with 5,000 users, 3,000 groups, another seed, no zones and a warm-up of connects alone.
+
+| The quarter peak, three runs each | 0.3.0 (`ed98e36`) | `4ed2624d` | Ratio | Goal |
+|---|---|---|---|---|
+| The nodes' cores | 6.52–6.99 | 3.80–3.94 | 0.58 | A third: **missed** |
+| p99 until shown in the worst 10 s, ms | 28–30 | 20–24 | 0.73 | No worse: met |
+| p99 over the 40 s, ms | 16–21 | 18–19 | 1.12 | No worse: **missed** in two runs |
+| p50, ms | 3.7–4.5 | 8.3–8.7 | 2.3: **worse** | |
+| A returning device catches up, p50, ms | 30–32 | 34 | 1.13: **worse** | |
+| A new device catches up, p50, ms | 124–140 | 201–205 | 1.62: **worse** | |
+
+## 153,700 devices online
+
+This goes with [the run of two million accounts](../docs/performance.md#two-million-accounts).
+A further run, which was void, had 153,700 devices online. With their standbys, they took most nodes to near their limit of 17,391 connections, and to 1,284 MiB at most. Its healthy p99 was 237 ms.
+**When all returned at once, the cluster was overloaded.** Half were current in 14 s and the last in 83 s, and 598 offers were refused. No message was lost, but two accounts' devices [took over 30 s to agree](full-size.md#five-times-the-connections), which are violations.
