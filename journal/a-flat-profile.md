@@ -1,7 +1,7 @@
 # The last try for a third of the CPU
 
 A quarter of the peak took six nodes 3.9 to 4.2 cores, and the goal was 2.2. We expected most of the excess to be fixed costs: wake-ups, packets and syncs, of which a
-node with 433 sends a second shares few. That guess was wrong. No design for sharing them saved over a tenth, and [the goal is missed](../docs/performance.md#against-earlier-releases).
+node with 433 sends a second shares few. That guess was wrong. No design for sharing them saved over a tenth, and [the goal is missed](earlier-figures.md#the-quarter-peak-of-040).
 
 ## The profile and the roofline
 

@@ -92,7 +92,7 @@ The restart of fronts has [recovered since](a-death-in-milliseconds.md#the-resul
 ## Against 0.5.0 again
 
 The programs of `311860d9` and `36840dfd` took turns as before, with the lab of `36840dfd`. No run was left out or repeated, and all twelve were valid, with no violation and no unfinished send.
-Each program's cluster for `death` was made before the first turn. The numbers of devices and shows were as above.
+Each program's cluster for `death` was made before the first turn. The numbers of devices and shows were as above. `36840dfd` is from just before `4d161429`, which lets a return pass the line, so that change is not in these figures.
 
 | Each run, in order | 0.5.0 | `36840dfd` |
 |---|---|---|

@@ -40,7 +40,7 @@ At `c9cc6f85`, with paced zeros, `versus steady` ran for 15 s three times on eac
 
 ### With cheap returns and nodes of several cores
 
-These runs use the method of [the manual](../docs/performance.md#against-earlier-releases), with the seed 51873302. None was void, and none had a violation or an unfinished send.
+These runs use the method of [the quarter peak](earlier-figures.md#the-quarter-peak-of-040), with the seed 51873302. None was void, and none had a violation or an unfinished send.
 
 | | `ed98e36`, each run | `bba39e7b`, each run |
 |---|---|---|
