@@ -566,6 +566,7 @@ No message was lost, repeated or shown wrongly. Every break is a wait or a refus
 A script repeats this on a calm cluster with default settings. Someone leaves a group, a phone writes 1,000 messages there among 12 MB of others, history moves, and the phone is removed.
 The leaver's new device then needs a proof of that phone's chain. The store follows the chain backwards, and at each run that has moved it makes one request and begins the page again. We saw 20 to 50 requests a second for 334 runs, and a gateway gives up after 5 s.
 The device was not current after 62 s. Without the removal, or with the history on the disks, it was current within a second.
+A page of a proof now ends after 32 entries that have moved. That bounds each call, but the requests still go one after another.
 
 We did not prove that the load alone caused the other breaks.
 

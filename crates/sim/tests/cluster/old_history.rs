@@ -157,6 +157,24 @@ fn a_segment_that_is_lost_or_damaged_during_its_wait_is_stored_again_and_waits_a
 }
 
 #[test]
+fn a_page_of_a_proof_reads_few_entries_that_have_moved() {
+    let Scene { mut world, ada, bob, chat, .. } = Scene::new(4, 300).move_all();
+    let device = world.keys(ada).1.id();
+    let laptop = world.link(&[ada]);
+    world.remove(&[laptop], ada);
+    let (account, keys) = world.keys(bob);
+    let (mut until, mut pages) = (None, Vec::new());
+    while pages.is_empty() || until.is_some() {
+        let request = Request::Proof { chat, device, after_n: 0, until };
+        let Ok(Answer::Proof(proof)) = world.ask(1, account, &keys, request) else { panic!() };
+        pages.push(proof.digests.len());
+        until = proof.rest;
+    }
+    assert_eq!(pages.iter().sum::<usize>(), 302);
+    assert!(pages.iter().all(|digests| *digests < 64), "{pages:?}");
+}
+
+#[test]
 fn a_cold_page_takes_one_round_trip_to_the_bucket() {
     let mut scene = Scene::new(4, 300).move_all();
     let took_ms = [290 + 11, 0].map(|after| {

@@ -23,6 +23,8 @@ use crate::{Caller, Outcome, ReadJob};
 const MAX_CHAIN_ENDS: usize = 128;
 /// The most digests in a page of a proof, or entries in a page of a chain. Each is a read of history, which may be cold.
 const PROOF_PAGE_DIGESTS: usize = 1024;
+/// The most of a proof's page that are of old history. Each may take a round trip to the bucket, one after another.
+const PROOF_PAGE_MOVED: usize = 32;
 /// Stands for the `seq` of a chain end that is kept beside the log.
 const NO_PLACE: u64 = u64::MAX;
 
@@ -194,8 +196,12 @@ impl Chats {
                     return Ok(nothing());
                 }
             }
-            let mut digests = Vec::new();
-            while at.tip.n > after_n && digests.len() < PROOF_PAGE_DIGESTS {
+            let (mut digests, mut moved, floor) = (Vec::new(), 0, reader.floor()?);
+            while at.tip.n > after_n
+                && digests.len() < PROOF_PAGE_DIGESTS
+                && moved < PROOF_PAGE_MOVED
+            {
+                moved += usize::from(at.seq < floor);
                 let stored = reader.entry(at.seq)?;
                 digests.push(stored.entry.digest());
                 let tip = Tip { n: at.tip.n - 1, hash: stored.entry.prev };

@@ -109,7 +109,7 @@ impl Reader {
     }
 
     /// Where the entries begin that the disk has.
-    fn floor(&self) -> Result<u64, HistoryError> {
+    pub fn floor(&self) -> Result<u64, HistoryError> {
         self.floor_of(self.shelf.entries())
     }
 
