@@ -578,7 +578,7 @@ We did not prove that the load alone caused the other breaks.
 | F2 | One `download` timed out after 11 s. The next, from the same group, worked. |
 
 An earlier run with a backup in MinIO had shown two messages as `unreadable`. None of these four records has that word, or `repaired`. We had guessed that a device which is linked during a rotation lacks that epoch's secret.
-But the store takes a new device only on one head, and 57 such races with a rotation or a removal showed no placeholder. So the cause is still unknown.
+But the store takes a new device only on one head, and 57 such races with a rotation or a removal showed no placeholder. Seven more soaks of `687a86e5`, with twins and wipes but no bucket, did not break that promise either. So the cause is still unknown.
 
 Of the 298 scripted cases, 281 held, 3 failed, and 14 could not be judged, as on 0.5.0. Two of the three failed before this work too. The third missed its limit of 11 s, as the earlier program did under the same load, and then met it.
 One of the 281 held only once its client spoke version 5 in place of 4.
