@@ -756,3 +756,16 @@ Both were new, and passed with their fixes taken out. Their successors fail then
 |---|---|
 | `no_election_after_a_kill_under_load_waits_for_a_tick` | `a_successor_whose_write_ends_stands_without_waiting_for_a_tick` holds that write back. Its bound of 30 ms was chosen from runs with and without the fix. |
 | `a_sender_does_not_wait_for_the_lazy_rounds_of_a_crowd` | `a_sender_does_not_wait_for_the_rounds_of_a_crowd` freezes a node that the send does not need, since the simulator delays no lazy frame. |
+
+## Five stories with three lanes
+
+These pass with one lane, and failed with `SIM_LANES=3`. The product was not changed for any of them.
+
+| Test | What its trace shows | What was done |
+|---|---|---|
+| `nodes_share_what_an_account_has_used`, `a_limit_holds_while_the_accounts_shard_is_slow` | The account's home changed 2.8 s after the founding. So the device that is meant to stay at the leader used two nodes, and passed its limit by 123 KB, which the manual allows. | The cluster settles first. The bounds and seeds are the same. |
+| `a_long_visit_renews_its_cursor_…` | The device was invited home while it had last been told to avoid that node. It dialled another, and was not invited again within a minute. | **A fault of the product's, which is open.** |
+| `a_device_that_the_inbox_can_answer_passes_…` | Its question had no answer within 200 ms. | **Untraced, and open.** |
+| `a_device_whose_question_is_voided_in_line_…` | The question was answered at once, so there was nothing in line to void. | Its set-up does not bite with three lanes. |
+
+The last three are new, and are unchanged. **CI plays them with one lane only, which is looser than for the other stories.**

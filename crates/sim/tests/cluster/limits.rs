@@ -84,6 +84,8 @@ fn pair(seed: u64, limits: AccountLimits) -> Pair {
     for node in world.node_ids() {
         world.operate(node, move |node| node.set_account_limits(limits));
     }
+    // Homes and leaders still move in a cluster's first seconds, and `near` would move with them.
+    world.run_for(10_000);
     let (far, _) = (world.sign_up("owner").0, world.sign_up("friend"));
     let near = world.link(&[far]);
     let shard = world.keys(far).0.shard(Setup::default().shards);
