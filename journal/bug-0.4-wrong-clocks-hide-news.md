@@ -33,4 +33,4 @@ Nothing can order two moments across a restart of all nodes but their dates. So 
 Seed 26 of `cluster` showed ten messages twice. All nodes had restarted, two of four clocks were wrong, and the sign-in after a lost cache was dated 55 s slow. The cluster had been up since that sign-in, and the head had another origin, so it was older. The dates said otherwise.
 
 Origins alone can't decide, since nodes that were apart can have two at once, and news would then be hidden although all clocks were right. So they overrule only a head whose date is over 5 s ahead of the cluster's present, which shows that a clock is wrong. The device still warns.
-That narrows the fault and does not end it: a smaller error stays, and so do old entries below a head that is news.
+With two origins at once and a wrong clock, it can now leave news unannounced that it used to show. It narrows the fault and does not end it: a smaller error stays, and so do old entries below a head that is news.

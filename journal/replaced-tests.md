@@ -769,3 +769,4 @@ These pass with one lane, and failed with `SIM_LANES=3`. The product was not cha
 | `a_device_whose_question_is_voided_in_line_…` | The question was answered at once, so there was nothing in line to void. | Its set-up does not bite with three lanes. |
 
 The last three are new, and are unchanged. **CI plays them with one lane only, which is looser than for the other stories.**
+A second model reader confirmed that. It found the first two as strict in their bounds, but the four tests that share that set-up no longer cover a cluster's first seconds.
