@@ -770,3 +770,8 @@ These pass with one lane, and failed with `SIM_LANES=3`. The product was not cha
 
 The last three are new, and are unchanged. **CI plays them with one lane only, which is looser than for the other stories.**
 A second model reader confirmed that. It found the first two as strict in their bounds, but the four tests that share that set-up no longer cover a cluster's first seconds.
+
+## A missing wait in the tests of old history
+
+`old_history_moves_to_minio_and_on_to_garage` failed once, since it moved the ledger while a shard did not serve, just after a wiped node and the bucket had come back. The command rightly refused, and changed nothing.
+It and its twin now wait for the cluster first, and assert the same. We did not find out why that shard was down, and this has had no second reader.

@@ -134,6 +134,8 @@ mod bucket {
         server.start();
         assert_eq!(people.stored(&file, 0), people.saved(0));
 
+        // A ledger moves only while every shard serves, and the wiped node may still be joining.
+        cluster.wait_ready(PATIENCE).unwrap();
         let (elsewhere, key) = way_to(&other);
         shell.fails(&command(&cluster, &format!("ledger {elsewhere} {key}")), "cluster history");
         shell.run(&command(&cluster, &format!("history {elsewhere} {key} --durable")));
