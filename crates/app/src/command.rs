@@ -367,7 +367,7 @@ pub struct Send {
     #[serde(skip)]
     pub file: Option<PathBuf>,
     // It gives readers an exact copy, which has no figure. It is off because a photo's position is
-    // often someone's home. Turn it on where the original is wanted. See journal/files-on-a-device.md.
+    // often someone's home. Turn it on where the original is wanted. See journal/decisions/files-on-a-device.md.
     /// Leave in a photo or a video where it was made
     #[arg(long, requires = "file")]
     #[serde(skip)]
@@ -377,7 +377,7 @@ pub struct Send {
     pub key: Option<String>,
     // It spares a script its own retries, which was not measured. It is off because the command
     // then has no time limit. Turn it on where a late message is better than none. See
-    // journal/bug-24-refused-but-saved.md.
+    // journal/bugs/bug-24-refused-but-saved.md.
     /// Wait out any outage: end only once the message is saved, or refused for good
     #[arg(long)]
     #[serde(default)]

@@ -52,7 +52,7 @@ pub(crate) struct Options {
     pub timeout: Duration,
     // It answers at once while the cluster is out of reach; the time saved was not measured. It is
     // off because the answer may be out of date. Turn it on to read offline. See
-    // journal/bug-36-done-from-an-old-view.md.
+    // journal/bugs/bug-36-done-from-an-old-view.md.
     /// Show what the device holds, without syncing first
     #[arg(long, global = true)]
     pub no_sync: bool,

@@ -30,12 +30,12 @@ pub struct DevArgs {
     shards: Option<u16>,
     // It bounds the number of accounts as a real cluster does, which was not measured. It is off
     // because `dev` listens only on loopback, and a trial should need no code. Turn it on to try
-    // the invited sign-up. See journal/limits-for-accounts.md.
+    // the invited sign-up. See journal/decisions/limits-for-accounts.md.
     /// Make a new cluster ask for an invitation at sign-up
     #[arg(long)]
     invitations: bool,
     // It lets a test play the push service, which has no figure. It is off because browsers use their
-    // makers' services. Turn it on to see what a node posts. See journal/wake-ups.md.
+    // makers' services. Turn it on to see what a node posts. See journal/decisions/wake-ups.md.
     /// Make a new cluster post wake-ups only to this address on loopback, over plain HTTP
     #[arg(long, value_name = "IP:PORT")]
     push_stub: Option<std::net::SocketAddr>,

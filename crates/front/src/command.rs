@@ -27,7 +27,7 @@ pub struct FrontArgs {
     #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<SocketAddr>,
     // It lets Prometheus watch the front. It is off because the figures are not for the public, and
-    // no port is sure to be free. Turn it on wherever nodes are monitored. See journal/edge.md.
+    // no port is sure to be free. Turn it on wherever nodes are monitored. See journal/decisions/edge.md.
     /// Where to serve /metrics, in plain HTTP
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics: Option<SocketAddr>,
@@ -42,7 +42,7 @@ pub struct FrontArgs {
     balancer: Vec<IpNet>,
     // It saves a self-hoster a second web server, which has no figure. It is off because whoever
     // serves the app could steal its keys. Turn it on if users trust the operator with their
-    // messages. See journal/front.md.
+    // messages. See journal/decisions/front.md.
     /// Serve the web app too. Whoever controls this front could then steal its users' keys
     #[arg(long)]
     serve_app: bool,

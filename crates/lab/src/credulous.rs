@@ -1,7 +1,7 @@
 //! TLS that believes whoever answers, for the connections whose only job is to load a server.
 //!
 //! The server does all its usual work. Checking its two signatures was a tenth of a generator's CPU,
-//! and real devices in the same run still check the nodes'. See `journal/cheaper-generators.md`.
+//! and real devices in the same run still check the nodes'. See `journal/decisions/cheaper-generators.md`.
 
 use std::sync::Arc;
 

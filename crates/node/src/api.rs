@@ -32,7 +32,7 @@ pub struct Config {
     /// Bounds on load.
     pub limits: Limits,
     /// Whether an admin's resignation waits (G9). Only the simulator turns it off, for stories that are
-    /// about what follows a resignation. See `journal/resignations-wait.md`.
+    /// about what follows a resignation. See `journal/decisions/resignations-wait.md`.
     pub holds_resignations: bool,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each lane is a whole host, with its own disk, incarnation, fences and links. So every rule about
 //! saved data holds for a lane as it does for a node, and a replica changes lanes as it changes nodes.
-//! See `journal/lanes.md`.
+//! See `journal/decisions/lanes.md`.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};

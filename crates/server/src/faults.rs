@@ -22,7 +22,7 @@ pub struct Faults {
     /// Whether it misses its own freezes, as a virtual machine does whose clocks are paused with it.
     pub clocks_miss_pauses: bool,
     // Only for tests: at light load these threads cost CPU and gain nothing. See
-    // journal/a-hub-and-cores.md.
+    // journal/decisions/a-hub-and-cores.md.
     /// Runs every gateway on a thread of its own, as only a busy node would.
     pub forces_gateway_threads: bool,
     /// Added to each write to the disk, those under way included. The largest value hangs the disk.

@@ -58,13 +58,13 @@ pub struct Settings {
     pub lanes: Option<u8>,
     // Pinning lets a measurement give a node known CPUs. Whether it makes a node faster was not
     // measured. It is off because a pinned node can't use idle CPUs. Set it to measure, or to share
-    // a machine. See journal/overload.md for a use.
+    // a machine. See journal/decisions/overload.md for a use.
     /// The CPUs to run on, or empty for any. Linux only.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
     // It lets tests cut links without privileges, which has no figure. It is off because whoever
     // writes the file can cut the node off. Only local clusters should set it. See
-    // journal/chaos.md.
+    // journal/bugs/chaos.md.
     /// A file of faults to act out. Refused unless the node listens on loopback.
     pub faults: Option<PathBuf>,
     /// Who this node is, and where others reach it.

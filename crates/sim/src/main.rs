@@ -33,7 +33,7 @@ struct Args {
     max_failures: usize,
     // It shows that a change alters no behaviour, as 220 equal digests once did. It is off because
     // it prints a line for each seed. Turn it on before and after a change that is to alter no
-    // frame. See journal/splitting-the-node.md.
+    // frame. See journal/decisions/splitting-the-node.md.
     /// Print a digest of each seed's frames and their times, to compare two builds.
     #[arg(long)]
     digests: bool,

@@ -84,7 +84,7 @@ pub struct Setup {
     /// Where the nodes keep pieces, if not on their disks.
     pub bucket: Option<SharedBucket>,
     // It is off because most stories need an admin to leave at one exact moment, such as just after a
-    // backup. Turn it on for stories of thieves. See journal/resignations-wait.md.
+    // backup. Turn it on for stories of thieves. See journal/decisions/resignations-wait.md.
     /// Whether an admin's resignation waits (G9), as it does on every real node.
     pub holds_resignations: bool,
 }
@@ -145,7 +145,7 @@ pub struct World {
     /// The version of the program that new nodes and backups are started with.
     pub version: lanternpost_wire::Version,
     // It shows how a seed came to fail, which has no figure. It is off because it prints every
-    // frame. Turn it on for one seed at a time. See journal/simulator.md.
+    // frame. Turn it on for one seed at a time. See journal/decisions/simulator.md.
     /// Whether to print all that happens. `SIM_TRACE=1` turns it on from the start.
     pub trace: bool,
     /// The source of all chance.

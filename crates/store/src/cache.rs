@@ -27,7 +27,7 @@ pub(crate) trait Cached: Clone + Serialize + Row {
 
 pub(crate) struct Cache<T: Cached> {
     /// Side by side. A hash table of values this large is a quarter to seven eighths full, so it
-    /// would take up to four times the budget. See `journal/memory-budget.md`.
+    /// would take up to four times the budget. See `journal/decisions/memory-budget.md`.
     slots: IndexMap<T::Id, Slot<T>, foldhash::fast::RandomState>,
     /// Counts uses, to tell which slots were used least recently.
     clock: u64,

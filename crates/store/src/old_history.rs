@@ -2,7 +2,7 @@
 //!
 //! A leader stores a *segment*, which is an object of records, and has the shard note that. The records stay
 //! on the disks until the segment is *dropped*. Every replica checks for itself that the time for that has
-//! come. `journal/old-history.md` has the reasons.
+//! come. `journal/decisions/old-history.md` has the reasons.
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;

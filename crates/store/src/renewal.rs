@@ -5,7 +5,7 @@
 //! account's. A confirmed removal would then leave that conversation on the removed device's key. So an
 //! opened shard compares notes with every shard, in both directions. Until it has done so with one, it
 //! takes no entry of a conversation that has a member there, and counts that shard as registered with all
-//! its accounts. See `journal/renewing-device-sets.md`.
+//! its accounts. See `journal/decisions/renewing-device-sets.md`.
 
 use std::collections::BTreeSet;
 

@@ -13,7 +13,7 @@ use crate::{Answer, Body, Call, Entry, Request, Version};
 /// Its number.
 pub const VERSION: Version = crate::VERSION + 1;
 /// A node or device whose environment has this variable speaks the made-up version. It gains nothing
-/// but a test of upgrades, so set it nowhere else. See `journal/envelope.md`.
+/// but a test of upgrades, so set it nowhere else. See `journal/decisions/envelope.md`.
 pub const VARIABLE: &str = "LANTERNPOST_TEST_NEXT_VERSION";
 
 const ECHO: u32 = 60_000;

@@ -1,4 +1,4 @@
-//! Receipts and word of typing, which nodes pass on and never save. See `journal/receipts-and-typing.md`.
+//! Receipts and word of typing, which nodes pass on and never save. See `journal/decisions/receipts-and-typing.md`.
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;

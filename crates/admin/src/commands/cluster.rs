@@ -56,7 +56,7 @@ enum Command {
         replicas: u8,
         // It saves handing out invitations, which was not measured. It is off because limits are
         // for each account, and only invitations bound how many there are. Turn it on for a load
-        // test, or if all who have the file are trusted. See journal/limits-for-accounts.md.
+        // test, or if all who have the file are trusted. See journal/decisions/limits-for-accounts.md.
         /// Let anyone who has the cluster file sign up, with no invitation
         #[arg(long)]
         open_signup: bool,
@@ -77,7 +77,7 @@ enum Command {
     /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas and files
     Status {
         // It keeps a loss that no one can mend from hiding later faults. It is off so that a loss is
-        // noticed. Turn it on once the files can't be sent again. See journal/model-review-files.md.
+        // noticed. Turn it on once the files can't be sent again. See journal/bugs/model-review-files.md.
         /// Exit 0 although pieces of files are lost
         #[arg(long)]
         give_up_files: bool,
@@ -109,7 +109,7 @@ enum Command {
         nodes: Vec<String>,
         // It lets a removal end although a lost disk had the last copy of a file. It is off because a
         // node that is merely down looks the same. Turn it on once that disk is gone for good. See
-        // journal/model-review-files.md.
+        // journal/bugs/model-review-files.md.
         /// Go on although a node that is down may have the only copy of some files, which are then lost
         #[arg(long)]
         give_up_files: bool,
@@ -126,7 +126,7 @@ enum Command {
         // While it keeps up, a restore loses at most 2 s of messages and no change. It raised p99 by
         // 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off because the
         // command then never ends, and changes wait for it. Turn it on, as a service, for any
-        // cluster in real use. See journal/following-backup.md.
+        // cluster in real use. See journal/decisions/following-backup.md.
         /// Go on for good, adding all that is saved. A cluster's first follower also keeps its ledger, for which changes wait. With a bucket, the nodes do both, and the command ends
         #[arg(long)]
         follow: bool,
@@ -193,7 +193,7 @@ enum Command {
         #[arg(long, value_name = "NAMES", value_delimiter = ',')]
         off: Vec<String>,
         // It ends the wait for a ledger that is lost. It is off because a ledger that is only out of
-        // reach has confirmed removals. See journal/operating-the-ledger.md.
+        // reach has confirmed removals. See journal/decisions/operating-the-ledger.md.
         /// Retire the ledger first. Changes that the disks lack are lost, and a quarantine begins
         #[arg(long)]
         without_ledger: bool,

@@ -20,7 +20,7 @@ pub(super) struct Moving {
     key: BucketKey,
     // It spares a follower, and a second copy of all history. It is off because some S3 servers don't
     // sync, or keep one copy. Turn it on for a store that is replicated and syncs. See
-    // journal/old-history.md.
+    // journal/decisions/old-history.md.
     /// Declare that this store loses nothing, so that history may leave the disks before a follower has it
     #[arg(long)]
     durable: bool,

@@ -29,7 +29,7 @@ pub(super) enum Command {
         /// The node's name
         node: String,
         // It ends a thief's hold on shards that have lost another replica. It is off because they then
-        // refuse sends until that one is back. See journal/operators.md.
+        // refuse sends until that one is back. See journal/decisions/operators.md.
         /// Go on although some shards have no majority without this node
         #[arg(long)]
         stop_shards: bool,

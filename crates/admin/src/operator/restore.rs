@@ -27,7 +27,7 @@ pub struct RestoreOptions {
     pub off: Vec<String>,
     // It restores beside a ledger that is lost, and leaves a live cluster's alone in a rehearsal. It is
     // off because a ledger that is only out of reach has confirmed removals. See
-    // journal/operating-the-ledger.md.
+    // journal/decisions/operating-the-ledger.md.
     /// Neither read nor claim the ledger. Changes that the backup lacks are lost, and a quarantine begins
     #[arg(long)]
     pub without_ledger: bool,

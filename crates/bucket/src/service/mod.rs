@@ -58,7 +58,7 @@ pub struct Config {
     pub pace: Pace,
 }
 
-/// When a node writes. `journal/backups-in-a-bucket.md` has the reasons.
+/// When a node writes. `journal/decisions/backups-in-a-bucket.md` has the reasons.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// The time between two packs.

@@ -21,14 +21,14 @@ pub struct Options {
     /// How it reaches the nodes, if not by TCP.
     pub transport: Option<Arc<dyn Transport>>,
     // It lets a test slow or cut one device's link, which has no figure. It is off because it only
-    // does harm. Set it only in tests. See journal/chaos.md.
+    // does harm. Set it only in tests. See journal/bugs/chaos.md.
     /// Faults to put on its network traffic.
     #[cfg(feature = "testing")]
     pub shaping: crate::Shaping,
     /// Whether to connect at once, or wait for [`Client::set_online`](crate::Client::set_online).
     pub online: bool,
     // It makes a sender session repeatable, which has no figure. It is off because whoever knows the seed has
-    // the keys. Set it only in tests. See journal/simulator.md.
+    // the keys. Set it only in tests. See journal/decisions/simulator.md.
     /// Seeds every random choice, **private keys included**.
     #[cfg(feature = "testing")]
     pub seed: Option<u64>,

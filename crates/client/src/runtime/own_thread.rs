@@ -1,7 +1,7 @@
 //! Runs a task that can block, on a thread of its own.
 //!
 //! The thread also keeps the task's one timer. Tokio's would wake a worker three times on the way to
-//! a deadline, and again for one that has been moved. See journal/cheap-returns.md.
+//! a deadline, and again for one that has been moved. See journal/decisions/cheap-returns.md.
 
 #![expect(
     clippy::disallowed_methods,

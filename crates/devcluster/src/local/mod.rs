@@ -64,11 +64,11 @@ pub struct LocalOptions {
     pub invitations: bool,
     // It lets a resumed cluster's nodes vouch for their disks, which has no figure. It is off because
     // most local clusters are thrown away. Turn it on for one that is kept, as `dev` does. See
-    // journal/bug-new-dev-counts-its-end-as-a-reboot.md.
+    // journal/bugs/bug-new-dev-counts-its-end-as-a-reboot.md.
     /// Whether it is meant to be resumed. If not, its end counts as a reboot of every node's machine.
     pub lasts: bool,
     // It lets the cluster notice disks that are put back, and costs each change a write. It is off so
-    // that a test can choose where the ledger is. `dev` turns it on. See journal/operating-the-ledger.md.
+    // that a test can choose where the ledger is. `dev` turns it on. See journal/decisions/operating-the-ledger.md.
     /// Whether it keeps a ledger in its own folder.
     pub has_ledger: bool,
     /// Each node's bounds.

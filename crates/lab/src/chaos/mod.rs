@@ -54,7 +54,7 @@ pub struct ChaosArgs {
     #[arg(long = "fault", value_delimiter = ',')]
     faults: Vec<Fault>,
     // It tests writes that really fail, which has no figure. It is off because most users may not
-    // mount. Turn it on for a long run on Linux. See journal/chaos.md.
+    // mount. Turn it on for a long run on Linux. See journal/bugs/chaos.md.
     /// Add full-disk, which needs the right to mount (run under `unshare -rm`)
     #[arg(long)]
     mounts: bool,

@@ -63,7 +63,7 @@ pub struct RunArgs {
     lanes: Option<u8>,
     // It makes capacity and faults measurable on one machine, which has no figure of its own. It is
     // off because it needs more cores than the nodes are given. Turn it on for any run near a
-    // cluster's limit. See journal/faults-at-capacity.md.
+    // cluster's limit. See journal/measurements/faults-at-capacity.md.
     /// Gives each of those nodes and fronts this many cores of its own, so that a dead one frees nothing. The generators get the rest.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "cluster")]
     cores_each: Option<u16>,
@@ -75,7 +75,7 @@ pub struct RunArgs {
     dir: Option<PathBuf>,
     // It shows what following costs: on one machine, that could not be told from the noise. It is
     // off so that runs measure the nodes alone. Turn it on after a change to backups. See
-    // journal/following-backup.md.
+    // journal/decisions/following-backup.md.
     /// Has a backup follow those nodes, in the folder `backup-0` beside theirs.
     #[arg(long, conflicts_with = "cluster")]
     follow: bool,
@@ -113,17 +113,17 @@ pub struct RunArgs {
     #[arg(long, value_name = "FILE", conflicts_with = "start_at")]
     start_file: Option<PathBuf>,
     // Light devices let one machine play the daily peak. They are off because only real ones test the
-    // client. Lower it to measure nodes. See journal/light-devices.md.
+    // client. Lower it to measure nodes. See journal/decisions/light-devices.md.
     /// The share of users, from 0 to 1, that are sure to get real devices. Most others get light ones.
     #[arg(long, default_value_t = 1.0)]
     real_share: f64,
     // It shows what wake-ups cost, and how soon they come. It is off because only nodes that the lab
-    // starts can reach its push service. Compare 1 with 0. See journal/wake-ups.md.
+    // starts can reach its push service. Compare 1 with 0. See journal/decisions/wake-ups.md.
     /// The share of light users, from 0 to 1, whose first devices subscribe to wake-ups.
     #[arg(long, value_name = "SHARE", conflicts_with = "cluster")]
     wakeups: Option<f64>,
     // It shows what receipts and typing cost. It is off so that runs stay comparable with those of
-    // earlier versions. Turn it on to size a cluster. See journal/receipts-and-typing.md.
+    // earlier versions. Turn it on to size a cluster. See journal/decisions/receipts-and-typing.md.
     /// Has light devices send receipts and typing, and look at each other's.
     #[arg(long)]
     signals: bool,

@@ -1,7 +1,7 @@
 //! Light devices: they make a real device's calls, with real keys and signatures, at a fraction of its cost.
 //!
 //! They do the costly work once for the whole process, and have no task while they are offline. An account
-//! is light or real as a whole, and a light one never changes. See `journal/light-devices.md`.
+//! is light or real as a whole, and a light one never changes. See `journal/decisions/light-devices.md`.
 
 mod bridging;
 mod commons;

@@ -1,4 +1,4 @@
-//! The receipts and typing of light devices, at the pace of the app's. See `journal/receipts-and-typing.md`.
+//! The receipts and typing of light devices, at the pace of the app's. See `journal/decisions/receipts-and-typing.md`.
 //!
 //! Every device tells of each delivery. The first of an account's devices to get a message also opens its
 //! conversation, and tells a moment later that it is read. A sender opens the conversation and types.

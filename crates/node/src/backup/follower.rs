@@ -30,7 +30,7 @@ const LATE_PATIENCE_MS: (u64, u64) = (5_000, 25_000);
 /// How long a shard's log must be out of reach before the shard is copied again.
 const STRANDED_MS: u64 = 1_000;
 /// A copy that only shortens the log reads all of its shard, and all shards fall due together. So only one
-/// node in this many sends such a copy at a time. See `journal/full-size.md`.
+/// node in this many sends such a copy at a time. See `journal/measurements/full-size.md`.
 const NODES_PER_FRESH_COPY: usize = 24;
 
 /// How long to wait for a node's answer, if its last one took `took_ms`.

@@ -3,7 +3,7 @@
 //! Those are in the account's chat with itself, and their pushes come from another shard, so they can
 //! be overtaken. The hub therefore keeps finding out up to which moment it has passed on all of each
 //! shard's changes. A session that has opened its own chat is told before any push for which that
-//! moment is over [`PUSH_LEASE_MS`] old. See `journal/pushes-need-no-call.md`.
+//! moment is over [`PUSH_LEASE_MS`] old. See `journal/decisions/pushes-need-no-call.md`.
 
 use std::sync::Arc;
 

@@ -52,7 +52,7 @@ pub struct PushServices {
     /// A `mailto:` or `https:` address at which they can reach the operator. Apple's asks for one.
     pub contact: Option<String>,
     // It lets tests play the push service, which has no figure. It is off because it opens one local
-    // port to devices' requests. Only local clusters should set it. See journal/wake-ups.md.
+    // port to devices' requests. Only local clusters should set it. See journal/decisions/wake-ups.md.
     /// An address on loopback that is called over plain HTTP, in place of all `hosts`.
     pub stub: Option<SocketAddr>,
 }

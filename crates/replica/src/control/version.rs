@@ -1,7 +1,7 @@
 //! The cluster's active version. Nothing newer is proposed, so no log or state holds anything newer.
 //!
 //! It only rises. Every frame carries it, and a node stores it no later than what that frame brought.
-//! So a program that speaks a disk's active version can read all of the disk. See `journal/active-version.md`.
+//! So a program that speaks a disk's active version can read all of the disk. See `journal/decisions/active-version.md`.
 
 use super::{Context, NodeControl};
 use crate::disk::LogOp;

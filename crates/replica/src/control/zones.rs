@@ -4,7 +4,7 @@
 use super::NodeControl;
 use crate::NodeId;
 
-/// With this many nodes in it, a zone is judged by its steadiest. See `journal/faults-at-full-size.md`.
+/// With this many nodes in it, a zone is judged by its steadiest. See `journal/measurements/faults-at-full-size.md`.
 const MANY_NODES: usize = 3;
 
 /// A peer that has not been given up.

@@ -1,7 +1,7 @@
 //! Walking one generation's runs in order.
 //!
 //! A seek asks every level of the tree. Copies and the scrub visit each log in turn, and most logs are
-//! short, so they go on from where they were. See `journal/full-size.md`.
+//! short, so they go on from where they were. See `journal/measurements/full-size.md`.
 
 use super::DiskError;
 use super::segments::Extent;

@@ -35,7 +35,7 @@ pub(super) const TABLE_BYTES: u64 = 16 << 20;
 /// About the most that one step of compaction writes before it frees any.
 pub(super) const TABLES_PER_COMPACTION: u64 = 16;
 /// Tables grow so that a tree has about this many at most. Choosing a compaction blocks flushes, and takes
-/// time by the square of their number. See `journal/faults-at-full-size.md`.
+/// time by the square of their number. See `journal/measurements/faults-at-full-size.md`.
 const MOST_TABLES: u64 = 2_048;
 /// Compaction starts at the first number of fresh tables, and writers help at the second.
 const FRESH_TABLES: (u8, usize) = (6, 24);

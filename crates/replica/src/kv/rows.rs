@@ -1,5 +1,5 @@
 //! The values that were read lately, by key. A look into the tree asks a filter and an index of each
-//! level, even when all their blocks are cached. See `journal/cheap-returns.md`.
+//! level, even when all their blocks are cached. See `journal/decisions/cheap-returns.md`.
 //!
 //! It holds only present values, since every write and every undoing takes its key out.
 

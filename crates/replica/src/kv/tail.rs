@@ -1,7 +1,7 @@
 //! The end of a replica's history that is in memory: what is not yet flushed, and what was flushed last.
 //!
 //! Flushes are kept whole and dropped oldest first. So memory has the end of every log with no hole in it,
-//! and keeping it costs nothing for each record. See `journal/backlogs-from-memory.md`.
+//! and keeping it costs nothing for each record. See `journal/decisions/backlogs-from-memory.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,5 +1,5 @@
 //! 0.2.0 reused the log's files without wiping them. After a crash, a user's old bytes behind the last
-//! write can pass for one more. See `journal/bug-61-planted-batch.md`.
+//! write can pass for one more. See `journal/bugs/bug-61-planted-batch.md`.
 
 use std::path::Path;
 

@@ -29,7 +29,7 @@ pub struct S3Settings {
     pub credentials: PathBuf,
     // It spares backups the bucket's size, and sends their wait for a follower. It is off because an object
     // that the store loses is then gone. Turn it on if the bucket has backups of its own. See
-    // journal/bug-0.4-bucket-has-no-backup.md.
+    // journal/bugs/bug-0.4-bucket-has-no-backup.md.
     /// Whether backups leave the bucket out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skip_backups: bool,

@@ -21,7 +21,7 @@ pub struct FileSettings {
     /// The free space that pieces leave on their disk. By default that follows the disk's size.
     pub reserve_bytes: Option<u64>,
     // It takes files off the nodes' disks, which at 3 TB a day would fill in weeks. It is off because
-    // it needs a store of the operator's. Turn it on before the disks fill. See journal/files-on-nodes.md.
+    // it needs a store of the operator's. Turn it on before the disks fill. See journal/decisions/files-on-nodes.md.
     /// The bucket to keep pieces in, in place of the nodes' disks. Give every node the same.
     pub s3: Option<S3Settings>,
 }

@@ -47,7 +47,7 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
     })
 }
 
-/// One is resident as a whole while any part of it is in use. See `journal/memory-budget.md`.
+/// One is resident as a whole while any part of it is in use. See `journal/decisions/memory-budget.md`.
 fn forgo_huge_pages() {
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(true).ok();

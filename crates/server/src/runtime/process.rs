@@ -12,7 +12,7 @@ use crate::faults::Faults;
 
 // It keeps a killed test or `dev` from leaving nodes behind, which has no figure. It is off because
 // a service's input is empty, so the node would stop at once. Set it only as a node's parent,
-// holding its input open. No journal entry weighs it; journal/chaos.md describes the runs that use
+// holding its input open. No journal entry weighs it; journal/bugs/chaos.md describes the runs that use
 // it.
 /// If this variable is set, the node stops when its standard input ends, so that it doesn't outlive
 /// the program that started it, and reads its faults again at each line.

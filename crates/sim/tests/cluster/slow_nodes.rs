@@ -56,7 +56,7 @@ impl Town {
         }
         // This gives the control for demotion: with a delay of 150 ms, p99 was 311 ms without it
         // and 13 ms with it. It is off because real nodes demote. Turn it on to measure that gain
-        // again. See journal/slow-nodes.md.
+        // again. See journal/decisions/slow-nodes.md.
         if std::env::var_os("NO_VERDICTS").is_some() {
             (1..=nodes)
                 .for_each(|id| town.world.operate_lanes(id, |lane| lane.host_mut().set_busy(true)));

@@ -2,7 +2,7 @@
 //!
 //! While both vote, a quorum is a majority without the one that is also a majority without the other.
 //! So the voters that stay can go on if the two are lost together, as in one zone. Every plain majority
-//! of all the voters is such a quorum too. See `journal/bug-0.4-lost-zone-stops-moving-shards.md`.
+//! of all the voters is such a quorum too. See `journal/bugs/bug-0.4-lost-zone-stops-moving-shards.md`.
 
 use protobuf::Message as _;
 use raft::Changer;

@@ -1,0 +1,49 @@
+# A shorter manual, ordinary names, and no import cycles
+
+## The problem
+
+A model's review of 0.3.0 counted 61,000 words in the manual, and the new features took that to 75,000. One page of 6,300 words held all of operating, with its procedures among their edge cases.
+Four pages of figures were mostly of code that no longer existed. The source had words of its own, of which `Standing` named five types, and modules imported each other.
+
+## The manual
+
+| Option | What came of it |
+|---|---|
+| Say the same in fewer words | Not tried as a whole. The pages were already dense, and their length came from the number of cases. |
+| Delete the edge cases | Rejected. They are true, tests cite them by their rule codes, and a second client needs them. |
+| Sort each paragraph by who needs it | Chosen. |
+
+The manual now has about 40,000 words in pages that each serve one task. Most of the saving is a move and not a cut: about 27,000 words of exact rules and thresholds went to a `README.md` in the crate that applies them.
+[Earlier figures](../measurements/earlier-figures.md) and [the tests of each promise](../bugs/promises-and-their-tests.md) came here. The price is that the specification is in two places, so the author of a second client has to follow links into four crates.
+CI now checks every link and heading, since so many moved.
+
+## The names
+
+One commit changed about 3,000 lines in 371 files, and no behaviour or format. Older entries of this journal use the words on the left.
+
+| Before | Now |
+|---|---|
+| standing | device set, replica status, peer check, session state or contact status |
+| cut | chain end, or consistent cut in a backup |
+| run | sender session, or extent on a disk |
+| leap | term bump, index jump or clock jump |
+| round | ReadIndex batch, or sync pass |
+| fence, fences | cancel attempts, incarnation table |
+| rung | history checkpoint |
+| seat | roster entry |
+| beat, fellow, door | heartbeat, peer replica, load shedder |
+| doubt, limping | recovery, voting damaged |
+| relapse, shun | rollback, avoid |
+| `Moved`, `Scene` | `ChangesSince`, `AdmissionContext` |
+
+We kept *stance*, *bar*, *era*, *place* and *give back*, which the manual of 0.3.0 shows. A global replacement could not work, since most of these words had several meanings and are also plain English.
+So a script applied each rule to a list of files, and the compiler found what it missed. Some local variables and comments still have an old word.
+
+## The cycles
+
+We call it a cycle when sibling modules lead back to each other, and count what a module's children import as its own. Each step under `migrate` stands alone, since that folder is only a shelf.
+A parent and its child may use each other, and a call of a method is no import. So a type whose methods lie in several files, such as `App`, can still tie them together.
+
+Our first count found 20 cycles, the largest of 18 modules. It was too low, because it did not follow `pub use module::*`, which hid a cycle of 16 modules in `wire`.
+Nearly all had one cause: a small type or constant lived in the module that first needed it. Moving those below their users broke every cycle, with no new trait.
+The test `no_product_crate_has_an_import_cycle` reads the source as text, and holds that.

@@ -1,0 +1,36 @@
+# Accounts that never stop changing
+
+**The problem.** In a workload of 380 accounts with 4 to 12 devices each, on distant lines, with 8.5 links, removals and rotations a second, the p99 of the worst 10 s grew from 1.3 s to 12 s with no fault. The goal was 2 s. **It is not met.**
+
+**The wrong guess** was [the stall on old hints](hints-without-calls.md). Fixing that changed nothing here. The next was the flood of refusals for rate in the lab's counts, but at 50 a second for minutes those fit removed devices, which the lab keeps asking.
+
+**How it was traced.** The full workload on a crowded machine was void: the generator lagged by 124 ms, and nodes shed reads. At 0.12 of the size it showed no growth. What matters is the busiest account, which makes about 0.42 operations
+and sends about 25 messages a second. Scale 0.12 with both Zipf exponents at 1.5 gives one account those rates on about one core, and shows the growth in valid runs. That account then has a far larger share of the messages, so the figures below are not the workload's own.
+
+Each of the slowest messages was sent by a new device that had yet to be linked. The lab makes one account's operations one after another, and counts a new device's wait in its messages' time. So the delay is a queue, which grows once an operation takes over 2.4 s on average.
+A trace of the slow commands' calls showed three costs.
+
+1. **Lulls.** A link that races a removal is two or three changes, so that account makes more than one in 2 s. Once its burst of 16 is spent, its shard takes no change for 2 s in every 3. That is why the delay begins late and then keeps growing.
+2. **Secrets.** A new device fetched its account's secrets at 64 KiB for each round trip: 15 round trips after two minutes. It now asks for up to 16 pages at once, if the last were answered within half a second.
+3. **Round trips.** A link with two signers takes 21 of them, in the simulator: 4 to offer, 7 to approve and 10 to sign.
+
+| One run each, side by side, without changes to groups | Worst 10 s of each phase | The busiest account's mean operation, in each phase |
+|---|---|---|
+| 0.5.0 | 14.6, 28.0 and 54.2 s | 1.7, 2.7 and 2.9 s |
+| With secrets fetched in waves | 19.6, 25.4 and 46.1 s | 1.9, 2.6 and 2.6 s |
+| The same, with lulls switched off for the experiment | 3.7, 8.1 and 10.5 s | 1.4, 1.3 and 1.9 s |
+
+The first row is a release build, and the others are not. One run each can't tell the first two apart.
+
+**Why the lulls stay.** They keep [one member from outrunning a group](../bugs/bug-54-member-outruns-the-group.md#lulls). A conversation can now ask for lulls when its senders really are outrun, so an account's own allowance could perhaps be several times larger.
+That changes a defence, and needs an attack in the simulator first. Even without lulls the queue is busy over half the time, so 2 s also needs a link in about half the round trips. `Pending`, `Proposals` and the facts could be fetched together.
+
+The same workload with a cut was not run. A queue that is full also never drains after a heal, which would explain what was seen there.
+
+## A larger allowance, built and taken out
+The workload's own first 125 s, in one valid run on seven nodes, had 1.2, 4.4 and 10.7 s in its phases' worst 10 s. The slowest messages were again those of new devices that had yet to be linked.
+
+The commit "Let an account change twice a second before it meets lulls" raises the allowance fourfold, and leaves slower senders to the lulls that conversations ask for. It has the attack that was wanted: a member rotates, or links and removes,
+just slowly enough to meet no lull, beside senders 150 to 500 ms away. All their sends were saved, and the earlier tests of lulls passed.
+
+**Its gain was not measured.** Both runs with it were stopped at a limit of 200 s, before their reports, while other work filled the machine. The run without it had taken about 170 s. It loosens a defence, so it was reverted until a quiet machine has shown what that buys.

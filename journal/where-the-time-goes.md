@@ -1,202 +1,0 @@
-# Where the time goes
-
-## The question
-
-With 2 million devices connected through fronts, at 10,400 sends and 3,100 returns a second, how long does a message take while a node dies, and what takes that time?
-
-One machine of 32 vCPUs holds an eighth of that. The whole has 4 million sockets on each side of the fronts, which take over 300 GB with their generators.
-It also has what an eighth lacks: each node has a link to each of 320 fronts, and a dead node's devices and shards go to 23 others. Only many machines can show that.
-
-Before it, a few machines at the same density are to say how many packets a machine can pass, since that decides their size.
-
-[The second run](#the-second-run-it-holds-and-a-death-costs-ten-seconds) has where we stand. Each run was played once, so none of its figures has a spread.
-
-## How it was run
-
-`two-million-online` has 1.12 million lean accounts, a third of the usual size, with 2.06 million devices online. Each has its own sockets and both handshakes, and all but one in 200 are [light](../crates/lab/README.md#light-devices).
-A send has 4.4 live deliveries, but a return has missed two or three messages, where the target's has missed fifty. There was no old history, backup or ledger.
-
-In the first run, the 24 nodes had 8 vCPUs each, two lanes, 256 shards and `memory_mib = 4096`. **That is 192 vCPUs, and the goal allows 48.** 320 fronts and 320 generators shared 160 machines of 3 vCPUs.
-
-**These are poor machines for delays.** All traffic goes through a tunnel on one thread, which with its helpers costs about 27 µs for each packet, and is full at about 100,000 packets a second.
-Their hosts withheld 14 to 42 of the nodes' 192 vCPUs, and up to 60% of the worst machine. The same sum took twice as long at p99 as at p50.
-
-| Between the nodes' machines, ms | p50 | p99 |
-|---|---|---|
-| A bare round trip, with no device | 5.4 | 96 |
-| While accounts were made | 13 | 109 |
-| At the peak, with the tunnels full | 50 | 414 |
-| A write of 4 KiB with its sync | 0.9 | 17 |
-
-## The limits
-
-**Delay.** A message crosses from its front to a gateway, to the leader, to a follower and back, to the reader's home and to its front. That is six crossings, or three round trips, and one sync.
-On these machines at rest it comes to **17 ms** for a typical message. One round trip alone has a p99 of 96 ms, so no code could show a p99 under about **110 ms** here. A return needs three round trips to its node and one to a shard, or 22 ms.
-With round trips of 0.2 ms, both would be under 2 ms.
-
-**The nodes' CPU.** This is calculated from what can't be left out.
-
-| | Each | A second | Cores |
-|---|---|---|---|
-| A send: one signature, three logs and applies, and ten packets each way at 5 µs | 250 µs | 10,400 | 2.6 |
-| A return: two handshakes and two sign-ins | 300 µs | 3,100 | 0.9 |
-| A ping, with links that batch | 5 µs | 172,000 | 0.9 |
-| **All** | | | **4.4** |
-
-## The first run: it collapsed twice
-
-The programs were those of `687a86e5`. **No phase was valid or judged.**
-
-### With fronts on machines of their own
-
-There were no sends yet, and 7,000 devices came online a second. **At 1.42 million the crowd collapsed, and did not come back.** In 6 s a node went from hearing 315 fronts to 63.
-Two minutes later it had 108 connections of its 160,000, and three quarters of its CPU were idle. One front that we watched opened no tunnel in 36 s, and failed 650 handshakes a second.
-Its machine had 24,000 sockets whose callers had already hung up. One generators' machine had 53,000 dials open for about 17,000 devices. All 160 machines were full.
-
-We read the chain from counts, and did not test its links. Noise demotes a node, whose devices all move. That burst fills the fronts' tunnels, so beats come late, and the nodes call most fronts lost.
-Every device then dials again, several times at once, and the fronts serve those who have waited longest, and have left.
-
-### With two fronts beside each two generators
-
-Now only the traffic between fronts and nodes crossed the network, which leaves out two of a message's crossings. 2 million devices came online. The tables are of this try, but for making the accounts. A step of setup is timed from when half of the machines had ended the one before.
-
-| Phase | Limit | Half of the machines | 90% | The last | Why it was last |
-|---|---|---|---|---|---|
-| Making the accounts, s | | 390 | 399 | 417 | Its host withheld over half of its time. All others waited for the nodes' busiest lanes. |
-| Reading each account's conversations, s | | 106 | 121 | 174 | The host again. The lab keeps only 3,200 open. |
-| Connecting, s | 172, the lab's pace | 187 | 199 | 551 | It had begun to collapse. A few such machines missed the start. |
-| Failover after the death | 0.02 s | Could not be told from the other moves | | | |
-| All return at once | 13 s on 48 cores | Never | | | The crowd collapsed. |
-| The drain | | Cut off at 300 s | | | |
-
-The times below are of the 154 generators that reported, with 993,000 devices. We gave the machines back before the others had. **All are void:** the generators' p99 lag was over 4 s.
-
-| In seconds | Saved: p50; p99 | Shown: p50; p99 | A return: p50; p99 | Failover: p50; p99 |
-|---|---|---|---|---|
-| The limit here | 0.012; 0.11 | 0.017; 0.11 | 0.022; 0.12 | |
-| The first second of sends | 0.26; 1.4 | 0.31; 2.2 | 0.96; 59 | 0.96; 64 |
-| No fault, from 30 s | 4.4; 80 | 35; 246 | 56; 246 | 64; 471 |
-| A node dies and returns | 1.3; 95 | 76; 216 | 80; 207 | 83; never |
-| 35,000 sends a second | 0.96; 103 | 91; never | 56; 113 | 67; never |
-
-The nodes kept saving 9,000 to 12,000 sends a second, and 27,000 in the burst. It was the readers who were missing. We left out the late node and the zone.
-
-| Cores of all nodes' machines | No device | 2 million, no sends | The peak | The storm |
-|---|---|---|---|---|
-| Links to fronts (`edge`) | 6.1 | 19.9 | 20.5 | 18.3 |
-| Gateways (`core`) | 0 | 15.2 | 19.7 | 0.9 |
-| Shards (`hub`, `lane`) | 3.4 | 14.7 | 24.2 | 13.3 |
-| Handshakes (`front`) | 1.9 | 7.0 | 10.9 | 13.7 |
-| Reading, log, flushes | 0 | 2.3 | 9.7 | 2.9 |
-| **The nodes' processes; the limit is 4.4** | **11** | **58** | **84** | **50** |
-| The machines' tunnel and its helpers | 25 | 44 | 46 | 44 |
-| Withheld by the hosts | 42 | 26 | 14 | 28 |
-| Waiting for the disk | 0.2 | 0.2 | 1.4 | 0.9 |
-| Idle | 114 | 65 | 46 | 74 |
-| Packets a second, in and out, thousands | | 1,450 | 1,680 | 1,170 |
-| Calls a second, thousands; those refused | 0 | 86; 0.1 | 156; 44 | 11; 0 |
-| Failed handshakes a second, thousands | 0 | 0.5 | 19 | 72 |
-| Devices in line, thousands | 0 | 6 | 860 | 0 |
-
-At the peak, the fronts took 134 cores and the generators 160, a third of each in the kernel or more. Their threads waited 2.5 to 6.5 times as long for a CPU as they ran.
-
-**The machines were busy, but not with messages.** With no send at all, the nodes took two thirds of what they took at the peak.
-
-1. **Demotions never let the crowd rest.** Four to six nodes were demoted at all times, and others every few seconds. Each gives up about 200,000 connections, so 540,000 devices were always away from home.
-   A front had opened two tunnels for each that it held. A moved device makes two handshakes, signs in twice, misses the caches, and may wait in line.
-2. **A device without a standby pings every second,** and not every fifteenth. Devices got 2.4 times the bare answers that calm would bring.
-3. **A link sends a packet for nearly every frame.** There are 7,680 links, so each has too little traffic to batch by chance. Their beats alone take 6 cores.
-4. **Each beat repeats the list of lost fronts.** When we had killed all 320, the nodes sent 1 GB a second and spent 22 cores on it. So the more fronts are lost, the later the others' beats come.
-5. **Dialling feeds itself.** We paused seven eighths of the generators, which left the nodes idle. A machine with 12,900 devices and two fronts stayed collapsed all the same.
-
-The checker counted 2.1 million `missing` and 2,609 `diverged`, since the drain never ended. It also found one `unsent`. Its offer was refused just as the lab closed its sender, and a light device that ran on showed it 30 s later.
-The lab counts the error of a closed device as a refusal, which it is not. We take that for the cause, though the record lacks that offer's reason. Light devices now stop first.
-
-**The lab had a fault too.** It stopped its devices one after another, and on a full machine each waited for all the others' turns. So a collapsed run took minutes more to report, if it ever did.
-
-## The question for a second run
-
-Devices now dial less and ping more slowly, fronts serve their newest callers first, crowds leave a demoted node late, beats are short, and returns can pass the line. Does the crowd then come to rest, and what does a death cost?
-
-## The second run: it holds, and a death costs ten seconds
-
-The programs were `e39f9453` with the changes of `e1712ca1`, `7316c68c` and `4d161429`, built without link-time optimisation. **The set-up changed too, so the gain is not the code's alone.**
-There were 36 nodes of 6 vCPUs, to pass fewer packets each, and their hosts were quieter. The 160 machines with two fronts and two generators each had 4 vCPUs.
-
-2,063,312 devices were online. **The checker found one violation in 15.8 million shows, and no message was lost.** Every send was saved in the end, and 176 offers were refused on the way.
-The violation is a `diverged`: 30 s after the zone was back, a device still lacked its sending key, and said that it was not current. It agreed in the drain.
-
-Half of the generators stopped sending after the death, so that a later collapse could not cost their verdict. **So the phases marked ½ have half of the sends and returns.** That half's devices stayed connected, and drained, until about 55 s into the storm.
-† marks a void phase, with the generators' p99 lag.
-
-### Single sends and returns
-
-The limit is three bare round trips and a sync. With the crowd idle, a round trip took 3.2 ms, and 40 at p99. That gives **11 ms** for a typical message, and about **50 ms** at p99. Times are in ms.
-
-| Phase | Saved: p50; p99 | Shown: p50; p99 | Shown: p99 of the worst 10 s | Goal | A return: p50; p99 | Bare round trip: p50; p99 |
-|---|---|---|---|---|---|---|
-| The limit | 7; 45 | 11; 50 | | | 13; 50 | 3.2; 40 |
-| The warm-up | 41; 774 | 51; 1,483 | 3,683 | | 156; 4,380 | 7.0; 85 |
-| **Healthy** | 30; 274 | **36; 299** | **387** | 25 | 131; 651 | 5.6; 75 |
-| **A node dies and returns** †12 | 41; 1,360 | 48; 3,683 | **9,553** | 50 | 170; 7,692 | 7.0; 94 |
-| A node is 150 ms late ½ | 34; 2,097 | 44; 2,287 | 7,366 | 100 | 163; 4,574 | 7.4; 157 |
-| 17,500 sends a second ½ | 60; 710 | 75; 774 | 2,287 | 250 | 230; 1,689 | 11; 92 |
-| A zone is cut off ½ †44 | 170; 24,777 | 326; 32,132 | 41,670 | 300 | 1,194; 38,211 | |
-| 1.03 million return at once ½ †4,194 | 68; 19,952 | 93; 22,721 | 25,874 | | 12,389; 29,465 | 9.8; 96 |
-
-**Every goal for delay is missed.** The death's phase is void by a little, and for want of a few machines: the quieter half lagged by 2.3 ms, and has the same p50 and p99 for the phase.
-A healthy message is saved after five sixths of its time. It takes 3.3 times the limit, or twice what the round trips under that load would need.
-
-### Phases
-
-These are seconds until half of the generators' machines had finished, 90% of them, and the last.
-
-| Phase | Limit | Half | 90% | The last | Why it was last |
-|---|---|---|---|---|---|
-| Making the accounts, on eight machines | | 410 | 455 | 455 | The one that we looked at was full, and its host withheld two fifths of its time. |
-| Reading each account's conversations | | 67 | 71 | 105 | We did not find out. |
-| Connecting | 138, the lab's pace | 138 | 143 | 184 | The same machine, which had begun late |
-| The death, until 172,000 devices are current again | 0.5 | 20 | 21 | 21 | All waited alike, for the nodes. |
-| The zone, for 720,000 | 4.5 | 59 | 64 | 67 | The same. Four machines also kept the cut for minutes, by a fault of the network's. |
-| The storm, for 1.03 million | 6.4 | 34 | 34 | 35 | The same. That is 29,000 a second, so 2 million would take 70 s, against a goal of 60. |
-| The drain, of the half that played all phases | | 90 | 93 | 122 | The lab syncs twelve devices at a time. The last was one of those four machines. |
-
-The limits are 300 µs on 48 cores for each device that had to move. **There is hardly a long tail among machines,** so moving work between them would gain nothing.
-
-### What the machines did
-
-| Cores of the nodes' 216 | 2 million, no sends | Healthy | The death's first 10 s | The storm's first 30 s |
-|---|---|---|---|---|
-| Links to fronts (`edge`) | 19.8 | 17.6 | 20.5 | 23.5 |
-| Gateways (`core`) | 0.7 | 14.1 | 23.4 | 25.1 |
-| Shards (`hub`, `lane`); the hub also runs idle gateways | 19.1 | 26.4 | 27.9 | 31.8 |
-| Handshakes (`front`) | 1.4 | 4.0 | 7.4 | 16.2 |
-| Reading, log, flushes | 0 | 6.7 | 5.7 | 6.7 |
-| **The nodes' processes; the limit is 4.4** | **40** | **70** | **79** | **102** |
-| Sending: the machines' tunnel and its helpers | 55 | 58 | 56 | 55 |
-| The meter | 6 | 6 | 6 | 6 |
-| Withheld by the hosts | 7 | 6 | 6 | 11 |
-| Waiting for the disk | 0.1 | 2.4 | 1.4 | 0.7 |
-| Idle | 110 | 77 | 64 | 41 |
-| Gateways' threads waiting for a CPU | 0.8 | 21 | 51 | 90 |
-| Packets a second, in and out, thousands | 880 | 1,140 | 1,350 | 1,540 |
-| Calls a second, thousands | 6 | 38 | 86 | 128 |
-| Cache misses a second, thousands | 2 | 19 | 33 | 48 |
-
-When healthy, the fronts took 80 cores, half of that in the kernel, and the generators 66. Their machines were three fifths idle. A node held 2.8 GB on average, with 113,000 connections.
-A profile of one node was flat: no function of the product's had 1% of the machine.
-
-### What stands in the way
-
-1. **A death sets off a second wave.** The dead node had about 77,000 devices, but 172,000 lost their connection within 5 s. Between 1 and 2 s after the death, a node called two live peers silent.
-   Open calls rose from 2,000 to over 100,000 and stayed there for 10 s, with 31,000 on one node, while a third of the CPUs were idle. Half of those devices needed 8 s to be current.
-   Meanwhile the nodes asked shards seven times as many questions for catching up. We did not trace what those calls waited for. With 6,400 devices on a node, a death has none of this.
-2. **Being connected costs nine times the limit of the whole job.** With no send, the nodes took 40 of the goal's 48 cores. That is 230 µs for each ping, and five packets.
-   The 11,520 links have 15 pings a second each, so every ping wakes a thread, and has packets of its own. Fronts with 100,000 tunnels each would batch more, which the limit on open files keeps us from trying.
-   Fronts that answer for idle devices, or links that hold pings until their next beat, have not been tried.
-3. **Calm is not calm.** Six to ten of the 36 nodes were demoted at any time, and 1,270 devices a second lost their connection with no fault. We did not count how much of the p99 is theirs.
-4. **These machines can't show the goals.** Their tunnel takes nearly as much CPU as the nodes, and one bare round trip has a p99 of three times the healthy goal.
-
-We did not pin the nodes to 48 vCPUs, since they used 70. Rolling restarts, fronts' faults and fronts on machines of their own were not run on this code.
-
-**The generators are no cheaper than they were.** A profile of one at a tenth of the peak was flat: a quarter in the kernel, about a sixth in the handshakes' key exchange, and no function above 4%. Most of it is the client's own connection, which the lab is there to run.
