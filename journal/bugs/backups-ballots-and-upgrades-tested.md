@@ -17,7 +17,7 @@ The promise checker ran with all its faults. Its amended copy adds a rollback be
 | Original | 3 | 81403 | 21 | 93,679 | P4 and P10, since the checker took "already has 12 devices" for a link. Edits, since it does not know that a returning member gets those that it missed. One `seq`, as below. |
 | Original | 5 | 81405 | 17 | 66,494 | Edits, for the same reason. P4, by the slow rebuild below. |
 
-The amended judge finds no wrong edit in either record. One send was shown just before a restore, lost, and saved again under a new `seq`. That is a [stated limit](../../docs/promises.md#what-no-design-can-promise).
+The amended judge finds no wrong edit in either record. One send was shown just before a restore, lost, and saved again under a new `seq`. That is a [stated limit](../../docs/promises.md#assumptions).
 
 ## What was found and fixed
 | Fault | Cause | Test |

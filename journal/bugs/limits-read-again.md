@@ -1,6 +1,6 @@
 # The limits, read again
 
-This is a model review of each entry in [What no design can promise](../../docs/promises.md#what-no-design-can-promise), by a model that wrote none of [the arguments](../decisions/what-no-design-closes.md).
+This is a model review of each entry in [What no design can promise](../../docs/promises.md#assumptions), by a model that wrote none of [the arguments](../decisions/what-no-design-closes.md).
 It asked one question: would a wait, a refusal or an "unknown" avoid the harm in both runs, without stopping plain use? It read the code for disks, founding and `seq`s, and only the arguments for the rest.
 
 ## Disks, founding and `seq`s

@@ -20,7 +20,7 @@ Nothing new was to reach her, and nothing of hers was to reach the three members
 | She had founded the group, and left. | Nothing; a restore from an older backup, after which her kept copy added an accomplice, who tried everything too |
 | The operator closed her account. | Nothing; its reopening; a restore from an older backup |
 
-Where the cluster had lost her removal or leaving, one device that knew of it connected before the others wrote. The time before that is a [stated limit](../../docs/promises.md#what-no-design-can-promise).
+Where the cluster had lost her removal or leaving, one device that knew of it connected before the others wrote. The time before that is a [stated limit](../../docs/promises.md#assumptions).
 In it the accomplice's addition was saved, and it was void once the leaving was back.
 
 ## The result

@@ -21,7 +21,7 @@ This page lists the tests that would fail if [a promise](../../docs/promises.md)
 
 | | Edge | Tests |
 |---|---|---|
-| P2 | A send that may have reached a replica is *unconfirmed*, as is one handed to a node that has gone silent. The device finds out later whether it was saved, and says so, [unless the cluster has lost data meanwhile](../../docs/promises.md#what-no-design-can-promise). | `an_unconfirmed_send_that_was_saved_settles_as_saved_and_the_same_text_can_be_sent_again`, `without_a_majority_no_send_is_called_saved_and_each_ends_as_reported` |
+| P2 | A send that may have reached a replica is *unconfirmed*, as is one handed to a node that has gone silent. The device finds out later whether it was saved, and says so, [unless the cluster has lost data meanwhile](../../docs/promises.md#assumptions). | `an_unconfirmed_send_that_was_saved_settles_as_saved_and_the_same_text_can_be_sent_again`, `without_a_majority_no_send_is_called_saved_and_each_ends_as_reported` |
 | P6, P7 | They hold for everyone from the moment the removal is reported *confirmed*. Before that, they hold on each device that has the removal. | `a_removal_is_not_confirmed_while_its_cuts_are_missing`, `a_sender_that_holds_a_removal_does_not_send_under_an_epoch_that_the_store_keeps_offering` |
 | P8 | Order always holds inside a conversation. Between conversations it holds if the first message was saved before the second was begun. | `order_holds_across_the_line_between_history_and_news`, `order_across_conversations_survives_a_save_that_was_learned_by_reading`, `sends_that_overlap_may_cross_between_conversations_only`, `order_holds_however_many_conversations_a_sender_has_written_in_since` |
 

@@ -567,3 +567,24 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [An idle `watch` woke three times as often](bug-new-idle-watch-looks-for-thefts.md) | fixed |  |
 | [A reaction left a request half accepted](bug-new-reaction-leaves-a-request-half-accepted.md) | fixed |  |
 | [One unreadable object kept an upgraded node from being safe to stop](bug-new-unreadable-object-blames-old-nodes.md) | fixed |  |
+
+## The exact conditions of some open bugs
+
+[The known issues](../../docs/known-issues.md) say what a user sees. These need more conditions than fit there.
+
+- Every node's whole folder is put back to [before a follower first ran](bug-0.4-old-disks-beside-a-follower.md#disks-from-before-the-first-follower), and it is over 1 s late. The nodes save messages and serve removed devices until it reaches them, and a restore then loses those messages. If they also forget a ledger in a bucket, they go on until `cluster status` reminds them. So do machines that go back with their memory to before a backup in a bucket began, unless they lack a change.
+- Nodes that were [falsely declared off](bug-0.4-operators-word.md) go on saving while they reach neither the ledger nor another node. `restore` asks for no such word about [a silent node that only the backup knows](bug-0.4-restore-beside-unknown-nodes.md). An operator's folder from before the founding can found a second cluster if it does not look like a copy, as in a snapshot of a whole disk. A copy of the folder [keeps a restore's tokens](bug-0.4-stale-restore-tokens.md) that were ended through another. If a copy founds a restore that the original began, the original takes it for unfounded, and can restore again from the old ledger with no quarantine.
+- While no backup follows, [old disks or a machine's snapshot](../decisions/incarnations.md) can serve without what was saved since. That takes each node's whole folder, or a data folder from [its last second](bug-0.4-data-folder-put-back-alone.md). A ledger stops the shards that lack a change, and machines that go back with their memory within a minute, but not those that lack only some thousand messages of each chat.
+- A shard, or the cluster's map, loses one disk while [both other replicas have damaged keys](bug-18-flipped-bits.md#what-is-left). It stops for good if one of them needs its damaged key or lost history for a command that the other has flushed, unless neither that key nor any that is read in one scan with it has changed since, and that was at most 16 flushes ago. Otherwise it heals, which can take minutes.
+- [A store that lies](bug-62-a-store-that-lies.md) can hide a block or a removal. By hiding a link, it can have a device sign a chain end that holds back its own later messages in a chat. With a removed device or replaced shares, it can [pass a group's admin post on](bug-0.4-forged-leaving.md), [seat a reader](../../docs/security.md#stolen-keys-and-accomplices) with a member's help, or void the new shares. One node that is taken over is enough.
+- A member who returns to a group [keeps a changed text](../decisions/missed-edits.md#when-no-member-has-it) if no member who saw the change is left, and it was made before `cluster upgrade`, by a device of 0.5.0, or by a device that has since been removed. The same goes for any changed reaction. While her departure waited for the ledger, only those who changed something then count as having seen it.
+- A contact who was removed under 0.4.0 or earlier still counts as accepted, and so escapes the limit on groups. One who was accepted then, and removed under 0.5.0, [still wakes a phone](../decisions/old-programs-and-old-data.md#what-is-left).
+- A device is [rebuilt or recovered in an outage](bug-new-rebuild-in-an-outage-hides-news.md#what-is-left), while half or more of the nodes' clocks are wrong or out of reach, or one is out by less than a link's delay. That [matters only](bug-0.4-wrong-clocks-hide-news.md) if all nodes restart meanwhile, or in a group that the account has left. It can leave a new message unannounced, or show an old one again. Nodes that restart apart from the others can also leave one unannounced, if a clock is over 5 s out or a sign-in's answer is that late. After such a restart the device warns that it had to go by clocks.
+- One stolen device of three ties the vote if the third [has no vote](bug-0.4-link-after-a-restore-has-no-vote.md). That takes a link that your other device approved within three days of a restore, and a vote that is open before a second earlier device has connected.
+- After a recovery without a whole ledger, the quarantine [can end before a lost removal is back](../decisions/roll-call-after-a-restore.md#what-it-leaves-open): after three days, or if only devices whose links were lost know of both those links and the removal.
+- While another shard waits, or within an hour of its last run, `trust-disk` [begins no quarantine](bug-0.4-trust-disk-holds-every-shard.md) on a serving shard whose rollback skipped no `seq`s. That takes machines that are put back with their memory.
+- A restore loses an account that changed a group from [the 257th device in a line](../decisions/what-proves-a-signer.md#what-is-left), each approved by the one before. The group's later changes wait for that account, so someone who has gone can read on.
+- A restore from before an admin's closing [voids what it had granted](../decisions/what-proves-a-signer.md#what-is-left), if no device saw any of [the last changes that the closing names](../../docs/groups.md#at-the-store) in that group. The members are told.
+- A restore [uses `seq`s again](bug-0.4-operators-word.md) if the operator's folder and the backup have both missed the restore before it, and either the folder does not look like a copy or `--missed` is too low. [A slowly made copy](bug-0.4-small-faults-of-the-operators-commands.md) of an earlier release's folder can pass for the original, if it keeps no times and makes the roster and `cluster.json` last.
+- After a rollback, [a second lost removal](bug-0.4-removal-does-not-return-after-a-rollback.md), or that of a device whose link was lost too, stays pending if only its author holds it.
+- A restore loses an admin's changes to a group, and [18 replacements of its device in a row](../decisions/what-proves-a-signer.md#what-is-left) since. A member who missed those changes can't send there.

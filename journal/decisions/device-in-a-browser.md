@@ -78,7 +78,7 @@ These variants of `bcf9716a` took turns on an idle machine, with 1,000 chats, th
 | The scripts that start the worker are fetched first. The tab compiles the module meanwhile, and keeps it for the next worker. | 755; 766; 795; 935 | 932; 951; 960; 982 |
 | The first 30 chats are painted before the rest are made. | 665; 688; 775; 893 | 917; 941; 965; 988 |
 
-The gain in returning is clear, and that in opening is within the spread. [`timing.js` itself](../../docs/performance.md#a-browser) found the last variant about 150 ms slower at both. The trial's own chats were being made beside that run, and we did not trace the difference.
+The gain in returning is clear, and that in opening is within the spread. [`timing.js` itself](../measurements/earlier-figures.md#a-browser) found the last variant about 150 ms slower at both. The trial's own chats were being made beside that run, and we did not trace the difference.
 A return takes four round trips, and the page then lists all the chats again, which takes about 100 ms. Listing only those that changed was not tried.
 
 Chromium can serve kept files without starting the service worker, by `addRoutes`. In nine turns at a load of 60 on 32 cores, that took the median opening from 965 to 838 ms.

@@ -84,7 +84,7 @@ did not catch the first in 40 seeds.
 
 ## Timings on an idle machine
 
-These are all the runs of `bba39e7b` behind [the manual's figures](../../docs/performance.md#files-and-wake-ups). Runs with and without photos took turns. None was void, and none had a violation.
+These are all the runs of `bba39e7b` behind [the manual's figures](../measurements/earlier-figures.md#files-and-wake-ups). Runs with and without photos took turns. None was void, and none had a violation.
 The photos came from `lanternpost-lab files --cluster FILE --senders 26 --rate 130 --count 110`, so they were added to the texts, and sent by other devices.
 
 | At a quarter of the peak | Without photos | With 130 a second |

@@ -50,7 +50,7 @@ With two changes behind the group, we ran release builds in turn on an idle mach
 | The first message after a member's removal | 21, 29 and 37 ms | 22 ms |
 | An ordinary message | 15, 18 and 17 ms | 17 ms |
 
-The full scenario needs about 18 minutes, and our limit stopped it after 9,000 changes. A later run finished, on a busy machine, and [the manual](../../docs/performance.md#devices) has its figures. A change took 147 ms there.
+The full scenario needs about 18 minutes, and our limit stopped it after 9,000 changes. A later run finished, on a busy machine, and [the manual](../measurements/earlier-figures.md#devices) has its figures. A change took 147 ms there.
 Before that we timed one of 200 such changes and 9,800 appointments and demotions, which has as many facts but far fewer key records. These are single runs of a test build, on a busy machine.
 
 | | Copying the facts at each change | Extending them in place |

@@ -1,7 +1,7 @@
 # What no design closes
 
 A model review listed known issues in which two runs look alike to everyone, while the right answers differ. A second model checked each argument, by looking for a party that
-could tell the runs apart. A third also asked whether one answer would be right in both runs, and so found seven arguments too wide. Those that hold are [limits](../../docs/promises.md#what-no-design-can-promise), and their tests begin with `limit_`. Each such test asks for what can't be had, and is expected to fail. [A later reading](../bugs/limits-read-again.md) overturned some of these verdicts.
+could tell the runs apart. A third also asked whether one answer would be right in both runs, and so found seven arguments too wide. Those that hold are [limits](../../docs/promises.md#assumptions), and their tests begin with `limit_`. Each such test asks for what can't be had, and is expected to fail. [A later reading](../bugs/limits-read-again.md) overturned some of these verdicts.
 
 | Case | The other run | Verdict |
 |---|---|---|
@@ -36,3 +36,32 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.
+
+## Every case
+
+The manual sums these up as [its assumptions](../../docs/promises.md#assumptions). In each, two runs look alike to everyone who takes part, and the right answers differ.
+
+- **Old disks with no witness.** If all of a shard's disks, with the nodes' whole folders, are put back while the machines are off, and no node knows of a follower or a ledger, the nodes see what they would after a power cut. They serve, until a follower or a node that knows better reaches them. The same holds for a sole founder that is put back to before its cluster grew, and for a machine that is put back together with its memory.
+- **Lost places that are used again.** Without a ledger in reach, old disks can lose more `seq`s than the logs then [skip](../../docs/recovery.md). Machines that go back with their memory skip none, and a ledger stops them only if they lack one of its records. Devices then give one message different `seq`s, a new device can confuse history with news, and a send that others saw can be called refused. Tell messages apart by `id`, and read `history` before you send again.
+- **A used invitation on such disks.** It looks unused, so it works again until its account returns.
+- **A policy that such disks lost.** If it comes back, only its signer's clock tells it from one that was set later. It undoes a later one if that clock was ahead, or if the later command found its value in force and wrote nothing.
+- **The same key damaged on both replicas that are left.** No disk holds it, so the shard stops until a backup is restored.
+- **A ledger that goes back with the nodes, or that was retired unheard.** It looks whole, so a recovery from it loses later changes and begins no quarantine. Keep it out of the nodes' snapshots, and never restore from one that you have given up.
+- **A change that the backup lacks.** After a restore without a ledger, the cluster and every device that missed the change hold what they would if it had never been made. So a removed device, or replaced shares, keep their rights from the end of the [quarantine](../../docs/backups.md#quarantine) until a device that knows of the change connects, and what was sealed under the lost change waits for such a device too. So does a lost vote, decline, bar or withdrawal of a link.
+- **A lost change in an old format.** It has no receipt, so it looks like one that a thief has just signed. [Someone must make it again](../../docs/upgrading.md#old-data).
+- **Shares that are replaced twice.** If a restore loses a replacement, and the old shares are replaced again after the quarantine, no one can tell the owner from a thief. The second replacement stands, whoever made it, and a contact who saw both writes nothing to that account.
+- **A send whose answer was lost with the cluster.** A message that a restore has lost looks like one that never arrived, although only the first may have been shown, under a `seq` that its sender never learned. So the send stays unconfirmed, and the device keeps no copy of its text. With a key, `--keep-trying` or the page it is saved again, and some devices may have printed it under its old `seq`.
+- **An old majority that was falsely declared off.** Nodes that a restore or `trust-disk` gave up, and that reach neither the ledger nor a present node, see what they would if the others had died. If they run despite the operator's word, they go on saving messages. With a ledger they can change no account or group.
+- **An era that no one remembers.** Without a ledger, the operator's folder and the backup can both miss an era. If the folder does not look like a copy, or `--missed` is too low, the next era has the same count, so devices that saw both may give a message another `seq` than the rest. Such a folder from before the founding can likewise found again.
+- **A node that lies.** A node whose key is stolen looks like an honest one beside a dead peer, so it can have the others give that peer up.
+- **A lost addition to a group.** If it crosses its author's departure, it looks like one that was dated back, and does not count. Add that person again.
+- **What a stolen device did.** A setting, a change to a group or a deletion from before its removal looks like its owner's, so it stays unless she says when the theft was. Every removal lists the first two, and `device remove --undo-hours` [undoes them](../../docs/devices.md#what-is-undone).
+- **A link whose home was erased.** It looks like one that is switched off after `link --no-wait`, so it can be approved. It has no weight in a vote until it connects.
+- **A group that a thief gave away.** One device [can't do that at once](../../docs/groups.md#stolen-devices). A thief who has two of your devices, or goes unnoticed for three days, looks like you. Only the new admin or a more senior one can then undo it.
+- **A lost addition whose device has since been removed.** If the addition comes back only after that removal, and the device that ends the removal had not seen it, it looks like a thief's. A device that did not see it sends nothing there, until an earlier member writes or an admin removes those whom it added.
+- **An addition whose device's removal is unfinished.** To a device that hears of the removal first, it looks like a thief's whose chain end is withheld. That device sends nothing there until the chain end comes, an earlier member writes, or its user vouches.
+- **Two running copies of a home.** In an outage, each looks like the only one, so it refuses a key that the other may just have saved. The refusal says that this is unknown.
+- **A stopped process that has a home open.** After SIGSTOP it looks like one that is about to go on writing, so no other may take the home over. Other commands fail, and name it.
+- **A message that crosses a removal.** A sender who can't have heard of it yet acts as if there were none. Its message is refused and kept out of the log, but [nodes have seen it](../../docs/security.md#what-is-not) under the old key.
+- **A namesake that no one could be told of.** Someone else gives a second of your groups one name, and the only device that sees this does so while the shard of its account's own conversation is out of reach, and does not come back. While that group's shard is down, the other devices see only the first, and take the name for it.
+- **A store that withholds.** A removal or a block that a node keeps back looks like one that has not been made, and a message that it dates back or holds back looks like one that was delayed. A joiner can't tell that a sender's first messages are missing if the next is from before 0.4.0, or can't be opened. With replaced shares, it can also void the new ones. With a removed device, it can stop that account while it lies, or [make it leave a group](../../docs/security.md#false-lists-of-members).

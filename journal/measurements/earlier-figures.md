@@ -115,7 +115,7 @@ whole commands, process start included.
 
 # Performance on separate machines
 
-**Apart from [the full size](../../docs/performance.md#two-million-accounts) and [the faults near capacity](../../docs/performance.md#faults-near-capacity), every figure on this page is of earlier code,** from before many of [the changelog's](../../CHANGELOG.md) fixes, some of which cost time.
+**Apart from [the full size](#two-million-accounts) and [the faults near capacity](#faults-near-capacity), every figure on this page is of earlier code,** from before many of [the changelog's](../../CHANGELOG.md) fixes, some of which cost time.
 `6fe8594` came shortly before version 0.2.0. `c134594` and `629d3ea` are working commits towards 0.3.0, which the history holds only as
 part of `7edce37`.
 
@@ -381,7 +381,7 @@ A temporary hook added up the records' sizes: 14.2 MB for changes, and 40.4 MB f
 
 ## What it costs people
 
-[The faults near capacity](../../docs/performance.md#faults-near-capacity) have the current figures for a slow link, which **misses** its goal, and for a lost zone.
+[The faults near capacity](#faults-near-capacity) have the current figures for a slow link, which **misses** its goal, and for a lost zone.
 [The journal](faults-at-sixty-percent.md) says where the time goes.
 
 The figures below are of earlier code, and have not been measured again since [the fixes](../../CHANGELOG.md) that followed it.
@@ -492,6 +492,158 @@ The quarter peak is `lanternpost-lab run --nodes 6` with real devices and nothin
 
 ## 153,700 devices online
 
-This goes with [the run of two million accounts](../../docs/performance.md#two-million-accounts).
+This goes with [the run of two million accounts](#two-million-accounts).
 A further run, which was void, had 153,700 devices online. With their standbys, they took most nodes to near their limit of 17,391 connections, and to 1,284 MiB at most. Its healthy p99 was 237 ms.
 **When all returned at once, the cluster was overloaded.** Half were current in 14 s and the last in 83 s, and 598 offers were refused. No message was lost, but two accounts' devices [took over 30 s to agree](full-size.md#five-times-the-connections), which are violations.
+
+# Figures from 0.4.0 to the making of 0.6.0
+
+Unless a section says otherwise, the machine is a 32-vCPU AMD EPYC virtual machine that ran nothing else, ranges are of three runs, no run was void, and the checker found no violation.
+
+## Other faults, and the whole peak
+
+Each figure here is of **a single run** on an earlier commit, and is the p99 of the worst 10 s. `1beeccce` had extra logging and no link-time optimisation. [The journal](../decisions/a-death-in-milliseconds.md#the-result) says what stands in the way.
+
+| Row of `scripts/measure.py` | Fault | Commit | ms | Goal |
+|---|---|---|---|---|
+| `gateways` | A second node dies, 10 s after the first is back | `1beeccce` | 84 | 50: **missed** |
+| | A third freezes | `1beeccce` | 231 | 500: met |
+| `restart` | All nodes restart in turn, with 20,000 devices online | `687a86e5` | 16 | Met |
+| `fronts` | A front is killed | `1beeccce` | 17 | 300: met |
+| | A front freezes | `1beeccce` | 395 | 1,000: met |
+| | All fronts restart in turn | `1beeccce` | 15 | 50: met |
+| `half-peak` | A node dies | `1beeccce` | 49 | 50: met |
+| | A zone is cut off | `1beeccce` | 271 | 250: **missed** |
+
+With no fault, six nodes carried the whole peak on 13.5 vCPUs, with a p50 of 13.5 ms and a p99 of 43. That is [one run of 12 s](../decisions/cold-turns.md#one-lane-fewer-on-a-shared-machine).
+There is no valid run on one machine of the whole peak through a fault, of a burst of 35,000 sends a second, or of 250,000 devices online.
+
+## Against earlier releases
+
+These figures are of `4ed2624d`, from before 0.4.0 was released, and have not been taken again. The systems took turns, each commit with its own lab, on a 32-vCPU Zen 3 machine that ran nothing else, though its host was shared.
+
+The cases of `lanternpost-lab versus` ran **only once or twice**, and each run is shown. Steady runs took 10 s, except for the first of `4ed2624d`, which took 60 s. Flat-out runs took 5 s.
+
+| | NATS 2.15.1 | The baseline (`f561bc3`) | 0.3.0 | `4ed2624d` | Goal |
+|---|---|---|---|---|---|
+| `steady`, 10,000/s: p50 until shown, ms | 7.3 | 4.4 | 6.6 | 5.5; 5.6 | |
+| p99, ms | 31 | 20 | 21 | 8.8; 8.5 | Under 10 for 60 s, and half of NATS's: met |
+| Server CPU a message, µs | 731 | 400 | 272 | 313; 320 | |
+| `flat-out`: thousands a second | 44; 46 | 45; 44 | 51 | 39; 46 | |
+| Messages a core-second | 4,578; 4,767 | 5,674; 5,592 | 6,413 | 4,492; 5,181 | Twice NATS's: **missed**, and **worse** than both earlier commits |
+
+[The journal](what-each-release-cost.md#at-the-end) has each run. One more figure is of a single run on a crowded Zen 5 machine:
+
+- One node with no peers saved at most 4,340 sends a second of the peak's mix on two cores, and 11,357 on eight ([method](../decisions/a-hub-and-cores.md#two-cores-against-eight)). That is 2.6 times, which **misses** the goal of 3.4.
+
+## Returning devices
+
+A return with its standby took the nodes 1,000 to 1,300 µs, which is **800 to 1,000 for each core-second** and **misses** the goal of 1,500. The two TLS handshakes were half of that, and have since become a fifth cheaper.
+That is one profile of `687a86e5`, with six nodes on a busy machine, at 2,600 sends and 784 returns a second. An idle device with its standby takes 7.4 KiB of the nodes' own memory.
+[The journal](a-return-profiled.md) has the method, the profile and what stands in the way.
+
+## Two million accounts
+
+This is the only run with the target's accounts and a backup, and it had few devices online. It is one run of `two-million` on the code of `15443b39`, from before 0.5.0. **No offer was refused, and the checker found no violation in 96 million shows, but every goal for delay was missed.**
+The run was valid, with a lag of 6 ms. In the phase marked † alone, the generators lagged by 101 ms.
+[The journal](full-size.md#the-second-try) has all the runs. The one before was much worse under faults, and one of earlier code on other machines was faster in most phases.
+
+| Set-up | |
+|---|---|
+| Nodes | 24 in three zones, with 256 shards and default settings. Each had an AMD EPYC virtual machine of 6 vCPUs and 24 GB, and their traffic went through tunnels. |
+| The machines' noise | Their hosts withheld 12 to 19 vCPUs from the nodes in all, and over half the time of the worst. Three or four nodes at a time were [demoted](../../docs/monitoring.md#slow-nodes). We can't say how much of each miss is due to that. |
+| Population | 2 million accounts with about 8 million devices, in 459 GB. The traffic was drawn from all their [circles](../../crates/lab/README.md#circles), and reached 1.3 million devices, of which 27,000 were real and the rest [light](../../crates/lab/README.md#light-devices). An earlier run had played the same schedule. |
+| Load | 10,400 sends, 3,100 connects and 10 changes a second, from ten generators, with no receipts or typing. 31,000 devices were online, each with a standby. A send had 4.5 live and 19.3 total deliveries. |
+| Background | Every node was scrubbing, and a backup followed. No machine had room for its 140 GB or so, so its copies were discarded once written, and it was not verified. |
+
+| Phase | p50 | p99 of the worst 10 s | Goal |
+|---|---|---|---|
+| Healthy, 60 s | 29 ms | 135 ms; 100 ms over the whole phase | 25 ms: **missed** |
+| A node is killed for 25 s, and returns | 28 ms | 256 ms | 50 ms: **missed** |
+| A node sends 150 ms late for 20 s | 26 ms | 164 ms | 100 ms: **missed** |
+| A zone is cut off for 20 s | 33 ms | 1.9 s | 300 ms: **missed** |
+| 35,000 sends a second for 20 s | 65 ms | 1.1 s | 250 ms: **missed** |
+| Every online device returns at once† | 30 ms | 1.9 s; all were current in 4.8 s, or 6,400 a second | 67,000 a second: **missed** |
+| All nodes restart in turn, in 42 s | 28 ms | 817 ms | 100 ms: **missed** |
+
+When healthy, the nodes used 36 cores in all. A returning device caught up in 202 ms at p50, and 458 ms at p99.
+
+**A node's memory stayed near its budget of 1,024 MiB as its data grew.** Both rows are of 24 nodes at the peak's rates and through a burst. They include the connections, which the budget leaves out.
+
+| Accounts | Data on a node | Resident memory | The most ever |
+|---|---|---|---|
+| 200,000, on `385143bb` | 2.1 GB | 764–1,053 MiB | 1,066 MiB |
+| 2 million | 19 GB | 757–1,019 MiB | 1,030 MiB; 1,177 in the run before |
+
+No node had run for over 20 minutes. These sizes are too small to test [the model for 5 TB](#a-model-for-5-tb), which is **an extrapolation**.
+
+## Faults near capacity
+
+This section is of three runs of `scripts/faults_at_capacity.py all 8500` at `d3a1355e`, from before 0.5.0. Nine nodes in three zones have a core each, so a dead one frees nothing.
+The script plays the people of `workloads/mix.toml`, mostly as [light devices](../../crates/lab/README.md#light-devices), with the peak's 0.3 connects for each send. Its triggers follow each other with gaps of 2 to 12 s.
+
+*Capacity* here is the highest rate with a p99 under 100 ms. It is **about 8,500 sends a second**, where the runs had 50, 56 and 217 ms.
+
+| Load | Trigger | p99 of the worst 10 s | Goal |
+|---|---|---|---|
+| 60%; calm p99 32–67 ms | The busiest node is dead for 10 s | 24–40 ms | 50 ms or twice the calm p99: met |
+| | Its link is 150 ms late for 10 s | 123–153 ms | The same: **missed** |
+| | A zone is cut off for 20 s | 273–344 ms; none refused | 300 ms: **missed** in one run |
+| 80%; calm p99 27–61 ms | All devices return within a second | 1.0–1.4 s; then 25–85 ms | Twice the calm p99 within 30 s: met within 9 s in two runs |
+| | Every node has half its CPU for 10 s | 257–533 ms; then 41–57 | The same: met within 6 s in two runs |
+| | The busiest node is dead for 10 s | 40–58 ms; then 27–33 | The same: met |
+| | A zone is cut off for 20 s | 315–584 ms; then 39–46 | The same: met |
+
+The figure after "then" is the median p99 of the gap's last five seconds. No gap lasted the 30 s that the goal allows, and a slow link was not played at 80%.
+
+At twice capacity for 60 s, the nodes saved 166% and showed 135 to 142% of what they did at capacity, against a goal of 90%. They took at most 950 MiB of their 1,024.
+But the p50 was 3 s, the p99 reached 49 s, and about 20,000 offers were refused. The generator was also at its limit of 20,000 open files, which spared the nodes some connections.
+On three nodes, [throughput can still fall](../../docs/known-issues.md#at-a-large-size). [The journal](faults-at-capacity.md) has every run.
+
+## Devices
+
+`scripts/time-sleeper.sh` times `sync` on a device that slept through 40,000 messages over 300 epochs. In seven runs on a busy machine, it took 1.4 to 1.7 s at `b945ff0b`,
+with 1.1 to 1.4 s of CPU. That **misses** the goal of 0.5 s. [The journal](../decisions/sharing-a-home.md#a-long-backlog-through-the-command-line) says where the time goes.
+
+After 10,000 additions and removals in such a group, a new device showed it and had a message saved 0.6 s after its approval, or 0.9 s if it was the founder's.
+The first message after a removal reached all members in a median of 106 ms, and the slowest of five took 285 ms. That is one run of
+`lanternpost-lab scenario turnover` from a test build, on a 32-core virtual machine with a load of about 100.
+
+### A browser
+
+`node tests/timing.js ROW` in `crates/ui`, at `bcf9716a`, in Chromium 156 with nothing pinned. Catching up and opening count from the page's start in a newly started browser.
+Returns count until a missed message shows, with 150 ms to the front and no outer TLS. [The journal](../decisions/device-in-a-browser.md#speed) says where the time goes.
+
+| Row | What | Measured | Goal |
+|---|---|---|---|
+| `catch-up` | 40,000 messages over 300 epochs, in one chat | 2.3–2.5 s, with the list shown after 0.64 | 3 s and 1 s: met |
+| `open` | The list, with 1,000 chats and 100,000 messages | 0.86–0.97 s | 1 s: met |
+| | The same, if the app must first be downloaded over loopback | 1.0–1.1 s | |
+| | Memory of the tab and its worker | 133–178 MB | 200 MB: met |
+| | A return after a change of network, with those chats | 0.86–0.97 s | 1 s: met |
+| | A return from the background, with those chats | 1.0–1.2 s | 1 s: **missed** |
+| `resume` | The same two returns, with one chat | 0.65 s; 0.72 s | 1 s: met |
+
+A first visit to a front downloads 2.31 MB in Brotli, headers included, which **misses** the goal of 2 MB. `node --test tests/download.test.js` prints that.
+
+## Files and wake-ups
+
+`lanternpost-lab files` times the library over loopback, with files on the nodes' own disks. Ranges are of three runs of `bba39e7b` on an otherwise idle 32-vCPU machine.
+The load is 15 s of [the quarter peak](#the-quarter-peak-of-040), or 2,600 sends and 775 connects a second, on six nodes with `--real-share 0.2`. Other devices add 130 photos a second.
+
+| What | Measured | Goal |
+|---|---|---|
+| 100 MiB on three idle nodes, median: saved; fetched | 0.48–0.57 s; 0.20–0.23 s | 1 s each: met |
+| A 200 KB photo saved and fetched on three idle nodes, median | 14–15 ms | 50 ms: met |
+| The same under 12 s of the load, with `308ba4c0` | 57–59 ms | 50 ms: **missed** |
+| Texts' p99 under the load | 15–17 ms, which is 7% more than without photos | At most a fifth more: met |
+
+Those photos add 47% to the nodes' CPU. For 100 MiB the command needs at most 63 MiB of memory. The served page takes 1.0 s up and 0.7 s down,
+and a browser's device [over 4 s up](../decisions/files-on-a-device.md#speed), which **misses** the goal.
+
+Receipts and typing add 16 to 34% to the nodes' CPU, which **misses** the goal of 15%. Those are [three pairs](../decisions/receipts-and-typing.md#what-they-cost) of short runs of `mix.toml` on six nodes, with and without `--signals`.
+
+At the daily peak, a quiet device's first wake-up reached a stub 0.55 s after its message was saved, at p99. The 2,500 wake-ups a second added 5.5% to the nodes' CPU.
+Both meet their goals of 2 s and 10%, but **this is the only valid pair of three**. In it, messages' p99 in the worst 10 s rose from 55 to 97 ms.
+In the void pairs the host withheld CPU, the nodes were overloaded, and wake-ups added 10% and 24%.
+The runs were of `light-peak.toml` without its faults, with `--nodes 6 --real-share 0.01` and `--wakeups` at 0 or 1, at `bcf9716a`. [The journal](../decisions/wake-ups.md#speed-and-cost) has each.

@@ -2,7 +2,7 @@
 
 ## The problem
 Near its capacity, the cluster [turned a small fault into a lasting outage](../decisions/returns-take-turns.md). A fault's cost depends on the load, so the goals are set at shares of capacity.
-[The manual](../../docs/performance.md#faults-near-capacity) has the goals and the method. This file has the runs of `scripts/faults_at_capacity.py` that judge them, on nine nodes with a core each,
+[The manual](earlier-figures.md#faults-near-capacity) has the goals and the method. This file has the runs of `scripts/faults_at_capacity.py` that judge them, on nine nodes with a core each,
 on otherwise idle virtual machines of 32 vCPUs. Trials of single designs are in [the file on faults at 60%](faults-at-sixty-percent.md) and [the one on history in memory](../decisions/backlogs-from-memory.md).
 The commits below ran on different machines, and did not take turns. Times are in milliseconds.
 

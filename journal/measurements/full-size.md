@@ -8,7 +8,7 @@ And does a node's memory stay the same when its data grows tenfold?
 One machine can't say. Three replicas of that population take about 440 GB, where ours has 70 GB free, and making it there would take over two hours.
 Its 32 cores are also nearly full at the peak, with nothing left for a burst of 35,000 sends a second.
 
-[The manual](../../docs/performance.md#two-million-accounts) has the figures of run 11, of [the second try](#the-second-try). For the first, we borrowed 24 machines of 6 vCPUs, each with 24 GB of free disk
+[The manual](earlier-figures.md#two-million-accounts) has the figures of run 11, of [the second try](#the-second-try). For the first, we borrowed 24 machines of 6 vCPUs, each with 24 GB of free disk
 for its 18 GB of data. Ten of 8 vCPUs ran generators, and one the follower.
 
 ## Every run

@@ -83,7 +83,7 @@ The same method gave these. No run was void, and none had a violation or an unfi
 
 The doubled median is the price of [rounds for sparse work](../decisions/a-hub-and-cores.md#a-beat-for-sparse-work). [The last profile](a-flat-profile.md) shows where the rest of the CPU goes.
 
-[The manual](../../docs/performance.md#against-earlier-releases) has every run of `versus`. There was no time for three of each. Flat out, a message took 223 and 193 µs, against 156 in 0.3.0 and 176 and 179 in the baseline,
+[The manual](earlier-figures.md#against-earlier-releases) has every run of `versus`. There was no time for three of each. Flat out, a message took 223 and 193 µs, against 156 in 0.3.0 and 176 and 179 in the baseline,
 and the p99 was 517 and 221 ms, against 138 in 0.3.0. We suspect the spreading of shards, which cuts the same batches into more parts while the generator is the limit, but did not trace it.
 The checker reported 12 to 48 violations in each run of NATS, which we did not examine.
 
