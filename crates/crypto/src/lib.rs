@@ -2,7 +2,7 @@
 //!
 //! | Need | Primitive | Types |
 //! |---|---|---|
-//! | Hashing, key derivation | BLAKE3 | [`Hash`], [`Secret::derive`] |
+//! | Hashing, key derivation | BLAKE3 | [`struct@Hash`], [`Secret::derive`] |
 //! | Signatures | Ed25519 under the ZIP 215 rules | [`SigningKey`], [`PublicKey`] |
 //! | Sealing to a public key | HPKE with X-Wing | [`KemPublic`], [`KemSecret`] |
 //! | Symmetric encryption | XChaCha20-Poly1305 | [`Secret`] |

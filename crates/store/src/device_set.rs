@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// What conversations need to know of an account (S3).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct DeviceSet {
-    /// As [`Session::index`]. Only a higher one applies.
+    /// As [`crate::Session::index`]. Only a higher one applies.
     #[n(0)]
     pub index: u64,
     /// The published epoch.

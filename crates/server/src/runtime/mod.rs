@@ -12,7 +12,7 @@
 //! | log, state, bulk, load, read, page | Whatever waits for the disk. Each lane has the first three to itself. |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
-//! keep a beat instead: see [`pace`].
+//! keep a beat instead: see the module `pace`.
 
 mod acceptor;
 mod audit;
