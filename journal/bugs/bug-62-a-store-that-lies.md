@@ -37,8 +37,8 @@ The old recovery key signs a second replacement on the parents of the first, and
 
 No rule over the facts can fix this. The two have the same signer and the same parents, so nothing in them says which is the
 owner's, and a rank by id or depth is the attacker's to choose. A rule that lets one win therefore lets the attacker's win, which is
-worse than voiding both. Keeping the first that a device saw would give devices with the same facts different states, which the
-brief forbids, and a new device would take whichever the store showed first.
+worse than voiding both. Keeping the first that a device saw would give devices with the same facts different states, which
+promise P3 forbids, and a new device would take whichever the store showed first.
 
 ## A past member posts
 

@@ -177,7 +177,7 @@ A client of your own must speak [the new wire format](../../docs/wire.md), and f
 
 ### New
 
-- A node spreads its devices' calls and its shards over [several cores](../../docs/architecture.md#a-nodes-cores), and uses one thread while it is quiet. `socket_threads` is now the most that it may use.
+- A node spreads its devices' calls and its shards over [several cores](../../docs/architecture.md#a-nodes-threads), and uses one thread while it is quiet. `socket_threads` is now the most that it may use.
 - A browser or a phone [is a device](../../docs/phones.md). The web app can be installed, opens offline, is shared among tabs, and can have a passphrase. `web export` writes its files.
 - A device that is not connected [is woken](../../docs/phones.md#notifications) by Web Push or UnifiedPush. Nodes call the push services on port 443 once a device subscribes.
 - `mute`, `pin` and `archive` hold on all of an account's devices. [Mentions](../../docs/app.md#mentions) get through a mute.
