@@ -6,6 +6,7 @@ mod cursor;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
+mod fresh_keys;
 mod gap;
 mod halves;
 mod index;
