@@ -93,9 +93,3 @@ pub use rafts::{Confirmed, LeadChange, Terms};
 pub use speed::{Cause, Slow};
 pub use status::{ReadCounts, Role, ShardStatus, Status};
 pub use stored::Position;
-
-/// EXP
-pub static X: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-/// EXP
-#[inline]
-pub fn x(n: usize) -> u64 { X[n].load(std::sync::atomic::Ordering::Relaxed) }

@@ -2,7 +2,6 @@
 //!
 //! A binary that runs a node should make [`Allocator`] its global allocator.
 
-mod allocator;
 pub mod control;
 mod count_file;
 pub mod counter;
@@ -23,10 +22,10 @@ mod usage;
 pub use control::Report;
 pub use faults::LinkFaults;
 pub use files::bytes_under;
-pub use allocator::Allocator;
 pub use lanternpost_node::AccountLimits;
 pub use lanternpost_replica::Tuning;
 pub use lanternpost_store::{OwnLimits, Restriction};
+pub use mimalloc::MiMalloc as Allocator;
 pub use runtime::raise_open_file_limit;
 pub use settings::{Limits, Plan, Settings};
 pub use token::Token;

@@ -18,7 +18,6 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, DescriptorTable, SeqNo, TreeId, UserKey};
 
 use super::Miss;
-use super::fresh_keys::FreshKeys;
 
 /// Far more descriptors than a tree has tables, since one that was evicted would be opened for real.
 const DESCRIPTORS: usize = 1 << 40;
@@ -46,8 +45,6 @@ pub(super) struct CachedTables {
 
 struct CachedTable {
     table: Table,
-    /// Only a table that this process has flushed has it.
-    keys: Option<Arc<FreshKeys>>,
     opener: Arc<Opener>,
 }
 
@@ -63,24 +60,19 @@ impl Opener {
         self: &Arc<Self>,
         runs: &[Vec<Table>],
         earlier: &CachedTables,
-        keys_of: impl Fn(&Table) -> Option<Arc<FreshKeys>>,
     ) -> CachedTables {
         let known: HashMap<_, _> =
             earlier.runs.iter().flatten().map(|it| (it.table.id(), it)).collect();
         let open = |table: &Table| match known.get(&table.id()) {
             Some(&known) => Some(known.clone()),
-            None => self.open_table(table, keys_of(table)).map(Arc::new),
+            None => self.open_table(table).map(Arc::new),
         };
-        let mut pinned_bytes = runs.iter().flatten().map(pinned_bytes).sum();
-        let runs: Option<Vec<Vec<_>>> =
-            runs.iter().map(|run| run.iter().map(open).collect()).collect();
-        let (is_whole, runs) = (runs.is_some(), runs.unwrap_or_default());
-        let filters = runs.iter().flatten().filter_map(|it| it.keys.as_ref());
-        pinned_bytes += filters.map(|it| it.bytes()).sum::<usize>();
-        CachedTables { is_whole, runs, pinned_bytes }
+        let pinned_bytes = runs.iter().flatten().map(pinned_bytes).sum();
+        let runs: Option<_> = runs.iter().map(|run| run.iter().map(open).collect()).collect();
+        CachedTables { is_whole: runs.is_some(), runs: runs.unwrap_or_default(), pinned_bytes }
     }
 
-    fn open_table(self: &Arc<Self>, table: &Table, keys: Option<Arc<FreshKeys>>) -> Option<CachedTable> {
+    fn open_table(self: &Arc<Self>, table: &Table) -> Option<CachedTable> {
         let (path, checksum, seqno) =
             (table.path.to_path_buf(), table.checksum(), table.global_seqno());
         let (cache, descriptors) = (self.cache.clone(), Some(self.descriptors.clone()));
@@ -88,7 +80,7 @@ impl Opener {
             || Table::recover(path, checksum, seqno, self.tree, cache, descriptors, false, false);
         let table = catch_unwind(AssertUnwindSafe(open)).ok()?.ok()?;
         self.descriptors.insert_for_table((self.tree, table.id()).into(), self.unreadable.clone());
-        Some(CachedTable { table, keys, opener: self.clone() })
+        Some(CachedTable { table, opener: self.clone() })
     }
 }
 
@@ -102,10 +94,6 @@ impl CachedTables {
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Miss> {
         let hash = standard_bloom::Builder::get_hash(key);
         for run in self.runs()? {
-            if crate::x(6) > 0 && //EXP
-            run.iter().all(|it| it.keys.as_ref().is_some_and(|keys| !keys.may_have(hash))) {
-                continue;
-            }
             let Some(holder) = from_key(run, key).first() else { continue };
             if holder.table.metadata.key_range.contains_key(key)
                 && let Some(item) = holder.table.get(key, SeqNo::MAX, hash).map_err(|_| Miss)?

@@ -6,7 +6,6 @@ mod cursor;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
-mod fresh_keys;
 mod gap;
 mod halves;
 mod index;

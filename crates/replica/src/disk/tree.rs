@@ -25,7 +25,6 @@ use lsm_tree::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::cached::{CachedTables, Keys, Opener};
-use super::fresh_keys::FreshKeys;
 use super::paced::TablePacer;
 use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
@@ -98,13 +97,12 @@ impl Version {
         no_cache: Arc<Cache>,
         opener: &Arc<Opener>,
         earlier: &CachedTables,
-        keys_of: impl Fn(&Table) -> Option<Arc<FreshKeys>>,
     ) -> Arc<Self> {
         let (tables, version) =
             (tree.current_version(), tree.get_version_history_lock().latest_version());
         let runs = tables.iter_levels().flat_map(|level| level.iter());
         let runs: Vec<_> = runs.map(|run| run.iter().cloned().collect()).collect();
-        let cached = opener.open(&runs, earlier, keys_of);
+        let cached = opener.open(&runs, earlier);
         let get = move |key: &[u8]| {
             let hash = standard_bloom::Builder::get_hash(key);
             let runs = tables.iter_levels().flat_map(|level| level.iter());
@@ -218,7 +216,7 @@ impl Tree {
         let no_cache = Arc::new(Cache::with_capacity_bytes(0));
         let opener = Opener::new(tree.id(), tree.tree_config().cache.clone())
             .map_err(|error| DiskError::Failed(format!("/dev/null: {error}")))?;
-        let version = Version::of(&tree, no_cache.clone(), &opener, &CachedTables::default(), |_| None);
+        let version = Version::of(&tree, no_cache.clone(), &opener, &CachedTables::default());
         Ok(Self {
             version: RwLock::new(version),
             opener,
@@ -249,8 +247,6 @@ impl Tree {
 
     fn add_table(&self, sorted: Changes) -> Result<(), DiskError> {
         let (mut table, mut pacer) = (self.tree.ingestion()?, self.pacer.clone());
-        let hashes = sorted.iter().map(|(key, _)| standard_bloom::Builder::get_hash(key));
-        let keys = Arc::new(FreshKeys::of(hashes));
         for (key, change) in sorted {
             pacer.count(key.len() + if let Change::Put(it) = &change { it.len() } else { 0 })?;
             match change {
@@ -259,12 +255,8 @@ impl Tree {
                 Change::Retract => table.write_weak_tombstone(&key[..])?,
             }
         }
-        // No other table can be added meanwhile, since this has the turn.
-        let ids = || BTreeSet::from_iter(self.tree.current_version().iter_tables().map(Table::id));
-        let before = ids();
         table.finish()?;
-        let new = &ids() - &before;
-        self.publish_with(|table| new.contains(&table.id()).then(|| keys.clone()));
+        self.publish();
         Ok(())
     }
 
@@ -352,14 +344,10 @@ impl Tree {
     }
 
     fn publish(&self) {
-        self.publish_with(|_| None);
-    }
-
-    fn publish_with(&self, keys_of: impl Fn(&Table) -> Option<Arc<FreshKeys>>) {
         // One publisher at a time, so that an older version can't replace a newer one.
         let _turn = self.tree.get_flush_lock();
         let version =
-            Version::of(&self.tree, self.no_cache.clone(), &self.opener, &self.version().cached, keys_of);
+            Version::of(&self.tree, self.no_cache.clone(), &self.opener, &self.version().cached);
         let mut published = self.published.lock().unwrap_or_else(PoisonError::into_inner);
         let tables: Vec<_> = version.runs.iter().flatten().map(Table::id).collect();
         if published.len() > 2 * tables.len() + OPEN_FILES {

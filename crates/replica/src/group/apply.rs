@@ -50,8 +50,6 @@ pub(super) struct Backlog {
     /// Since when one of those has been failing, and whether the next try waits for a tick.
     failing_since_ms: Option<u64>,
     is_paused: bool,
-    pub is_resting: bool,
-    pub is_woken: bool,
     pub loans: Loans,
     /// The last entry that has had a dry run.
     dry_run_index: u64,
@@ -69,7 +67,6 @@ impl Backlog {
         !self.entries.is_empty()
             && self.awaited.is_empty()
             && !self.is_paused
- && !self.is_resting
             && !self.loans.is_borrowing()
     }
 
@@ -80,7 +77,6 @@ impl Backlog {
 }
 
 impl<M: Machine> Group<M> {
- pub(crate) fn wake(&mut self) -> bool { let was = std::mem::take(&mut self.backlog.is_resting); self.backlog.is_woken |= was; was }
     /// Raft hands committed entries over a few at a time, and the rest wait in the log's cache.
     pub(super) fn has_full_backlog(&self) -> bool {
         self.backlog.bytes > BACKLOG_BYTES
@@ -88,9 +84,6 @@ impl<M: Machine> Group<M> {
     }
 
     pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {
-        if self.backlog.entries.is_empty() { self.backlog.is_woken = false; }
-        self.backlog.is_resting = crate::x(3) > 0 && !self.replica.is_leader() && !self.backlog.is_woken && !self.backlog.entries.is_empty();
-        if self.backlog.is_resting { return; }
         if self.backlog.loans.must_reopen && !(self.backlog.is_ready() && self.reopen(cx)) {
             return;
         }
@@ -113,11 +106,10 @@ impl<M: Machine> Group<M> {
             }
         }
         self.backlog.bytes -= bytes;
-        if self.backlog.entries.is_empty() { self.backlog.is_woken = false; }
         // Dry runs spend the core's time to save waiting, so a saturated node makes none. But
         // without them a replica gets one read a round, and one that is behind would stay so.
         let is_cold = self.replica.applied.commands < self.backlog.cold_until;
-        if is_cold && crate::x(4) == 0
+        if is_cold
             && (self.replica.is_leader() || self.backlog.entries.len() > 1)
             && (!cx.control.speeds.is_busy() || self.replica.is_behind())
             && !self.kv.is_lost()

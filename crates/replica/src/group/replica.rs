@@ -162,14 +162,8 @@ impl Replica {
                 raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
                 message.entries = entries.into();
             }
-            let homes = cx.control.homes(self.shard());
-            use raft::eraftpb::MessageType::*;
-            let is_lazy = crate::x(8) > 0 && matches!(message.msg_type, MsgAppend | MsgAppendResponse) && homes.get(2).is_some_and(|it| *it == node_of(message.to) || *it == node_of(message.from));
             if let Some(message) = RaftMessage::pack(message, shared) {
-                let to = node_of(message.to);
-                let was = cx.shared.outboxes.of(to).urgent;
                 cx.send(node_of(message.to), &Item::Raft(self.shard(), message));
-                if is_lazy { cx.shared.outboxes.of(to).urgent = was; }
             }
         }
     }

@@ -125,11 +125,7 @@ pub(super) fn get(store: &dyn StateStore, slot: Slot, key: &[u8]) -> Result<Opti
         Some(Found::Value(value)) => Ok(value),
         _ => {
             let value = store.cache().get(slot, key).map_err(|Miss| miss(read()))?;
-            // Nearly all first attempts are the last, so only later ones keep what they find.
-            if crate::x(6) == 0 || //EXP
-            ATTEMPT.with_borrow(|it| it.as_ref().is_some_and(|it| !it.loaded.found.is_empty())) {
-                remember(|| (read(), Found::Value(value.clone())));
-            }
+            remember(|| (read(), Found::Value(value.clone())));
             Ok(value)
         }
     }

@@ -29,7 +29,6 @@ pub(crate) struct RaftHost<M: Machine> {
     groups: BTreeMap<ShardId, Box<Group<M>>>,
     /// Groups with something to do, with commands for the next write, and waiting for a write.
     queue: Vec<ShardId>,
- wake_ms: u64,
     batching: Vec<ShardId>,
     unsynced: BTreeSet<ShardId>,
     /// Groups that wait their turn to read old log.
@@ -49,7 +48,6 @@ impl<M: Machine> RaftHost<M> {
         Self {
             groups: BTreeMap::new(),
             queue: Vec::new(),
- wake_ms: 0,
             batching: Vec::new(),
             unsynced: BTreeSet::new(),
             starved: VecDeque::new(),
@@ -234,10 +232,6 @@ impl<M: Machine> RaftHost<M> {
     }
 
     pub fn advance_groups(&mut self, cx: &mut Context<M>) {
-        if cx.now_ms >= self.wake_ms {
-            self.wake_ms = cx.now_ms + if crate::x(3) > 0 { crate::x(3) } else { 50 };
-            for (shard, group) in &mut self.groups { if group.wake() && !std::mem::replace(&mut group.queued, true) { self.queue.push(*shard); } }
-        }
         if self.take_batch_turn(cx) {
             for shard in std::mem::take(&mut self.batching) {
                 self.with_group(cx, shard, |group, cx| group.submit_batch(cx));

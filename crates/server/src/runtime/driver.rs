@@ -128,9 +128,7 @@ impl Driver {
             let wake_at = dues.fold(tend_at, Instant::min);
             timeout = if again { Duration::ZERO } else { due_in.min(wake_at - done) };
             let round = Duration::from_micros(shared.round_us.load(Relaxed));
-            let grid = || { let r = round.as_micros().max(1) as u64; let t = (now - shared.started).as_micros() as u64; shared.started + Duration::from_micros(((t + r / 4) / r + 1) * r) };
-            let end = if lanternpost_replica::x(7) > 0 { grid() } else { now + round };
-            let rest = (end - done).min(timeout);
+            let rest = (now + round - done).min(timeout);
             std::thread::sleep(rest);
             timeout -= rest;
         }

@@ -174,7 +174,7 @@ fn serve(dir: &Path) -> Result<()> {
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
         .thread_name("front")
-        .on_thread_start(|| {crate::allocator::keep_freed_blocks(); process::yield_cpu(process::FRONT_NICENESS)}) //EXP
+        .on_thread_start(|| process::yield_cpu(process::FRONT_NICENESS))
         .on_thread_park(pace::rest_between_handshakes)
         .enable_all()
         .build()?;
@@ -187,7 +187,7 @@ fn serve(dir: &Path) -> Result<()> {
         }
         chosen => chosen,
     };
-    let cores = |lanes| cores(lanes).min(std::env::var("X_CORES").map_or(devices::MAX_CORES, |it| it.parse().unwrap())); //EXP
+    let cores = |lanes| cores(lanes).min(devices::MAX_CORES);
     let (mut lanes, cores) = open::node(dir, &settings, machine_cpus, cores)?;
     let ledger = ledger::Routes::open(dir, &mut lanes[0])?;
 

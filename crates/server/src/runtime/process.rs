@@ -81,7 +81,6 @@ pub(super) fn spawn(
     work: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
     let body = move || {
-        crate::allocator::keep_freed_blocks();
         match std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)) {
             Ok(Ok(())) => return,
             Ok(Err(error)) => tracing::error!("the {name} thread failed: {error}"),

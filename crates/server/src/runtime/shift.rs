@@ -55,9 +55,7 @@ impl Shift {
         loop {
             let round = Duration::from_micros(shared.round_us.load(Relaxed));
             let due_in = self.due_in(self.ended);
-            let grid = || { let r = round.as_micros().max(1) as u64; let o = r * lanternpost_replica::x(7) / 100; let t = (began - shared.started).as_micros() as u64 + r - o; shared.started + Duration::from_micros(((t + r / 4) / r) * r + o) };
-            let end = if lanternpost_replica::x(7) > 0 { grid() } else { began + round };
-            let rest = (end - self.ended).max(self.gathering.read_pause()).min(due_in);
+            let rest = (began + round - self.ended).max(self.gathering.read_pause()).min(due_in);
             std::thread::sleep(rest);
             let bell = &shared.crew.bells[self.thread - 1];
             bell.wait(&mut poll, &mut events, due_in - rest, &mut Vec::new())?;

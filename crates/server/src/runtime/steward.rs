@@ -56,9 +56,6 @@ impl Steward {
         let mut worked = shared.crew.take_work();
         let needed = self.staffing.hands(&worked, now);
         let is_forced = shared.faults.borrow().forces_gateway_threads;
-        use lanternpost_replica::x;
-        if let Ok(text) = std::fs::read_to_string(std::env::var("LANTERNPOST_SWITCHES").unwrap_or_default()) { for (it, to) in text.split_whitespace().zip(&lanternpost_replica::X) { to.store(it.parse().unwrap(), Relaxed); } }
-        let needed = if x(5) > 0 { x(5) as usize - 1 } else { needed };
         shared.set_hands(if is_forced { shared.crew.cores() } else { needed });
 
         worked.extend(
@@ -68,8 +65,6 @@ impl Steward {
         let round = self.pace.round(node.stats().saved, now);
         shared.round_us.store(round.as_micros() as u64, Relaxed);
         shared.append_gap_ms.store(self.pace.append_gap_ms(), Relaxed);
-        if x(1) > 0 { shared.round_us.store(x(1), Relaxed); }
-        if x(2) > 0 { shared.append_gap_ms.store(x(2), Relaxed); }
         self.headroom.note(now, process_cpu(), worked.iter().copied().max().unwrap_or_default());
         shared.is_used_up.store(self.headroom.is_used_up(), Relaxed);
         node.set_headroom(!is_saturated && self.headroom.is_ample());
