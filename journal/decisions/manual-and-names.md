@@ -47,3 +47,17 @@ A parent and its child may use each other, and a call of a method is no import. 
 Our first count found 20 cycles, the largest of 18 modules. It was too low, because it did not follow `pub use module::*`, which hid a cycle of 16 modules in `wire`.
 Nearly all had one cause: a small type or constant lived in the module that first needed it. Moving those below their users broke every cycle, with no new trait.
 The test `no_product_crate_has_an_import_cycle` reads the source as text, and holds that.
+
+## The manual, again
+
+By 0.6.0, `docs/` had grown back to 73,000 words, and the changelog to 10,000. Each fix had added its own sentence where it applied, so a restore's three commands lay among some thirty rare cases.
+
+| What | What we did | Words before and after |
+|---|---|---|
+| The changelog | It says what users gain and must do. [Single fixes](../bugs/earlier-changes.md) moved here. | 10,000; 2,100 |
+| The figures | Only those of this release stay. [The rest](../measurements/earlier-figures.md) moved here. | 3,300; 1,300 |
+| The known issues | Each row begins with what a user sees. [Exact conditions](../bugs/where-each-bug-stands.md#the-exact-conditions-of-some-open-bugs) moved here, and [24 limits](what-no-design-closes.md#every-case) became twelve assumptions. | 5,100; 4,000 |
+| Backups | [The rarer cases](../../crates/admin/BACKUPS.md) have a page beside the code. | 4,100; 2,700 |
+
+As before, most of this is a move and not a cut. We left the specification and the reference of commands as long as they were, since they are for looking things up.
+The release archive now has the README and every file that its links lead to, which was simpler than rewriting links for it.
