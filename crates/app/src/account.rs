@@ -60,12 +60,12 @@ impl App {
         }
         let patient = self.device.with_timeout(APPROVAL_WAIT);
         let mut joined = std::pin::pin!(ask!(patient, Ask::Joined, Reply::Joined(me) => me));
-        let mut pulse = self.device.pulse();
+        let mut device_status = self.device.device_status();
         let me = loop {
             self.warn(out).await?;
             tokio::select! {
                 me = &mut joined => break me?,
-                Ok(()) = pulse.changed() => {}
+                Ok(()) = device_status.changed() => {}
                 () = out.stopped() => return Ok(Outcome::Pending),
             }
         };

@@ -10,7 +10,7 @@ use lanternpost_client::{Client, Command, Config, Event, MessageId, Options, Rep
 use tokio::sync::watch;
 
 use crate::cursor::{Cursor, Edition, Noted};
-use crate::device::{Answer, Device, Guard, Handle, Pulse, configure, start_client};
+use crate::device::{Answer, Device, DeviceStatus, Guard, Handle, configure, start_client};
 use crate::home::Home;
 use crate::{App, Error, Protection, Spool};
 
@@ -22,9 +22,9 @@ impl App {
         protection: Protection,
         spool: Arc<dyn Spool>,
     ) -> Result<(Self, Client), Error> {
-        let (beat, pulse) = watch::channel(Pulse::fresh());
+        let (beat, device_status) = watch::channel(DeviceStatus::fresh());
         let client = start_client(options, beat)?;
-        let device = Device::new(client.clone(), pulse, Self::TIMEOUT);
+        let device = Device::new(client.clone(), device_status, Self::TIMEOUT);
         Ok((Self::in_memory(device, protection, spool), client))
     }
 
@@ -37,9 +37,10 @@ impl App {
         spool: Arc<dyn Spool>,
     ) -> (Self, Report) {
         configure(config);
-        let (beat, pulse) = watch::channel(Pulse::fresh());
-        let device = Device::new(Driven(submit), pulse, Self::TIMEOUT);
-        let report = move |event: &Event| beat.send_modify(|pulse| pulse.record(event));
+        let (beat, device_status) = watch::channel(DeviceStatus::fresh());
+        let device = Device::new(Driven(submit), device_status, Self::TIMEOUT);
+        let report =
+            move |event: &Event| beat.send_modify(|device_status| device_status.record(event));
         (Self::in_memory(device, Protection::None, spool), Box::new(report))
     }
 

@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use lanternpost_client::{Client, Command, Config, Error, MessageId, Options, Reply, WithBackup};
 use tokio::sync::watch;
 
-pub(crate) use crate::pulse::Pulse;
+pub(crate) use crate::device_status::DeviceStatus;
 
 /// The reply to a command that is under way.
 pub(crate) type Answer = BoxFuture<'static, Result<Reply, Error>>;
@@ -41,19 +41,21 @@ pub(crate) trait Handle: Send + Sync {
 #[derive(Clone)]
 pub(crate) struct Device {
     handle: Arc<dyn Handle>,
-    pulse: watch::Receiver<Pulse>,
+    device_status: watch::Receiver<DeviceStatus>,
     timeout: Duration,
     /// False once a command has waited for a sync in vain.
     awaits_syncs: bool,
 }
 
-/// Starts a client as the app needs it, which reports its events to `pulse`.
+/// Starts a client as the app needs it, which reports its events to `device_status`.
 pub(crate) fn start_client(
     mut options: Options,
-    pulse: watch::Sender<Pulse>,
+    device_status: watch::Sender<DeviceStatus>,
 ) -> Result<Client, Error> {
     configure(&mut options.config);
-    Client::open(options, move |event| pulse.send_modify(|pulse| pulse.record(&event)))
+    Client::open(options, move |event| {
+        device_status.send_modify(|device_status| device_status.record(&event))
+    })
 }
 
 pub(crate) fn configure(config: &mut Config) {
@@ -63,10 +65,10 @@ pub(crate) fn configure(config: &mut Config) {
 impl Device {
     pub(crate) fn new(
         handle: impl Handle + 'static,
-        pulse: watch::Receiver<Pulse>,
+        device_status: watch::Receiver<DeviceStatus>,
         timeout: Duration,
     ) -> Self {
-        Self { handle: Arc::new(handle), pulse, timeout, awaits_syncs: true }
+        Self { handle: Arc::new(handle), device_status, timeout, awaits_syncs: true }
     }
 
     /// The same device, with another limit on how long a command may take.
@@ -119,10 +121,10 @@ impl Device {
     }
 
     /// Changes whenever the device has news.
-    pub(crate) fn pulse(&self) -> watch::Receiver<Pulse> {
-        let mut pulse = self.pulse.clone();
-        pulse.mark_unchanged();
-        pulse
+    pub(crate) fn device_status(&self) -> watch::Receiver<DeviceStatus> {
+        let mut device_status = self.device_status.clone();
+        device_status.mark_unchanged();
+        device_status
     }
 
     /// See [`Handle::pause`].

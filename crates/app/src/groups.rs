@@ -177,7 +177,8 @@ impl App {
             let mut log = ask_chat!(self.device, read => GroupLog).await?;
             log.retain(|it| after.is_none_or(|seq| it.seq > seq && it.act != GroupAct::Created));
             // Asking has the device fetch the names that it lacks.
-            let may_come = Instant::now() < due && self.device.pulse().borrow().state.has_synced();
+            let may_come =
+                Instant::now() < due && self.device.device_status().borrow().state.has_synced();
             if !may_come || log.iter().all(GroupEvent::has_names) {
                 return out.finish(log.into_iter().map(|it| Line::GroupChange(it.into()))).await;
             }

@@ -21,11 +21,11 @@ impl App {
         &self,
         syncing: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let mut pulse = self.device.pulse();
+        let mut device_status = self.device.device_status();
         let withheld = async {
-            while pulse.wait_for(|it| it.is_quarantined()).await.is_ok() {
+            while device_status.wait_for(|it| it.is_quarantined()).await.is_ok() {
                 sleep(WITHHELD_PATIENCE).await;
-                if pulse.borrow().is_quarantined() {
+                if device_status.borrow().is_quarantined() {
                     return Some(Error::Quarantined);
                 }
             }

@@ -24,14 +24,15 @@
 
 mod account;
 mod alone;
+mod background;
 mod command;
 mod cursor;
 mod device;
+mod device_status;
 mod dismissed;
 mod display_name;
 mod drafts;
 mod entrusting;
-mod errands;
 mod files;
 mod flags;
 mod forward_keys;
@@ -62,7 +63,6 @@ mod people;
 mod printed;
 mod profile;
 mod protection;
-mod pulse;
 mod queued;
 mod reading;
 mod recovery;
@@ -100,9 +100,9 @@ use lanternpost_client::{Command as Ask, Membership, Reply};
 use tokio::sync::OnceCell;
 
 pub use crate::account::read_cluster_file;
+use crate::background::BackgroundTasks;
 pub use crate::command::*;
 use crate::device::{Device, ask};
-use crate::errands::Errands;
 pub use crate::files::{FileOrder, Spool, Spooling};
 use crate::home::Home;
 use crate::index::Folded;
@@ -202,7 +202,7 @@ impl App {
     }
 
     async fn execute(&self, command: Command, out: &Out) -> Result<Outcome, Error> {
-        let errands = Errands { app: self, out };
+        let background = BackgroundTasks { app: self, out };
         match command {
             Command::Signup(signup) => self.sign_up(signup, out).await,
             Command::Link(link) => self.link(link, out).await,
@@ -240,12 +240,12 @@ impl App {
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::ForwardKey { copy, key } => self.keep_forward_key(&copy, key, out).await,
             Command::Drafts => self.list_drafts(out).await,
-            Command::Sync(from) => for_scripts(|| errands.sync(from)).await,
+            Command::Sync(from) => for_scripts(|| background.sync(from)).await,
             Command::Watch(from) => {
-                for_scripts(|| errands.during(Box::pin(self.join_and_watch(from, out)))).await
+                for_scripts(|| background.during(Box::pin(self.join_and_watch(from, out)))).await
             }
             Command::WarningShown { message } => self.note_warning_shown(message).await,
-            Command::Follow => errands.during(Box::pin(self.follow(out))).await,
+            Command::Follow => background.during(Box::pin(self.follow(out))).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
             }

@@ -12,7 +12,7 @@ use lanternpost_platform::spawn;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
 use crate::App;
-use crate::device::{Answer, Device, Handle, Pulse};
+use crate::device::{Answer, Device, DeviceStatus, Handle};
 
 struct Model(mpsc::UnboundedSender<(Command, oneshot::Sender<Result<Reply, Error>>)>);
 
@@ -35,7 +35,7 @@ impl Device {
         F: Future<Output = Result<Reply, Error>> + Send + 'static,
     {
         let (calls, mut queue) = mpsc::unbounded_channel();
-        let (model, (beat, pulse)) = (Model(calls), watch::channel(Pulse::fresh()));
+        let (model, (beat, device_status)) = (Model(calls), watch::channel(DeviceStatus::fresh()));
         spawn(async move {
             let _beat = beat;
             while let Some((command, caller)) = queue.recv().await {
@@ -43,7 +43,7 @@ impl Device {
                 spawn(async move { drop(caller.send(reply.await)) });
             }
         });
-        Self::new(model, pulse, App::TIMEOUT)
+        Self::new(model, device_status, App::TIMEOUT)
     }
 }
 

@@ -40,13 +40,13 @@ pub(crate) enum Purpose {
 }
 
 /// Whom the user knows.
-pub(crate) struct Circle<'a> {
+pub(crate) struct KnownPeople<'a> {
     me: AccountId,
     settings: &'a Settings,
     written_to: BTreeSet<AccountId>,
 }
 
-impl<'a> Circle<'a> {
+impl<'a> KnownPeople<'a> {
     pub(crate) fn new(me: AccountId, settings: &'a Settings, all: &[ChatInfo]) -> Self {
         let answered = all.iter().filter(|info| info.answered && !info.group);
         let written_to = answered.flat_map(|info| &info.members).map(|it| it.account).collect();
@@ -138,15 +138,15 @@ impl App {
         };
         let (settings, all, me) =
             (self.settings().await?, self.chat_infos().await?, self.me().await?);
-        let (circle, folded) = (Circle::new(me.account, &settings, &all), fold(&title));
+        let (known_people, folded) = (KnownPeople::new(me.account, &settings, &all), fold(&title));
         let is_chosen =
-            |it: &ChatInfo| it.chat == *id && circle.welcome_by_host(it) == Welcome::Chosen;
+            |it: &ChatInfo| it.chat == *id && known_people.welcome_by_host(it) == Welcome::Chosen;
         if let Some(chosen) = all.iter().find(|it| is_chosen(it))
             && (chosen.former_titles.is_empty() || self.has_named(chosen).await?)
         {
             return Ok(chat);
         }
-        match circle.names(&all).chain([me.name.as_str()]).find(|name| fold(name) == folded) {
+        match known_people.names(&all).chain([me.name.as_str()]).find(|name| fold(name) == folded) {
             Some(name) => Err(also_a_person(&title, name, *id)),
             None => Ok(chat),
         }
@@ -291,10 +291,10 @@ impl App {
     /// The groups of this `title` that the user can see.
     async fn groups(&self, title: &str) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
         let (settings, all) = (self.settings().await?, self.chat_infos().await?);
-        let circle = Circle::new(self.me().await?.account, &settings, &all);
+        let known_people = KnownPeople::new(self.me().await?.account, &settings, &all);
         let (mut groups, folded) = (Vec::new(), fold(title));
         for info in all.into_iter().filter(|info| info.group && fold(&info.title) == folded) {
-            let welcome = circle.welcome(self, &info).await?;
+            let welcome = known_people.welcome(self, &info).await?;
             groups.extend((welcome > Welcome::Blocked).then_some((welcome, info)));
         }
         Ok(groups)

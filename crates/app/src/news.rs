@@ -71,12 +71,15 @@ impl News<'_> {
     }
 
     /// Tells again at each change of the account, and after each failure, until it is done.
-    /// `told_at` is the pulse's `account` up to which all has been told.
+    /// `told_at` is the device status's `account` up to which all has been told.
     pub(crate) async fn keep_telling(&self, mut told_at: Option<u64>) {
-        let mut pulse = self.app.device.pulse();
+        let mut device_status = self.app.device.device_status();
         loop {
             let changed = async {
-                pulse.wait_for(|now| Some(now.account) != told_at).await.map(|now| now.account)
+                device_status
+                    .wait_for(|now| Some(now.account) != told_at)
+                    .await
+                    .map(|now| now.account)
             };
             let Some(Ok(account)) = self.done.run_until_cancelled(changed).await else { return };
             told_at = (self.tell().await == Ok(true)).then_some(account);

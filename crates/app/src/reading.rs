@@ -13,7 +13,7 @@ use crate::flags::is_heeded;
 use crate::held::despite_held;
 use crate::index::{Index, Walk};
 use crate::marking::UnsavedMarks;
-use crate::names::{Circle, Welcome};
+use crate::names::{KnownPeople, Welcome};
 use crate::restore::or_warn;
 use crate::unread::{Unread, unread};
 use crate::{App, Chat, Event, Flags, History, Line, Out, Outcome};
@@ -60,7 +60,7 @@ impl App {
             // Another process may just have handed the home over, to a device that has yet to connect.
             let is_sudden = given.is_err() && began.elapsed() < self.device.timeout() / 10;
             if is_sudden
-                && !self.device.pulse().borrow().state.has_synced()
+                && !self.device.device_status().borrow().state.has_synced()
                 && takeovers.next().is_some()
             {
                 continue;
@@ -297,10 +297,10 @@ impl App {
         let settings = &*self.settings().await?;
         let infos = self.selected(only).await?;
         let all = if only.is_some() { &self.chat_infos().await? } else { &infos };
-        let circle = Circle::new(me, settings, all);
+        let known_people = KnownPeople::new(me, settings, all);
         let (resignations, mut chats) = (self.resignations().await?, Vec::new());
         for info in infos {
-            let welcome = circle.welcome(self, &info).await?;
+            let welcome = known_people.welcome(self, &info).await?;
             let is_blocked = welcome == Welcome::Blocked;
             if only.is_none() && is_blocked && !is_whole {
                 continue;

@@ -166,7 +166,7 @@ impl App {
         })?;
         self.print_shares(&shares, false, None, out).await?;
         // The warning that these very shares were still to be shown is now out of date.
-        self.warned.commands.take(&self.device.pulse().borrow(), |it| {
+        self.warned.commands.take(&self.device.device_status().borrow(), |it| {
             *it == lanternpost_client::Warning::SharesNotShown
         });
         if new.printed {

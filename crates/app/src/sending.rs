@@ -554,7 +554,8 @@ mod tests {
     async fn a_reply_gives_its_sync_no_more_than_half_of_its_time() {
         let ((note, limits), (out, _lines)) = (std::sync::mpsc::channel(), Out::channel());
         let mut app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
-        app.device = crate::device::Device::new(Stopwatch(note), app.device.pulse(), App::TIMEOUT);
+        app.device =
+            crate::device::Device::new(Stopwatch(note), app.device.device_status(), App::TIMEOUT);
         app.syncs = true;
         let to = MessageRef { chat: "@bob".into(), id: "abcd".into() };
         assert!(app.amend(to, Amend::Reply("hi".into()), &out).await.is_err());

@@ -16,7 +16,7 @@ use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Reply, 
 use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Pulse, ask, ask_chat};
+use crate::device::{DeviceStatus, ask, ask_chat};
 use crate::index::{Row, Settings, Version};
 use crate::{App, ContactStatus};
 
@@ -122,18 +122,18 @@ impl App {
     /// Does `work`, and meanwhile tells of each setting that arrives. Whoever saved it may have been
     /// cut short before it told the cluster. It also saves the read marks that wait, tells of namesakes, and sends the profile.
     pub(crate) async fn telling_stances<T>(&self, work: impl Future<Output = T>) -> T {
-        let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
+        let (mut device_status, mut gap) = (self.device.device_status(), TELLING_GAP);
         let telling = async {
             let mut compared = None;
             loop {
                 sleep(gap).await;
-                let news = |now: &Pulse| (now.chats, now.vault, now.state.is_caught_up());
-                let seen = news(&pulse.borrow_and_update());
-                let seen_titles = pulse.borrow().titles;
+                let news = |now: &DeviceStatus| (now.chats, now.vault, now.state.is_caught_up());
+                let seen = news(&device_status.borrow_and_update());
+                let seen_titles = device_status.borrow().titles;
                 let told = self.tell_stances().await.and(self.tell_wakeups().await);
                 let told = told.and(self.offer_marks().await);
                 let (is_caught_up, titles) =
-                    (pulse.borrow().state.is_caught_up(), Some(seen_titles));
+                    (device_status.borrow().state.is_caught_up(), Some(seen_titles));
                 let told = told.and(match compared == titles {
                     true => Ok(()),
                     false => async { self.tell_namesakes(&self.chat_infos().await?).await }.await,
@@ -144,7 +144,7 @@ impl App {
                     continue;
                 }
                 gap = TELLING_GAP;
-                if pulse.wait_for(|now| news(now) != seen).await.is_err() {
+                if device_status.wait_for(|now| news(now) != seen).await.is_err() {
                     return std::future::pending().await;
                 }
             }

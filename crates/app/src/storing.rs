@@ -88,7 +88,7 @@ impl App {
     /// Comes before a setting that no one has asked for, so that an outage leaves no unconfirmed
     /// send which the user has never made.
     pub(crate) async fn check_settings_in_reach(&self) -> Result<(), Error> {
-        if !self.device.pulse().borrow().state.is_connected() {
+        if !self.device.device_status().borrow().state.is_connected() {
             return Err(Error::Unreachable);
         }
         let hurried = self.until(Instant::now() + PATIENCE).device;

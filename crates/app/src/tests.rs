@@ -44,7 +44,8 @@ async fn a_setting_does_not_cut_a_slow_sync_short() {
         Ask::Chat(ChatCommand::Backlogs) => Ok(Reply::Chat(ChatReply::Backlogs(Vec::new()))),
         _ => Err(Error::Closed),
     });
-    app.device = Device::new(SlowLine(app.device.clone()), app.device.pulse(), App::TIMEOUT);
+    app.device =
+        Device::new(SlowLine(app.device.clone()), app.device.device_status(), App::TIMEOUT);
     app.syncs = true;
     let (out, mut lines) = Out::channel();
     let reading = async {
@@ -93,7 +94,7 @@ async fn a_setting_keeps_its_timeout_in_an_outage() {
             _ => return Err(Error::Closed),
         }))
     });
-    app.device = Device::new(Outage(app.device.clone()), app.device.pulse(), App::TIMEOUT);
+    app.device = Device::new(Outage(app.device.clone()), app.device.device_status(), App::TIMEOUT);
     app.syncs = true;
     for command in [
         Command::Block { name: "bob".into() },
@@ -171,7 +172,7 @@ async fn run(
 ) -> (Result<Outcome, Error>, String) {
     let home = tempfile::tempdir().unwrap();
     let mut app = App { syncs: true, ..model::app(home.path(), answer) };
-    app.device = Device::new(Outage(app.device.clone()), app.device.pulse(), App::TIMEOUT);
+    app.device = Device::new(Outage(app.device.clone()), app.device.device_status(), App::TIMEOUT);
     let (out, mut lines) = Out::channel();
     let printing = async {
         let mut printed = String::new();
@@ -289,7 +290,7 @@ async fn a_keyed_file_counts_the_lost_time_of_its_upload() {
             }
         }
     });
-    app.device = Device::new(Outage(down), app.device.pulse(), App::TIMEOUT);
+    app.device = Device::new(Outage(down), app.device.device_status(), App::TIMEOUT);
     let send = Send { chat: TEAM.to_string(), ..Send::default() };
     let (_, to) = app.prepare_send(&send).await.unwrap().unwrap();
     let file = (FileKey(Secret::generate(&mut rand::rng())), 0, Vec::new());

@@ -6,7 +6,7 @@ use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent};
 
 use crate::App;
 use crate::device::ask_chat;
-use crate::names::{Circle, Welcome, unread_namesakes};
+use crate::names::{KnownPeople, Welcome, unread_namesakes};
 use crate::note::{Setting, Title};
 use crate::unicode::fold;
 
@@ -14,15 +14,15 @@ impl App {
     /// Refuses a title that others' renaming has taken from another of the user's groups to `found`.
     pub(crate) async fn check_not_passed_on(&self, found: &ChatInfo) -> Result<(), Error> {
         let (settings, all) = (self.settings().await?, self.chat_infos().await?);
-        let (circle, title) =
-            (Circle::new(self.me().await?.account, &settings, &all), fold(&found.title));
+        let (known_people, title) =
+            (KnownPeople::new(self.me().await?.account, &settings, &all), fold(&found.title));
         let told = BTreeSet::from_iter(settings.titled(Title::of(&found.title)));
         let had_it = |other: &&ChatInfo| {
             let present = (!found.former_titles.is_empty()).then_some(&other.title);
             other.chat != found.chat
                 && (other.former_titles.iter().chain(present).any(|it| fold(it) == title)
                     || told.contains(&other.chat) && fold(&other.title) != title)
-                && circle.welcome_by_host(other) >= Welcome::Known
+                && known_people.welcome_by_host(other) >= Welcome::Known
         };
         match all.iter().find(had_it) {
             Some(other) if !self.has_named(found).await? => Err(Error::Invalid(format!(
@@ -44,10 +44,10 @@ impl App {
     /// namesake for the only one while that is down.
     pub(crate) async fn tell_namesakes(&self, all: &[ChatInfo]) -> Result<(), Error> {
         let settings = self.settings().await?;
-        let circle = Circle::new(self.me().await?.account, &settings, all);
+        let known_people = KnownPeople::new(self.me().await?.account, &settings, all);
         let mut titles = BTreeMap::<Title, BTreeSet<ChatId>>::new();
         for info in all.iter().filter(|it| it.group && !it.left && !it.title.is_empty()) {
-            if circle.welcome_by_host(info) >= Welcome::Known {
+            if known_people.welcome_by_host(info) >= Welcome::Known {
                 for title in info.former_titles.iter().chain([&info.title]) {
                     titles.entry(Title::of(title)).or_default().insert(info.chat);
                 }

@@ -121,7 +121,7 @@ impl App {
         unless_in_doubt: bool,
         change: impl Fn(&mut Vec<Item>, usize) -> T,
     ) -> Result<T, Error> {
-        let mut pulse = self.device.pulse();
+        let mut device_status = self.device.device_status();
         let change = |all: &mut Vec<Item>| match all.iter().position(|it| it.message.id == id) {
             Some(at) if unless_in_doubt && all[at].tries.in_doubt => Err(Error::Refused(
                 "a try got no answer meanwhile, so it may have been saved; it has been kept".into(),
@@ -133,7 +133,7 @@ impl App {
             if let Some(changed) = self.change_unsent(change).await? {
                 return Ok(changed);
             }
-            pulse.changed().await.map_err(|_| Error::Closed)?;
+            device_status.changed().await.map_err(|_| Error::Closed)?;
         }
     }
 
@@ -158,13 +158,13 @@ impl App {
     }
 
     async fn send_unsent_alone(&self) -> Result<(), Error> {
-        let mut pulse = self.device.pulse();
+        let mut device_status = self.device.device_status();
         // If the home is a copy, the original may have saved these since.
         let inherited = self.take_over_unsent().await?;
         self.sweep_files(None).await.ok();
         let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
-            let seen = pulse.borrow_and_update().vault;
+            let seen = device_status.borrow_and_update().vault;
             for item in self.unsent().await? {
                 let (id, lane) = (item.message.id, item.message.lane());
                 if !item.tries.stopped && busy.insert(lane.clone()) {
@@ -177,7 +177,7 @@ impl App {
             }
             tokio::select! {
                 Some(lane) = tries.next() => drop(busy.remove(&lane?)),
-                is_open = async { pulse.wait_for(|now| now.vault != seen).await.is_ok() } => {
+                is_open = async { device_status.wait_for(|now| now.vault != seen).await.is_ok() } => {
                     if !is_open {
                         return Err(Error::Closed);
                     }
@@ -188,14 +188,16 @@ impl App {
 
     /// An upload is no try, so its message can be discarded at any moment.
     async fn upload_while_wanted(&self, message: &Queued) -> Result<(), Error> {
-        let (Some(file), mut pulse) = (&message.file, self.device.pulse()) else { return Ok(()) };
+        let (Some(file), mut device_status) = (&message.file, self.device.device_status()) else {
+            return Ok(());
+        };
         let unwanted = async {
             loop {
-                let seen = pulse.borrow_and_update().vault;
+                let seen = device_status.borrow_and_update().vault;
                 if !self.unsent_ids().await?.contains(&message.id) {
                     return Ok(());
                 }
-                pulse.wait_for(|now| now.vault != seen).await.map_err(|_| Error::Closed)?;
+                device_status.wait_for(|now| now.vault != seen).await.map_err(|_| Error::Closed)?;
             }
         };
         tokio::select! {
@@ -256,8 +258,8 @@ impl App {
         let item = self.change_item(id, |tries| tries.note(&sent)).await?;
         if item.is_some_and(|item| !item.tries.stopped) {
             sleep(RETRY_PAUSE).await;
-            let mut pulse = self.device.pulse();
-            timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.state.has_synced())).await.ok();
+            let mut device_status = self.device.device_status();
+            timeout(OFFLINE_RETRY, device_status.wait_for(|now| now.state.has_synced())).await.ok();
         }
         Ok(())
     }

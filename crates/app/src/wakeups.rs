@@ -8,7 +8,7 @@ use crate::device::{ask, ask_chat};
 use crate::index::Row;
 #[cfg(not(target_family = "wasm"))]
 use crate::line::Notification;
-use crate::names::{Circle, Welcome};
+use crate::names::{KnownPeople, Welcome};
 #[cfg(not(target_family = "wasm"))]
 use crate::native::push_keys;
 use crate::note::Flag;
@@ -53,9 +53,10 @@ impl App {
 
     async fn keys_for_wakeups(&self, most_unmuted: usize) -> Result<PreviewKeys, Error> {
         let (settings, infos) = (self.settings().await?, self.chat_infos().await?);
-        let circle = Circle::new(self.me().await?.account, &settings, &infos);
-        let welcome =
-            infos.iter().filter(|it| !it.left && circle.welcome_by_host(it) > Welcome::Request);
+        let known_people = KnownPeople::new(self.me().await?.account, &settings, &infos);
+        let welcome = infos
+            .iter()
+            .filter(|it| !it.left && known_people.welcome_by_host(it) > Welcome::Request);
         let (muted, heard): (Vec<_>, Vec<_>) =
             welcome.partition(|it| settings.flagged_ms(Flag::Muted, it.chat).is_some());
         let muted = muted.into_iter().filter(|it| it.group).take(MAX_PREVIEWED_CHATS);

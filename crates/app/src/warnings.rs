@@ -7,14 +7,14 @@ use std::time::Duration;
 use lanternpost_client::{Command as Ask, Error, Warning};
 use lanternpost_platform::timeout;
 
-use crate::pulse::Pulse;
+use crate::device_status::DeviceStatus;
 use crate::{App, Event, Line, Out, Outcome};
 
 /// How long the reader may take to show a warning, and the device to note that. After it, the warning
 /// is only repeated at the next start.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The numbers of the pulse's warnings that one audience has been given.
+/// The numbers of the device status's warnings that one audience has been given.
 #[derive(Default)]
 pub(crate) struct Warned(Mutex<BTreeSet<u64>>);
 
@@ -35,10 +35,15 @@ pub(crate) struct PageWarned {
 
 impl Warned {
     /// The wanted warnings that have not been taken before.
-    pub fn take(&self, pulse: &Pulse, is_wanted: impl Fn(&Warning) -> bool) -> Vec<Warning> {
+    pub fn take(
+        &self,
+        device_status: &DeviceStatus,
+        is_wanted: impl Fn(&Warning) -> bool,
+    ) -> Vec<Warning> {
         let mut given = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        given.retain(|id| pulse.warnings.iter().any(|it| it.0 == *id));
-        let new = pulse.warnings.iter().filter(|(id, it)| is_wanted(it) && given.insert(*id));
+        given.retain(|id| device_status.warnings.iter().any(|it| it.0 == *id));
+        let new =
+            device_status.warnings.iter().filter(|(id, it)| is_wanted(it) && given.insert(*id));
         new.map(|(_, it)| it.clone()).collect()
     }
 }
@@ -50,7 +55,7 @@ fn line(warning: Warning) -> Line {
 impl App {
     /// Passes on the warnings that this process has not passed on yet.
     pub(crate) async fn warn(&self, out: &Out) -> Result<(), Error> {
-        let new = self.warned.commands.take(&self.device.pulse().borrow(), |_| true);
+        let new = self.warned.commands.take(&self.device.device_status().borrow(), |_| true);
         if !out.may_drop_warnings {
             return self.deliver_warnings(new, out).await;
         }
@@ -59,11 +64,11 @@ impl App {
 
     /// The warnings that a page which opens now does not need: all that others have shown, but the latest.
     /// Nor does it need word of an earlier wait for the ledger, which may be over.
-    pub(crate) fn old_warnings(&self, pulse: &Pulse) -> PageWarned {
+    pub(crate) fn old_warnings(&self, device_status: &DeviceStatus) -> PageWarned {
         let shown = self.warned.pages.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let old = pulse.warnings.iter().rev().skip(1).filter(|(id, _)| shown.contains(id));
+        let old = device_status.warnings.iter().rev().skip(1).filter(|(id, _)| shown.contains(id));
         let is_wait = |it: &Warning| matches!(it, Warning::Failed(Error::Unwritten { .. }));
-        let old = old.chain(pulse.warnings.iter().filter(|(_, it)| is_wait(it)));
+        let old = old.chain(device_status.warnings.iter().filter(|(_, it)| is_wait(it)));
         let ever = Warned(Mutex::new(old.map(|(id, _)| *id).collect()));
         PageWarned { ever, while_behind: Warned::default() }
     }
@@ -71,14 +76,15 @@ impl App {
     pub(crate) async fn warn_page(
         &self,
         page: &PageWarned,
-        pulse: &Pulse,
+        device_status: &DeviceStatus,
         out: &Out,
     ) -> Result<(), Error> {
         // The page shows such shares itself.
-        let mut new = page.ever.take(pulse, |it| *it != Warning::SharesNotShown);
-        if pulse.is_quarantined() {
-            let reasons =
-                page.while_behind.take(pulse, |it| *it == Warning::Failed(Error::Quarantined));
+        let mut new = page.ever.take(device_status, |it| *it != Warning::SharesNotShown);
+        if device_status.is_quarantined() {
+            let reasons = page
+                .while_behind
+                .take(device_status, |it| *it == Warning::Failed(Error::Quarantined));
             new.retain(|it| !reasons.contains(it));
             new.extend(reasons);
         }
@@ -91,7 +97,9 @@ impl App {
 
     /// A hidden tab reads its lines too, so a page says this itself.
     pub(crate) async fn note_warning_shown(&self, message: String) -> Result<Outcome, Error> {
-        self.warned.pages.take(&self.device.pulse().borrow(), |it| it.to_string() == message);
+        self.warned
+            .pages
+            .take(&self.device.device_status().borrow(), |it| it.to_string() == message);
         self.device.call(Ask::WarningsShown(vec![message])).await.map(|_| Outcome::Done)
     }
 
@@ -130,14 +138,16 @@ mod tests {
             Ok(lanternpost_client::Reply::Done)
         });
         let warning = |text: &str| Warning::Failed(Error::Refused(text.into()));
-        let pulse = Pulse {
+        let device_status = DeviceStatus {
             warnings: vec![(1, warning("lost")), (2, warning("copied"))],
-            ..Pulse::fresh()
+            ..DeviceStatus::fresh()
         };
         for _page in 0..2 {
             let (out, mut lines) = Out::channel();
             let warning = async {
-                app.warn_page(&app.old_warnings(&pulse), &pulse, &out).await.unwrap();
+                app.warn_page(&app.old_warnings(&device_status), &device_status, &out)
+                    .await
+                    .unwrap();
                 drop(out);
             };
             tokio::join!(warning, async {
@@ -154,8 +164,9 @@ mod tests {
     async fn a_reloaded_page_is_not_told_again_that_a_removal_waits_for_the_ledger() {
         let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
         let warnings = vec![(1, Warning::Failed(Error::Unwritten { has_barred: true }))];
-        let ((out, mut lines), pulse) = (Out::channel(), Pulse { warnings, ..Pulse::fresh() });
-        app.warn_page(&app.old_warnings(&pulse), &pulse, &out).await.unwrap();
+        let ((out, mut lines), device_status) =
+            (Out::channel(), DeviceStatus { warnings, ..DeviceStatus::fresh() });
+        app.warn_page(&app.old_warnings(&device_status), &device_status, &out).await.unwrap();
         drop(out);
         assert!(lines.recv().await.is_none());
     }
@@ -163,13 +174,13 @@ mod tests {
     #[tokio::test]
     async fn a_page_hears_of_a_quarantine_again_once_it_is_behind() {
         let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
-        let ((out, mut lines), mut pulse) = (Out::channel(), Pulse::fresh());
-        let page = app.old_warnings(&pulse);
-        pulse.warnings = vec![(1, Warning::Failed(Error::Quarantined))];
+        let ((out, mut lines), mut device_status) = (Out::channel(), DeviceStatus::fresh());
+        let page = app.old_warnings(&device_status);
+        device_status.warnings = vec![(1, Warning::Failed(Error::Quarantined))];
         let behind = SyncState::Blocked(Blocker::Quarantine);
         for state in [SyncState::Current, SyncState::Current, behind, behind] {
-            pulse.state = state;
-            app.warn_page(&page, &pulse, &out).await.unwrap();
+            device_status.state = state;
+            app.warn_page(&page, &device_status, &out).await.unwrap();
         }
         drop(out);
         for is_told in [true, true, false] {

@@ -62,7 +62,7 @@ impl Follower {
                             call.caller.answer(*reply);
                         }
                     }
-                    Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
+                    Some(Response::DeviceStatus(device_status)) => drop(link.device_status.send_replace(device_status)),
                     Some(Response::Untouched(id)) => drop(untouched.insert(id)),
                     Some(Response::Bye(last)) => break Some(last),
                     None => break None,

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 use super::call::{Call, OVERDUE_CHECK, give_up};
 use super::overdue::Overdue;
 use super::viewers::Views;
-use crate::pulse::Pulse;
+use crate::device_status::DeviceStatus;
 
 /// A request to leave the device to other processes. It lasts until what is sent back is dropped.
 pub(super) type Pause = oneshot::Sender<oneshot::Sender<()>>;
@@ -20,7 +20,7 @@ pub(super) struct Link {
     pub calls: mpsc::UnboundedReceiver<Call>,
     /// Calls that wait for an owner, oldest first.
     pub orphans: VecDeque<Call>,
-    pub pulse: watch::Sender<Pulse>,
+    pub device_status: watch::Sender<DeviceStatus>,
     pub closing: CancellationToken,
     pub overdue: Overdue,
     pub views: Views,

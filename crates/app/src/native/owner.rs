@@ -27,7 +27,7 @@ use super::protocol::{self, Hello, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
 use super::viewers::Viewers;
 use crate::device::start_client;
-use crate::pulse::Pulse;
+use crate::device_status::DeviceStatus;
 
 /// How long a leaving owner lets others' sends finish. Longer ones resume under the next owner.
 const GRACE: Duration = Duration::from_millis(300);
@@ -73,14 +73,14 @@ impl Owner {
         home: &Path,
         key: &Secret,
         mut rendezvous: Rendezvous,
-        pulse: &watch::Sender<Pulse>,
+        device_status: &watch::Sender<DeviceStatus>,
         shows_messages: bool,
     ) -> Result<Self, Error> {
         // With a full disk there may be no socket. Then others wait until there is.
         let listener = rendezvous.listen(home).ok();
         let mut options = Options::home(home, key.clone());
         options.config.background = !shows_messages;
-        let client = start_client(options, pulse.clone())?;
+        let client = start_client(options, device_status.clone())?;
         let viewers = Viewers::new(client.clone());
         Ok(Self { home: home.to_owned(), client, viewers, key: key.clone(), listener, rendezvous })
     }
@@ -183,9 +183,9 @@ impl Owner {
         exit: &Exit,
     ) {
         let mut greet = |stream, turn: &CancellationToken| {
-            let (viewers, key, pulse) =
-                (self.viewers.clone(), self.key.clone(), link.pulse.subscribe());
-            followers.spawn(serve(stream, viewers, key, pulse, turn.clone(), exit.clone()));
+            let (viewers, key, device_status) =
+                (self.viewers.clone(), self.key.clone(), link.device_status.subscribe());
+            followers.spawn(serve(stream, viewers, key, device_status, turn.clone(), exit.clone()));
         };
         let mut turn = CancellationToken::new();
         if let Some(stream) = joined {
@@ -226,7 +226,7 @@ async fn serve(
     stream: UnixStream,
     viewers: Viewers,
     key: Secret,
-    mut pulse: watch::Receiver<Pulse>,
+    mut device_status: watch::Receiver<DeviceStatus>,
     turn: CancellationToken,
     exit: Exit,
 ) -> std::io::Result<()> {
@@ -234,8 +234,8 @@ async fn serve(
     let (mut reader, mut writer) = protocol::split(stream);
     writer.write(Hello { version: VERSION.into(), key }).await?;
     turn.cancelled().await;
-    pulse.mark_changed();
-    let mut old_warnings = pulse.borrow().warnings.clone();
+    device_status.mark_changed();
+    let mut old_warnings = device_status.borrow().warnings.clone();
     if !old_warnings.is_empty()
         && let Ok(Reply::Warnings(unshown)) =
             viewers.client.call(Command::WarningsShown(Vec::new())).await
@@ -254,10 +254,10 @@ async fn serve(
                 None
             }
             Some(response) = replies.next() => response,
-            Ok(()) = pulse.changed() => {
-                let mut now = pulse.borrow_and_update().clone();
+            Ok(()) = device_status.changed() => {
+                let mut now = device_status.borrow_and_update().clone();
                 now.warnings.retain(|warning| !old_warnings.contains(warning));
-                Some(Response::Pulse(now))
+                Some(Response::DeviceStatus(now))
             }
             () = leaving.cancelled(), if open => None,
         };
@@ -358,9 +358,11 @@ mod tests {
         overdue.add(&[Abandoned { chat, id, keyed: None }]).unwrap();
         let ((_calls, calls), (_pauses, mut pauses)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let (pulse, orphans) = (watch::channel(Pulse::fresh()).0, Default::default());
+        let (device_status, orphans) =
+            (watch::channel(DeviceStatus::fresh()).0, Default::default());
         let views = crate::native::viewers::Views::new(true);
-        let mut link = Link { calls, orphans, pulse, closing: closing.clone(), overdue, views };
+        let mut link =
+            Link { calls, orphans, device_status, closing: closing.clone(), overdue, views };
         let viewers = Viewers::new(client.clone());
         let owner = Owner { home: home.to_owned(), client, viewers, key, listener, rendezvous };
         let joining = async {
@@ -369,7 +371,7 @@ mod tests {
             drop(go_on);
             let first = reader.read::<Response>().await;
             closing.cancel();
-            (matches!(hello, Ok(Some(_))), matches!(first, Some(Response::Pulse(_))))
+            (matches!(hello, Ok(Some(_))), matches!(first, Some(Response::DeviceStatus(_))))
         };
         let anchor = Anchor::at(home).unwrap();
         let (_, (is_greeted, is_served)) =

@@ -14,7 +14,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
-use crate::pulse::Pulse;
+use crate::device_status::DeviceStatus;
 
 /// Commands cross the socket in their in-memory shape, so both ends must be one release.
 pub(super) const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -60,7 +60,7 @@ fn since_boot() -> Duration {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Response {
     Reply(u64, Box<Result<Reply, Error>>),
-    Pulse(Pulse),
+    DeviceStatus(DeviceStatus),
     /// The owner is leaving, and this request has had no effect.
     Untouched(u64),
     /// The owner is leaving, and has read the requests up to this one. What it has not answered of

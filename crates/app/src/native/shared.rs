@@ -26,7 +26,7 @@ use super::owner::{End, FAREWELL, Owner};
 use super::rendezvous::{self, Rendezvous};
 use super::viewers::Views;
 use crate::device::{Answer, Device, Guard, Handle};
-use crate::pulse::Pulse;
+use crate::device_status::DeviceStatus;
 
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
 /// An owner whose lock file was deleted tries for the new one only now and then, and must find it free.
@@ -55,7 +55,7 @@ impl Shared {
         timeout: Duration,
         shows_messages: bool,
     ) -> Result<Device, Error> {
-        let (beat, pulse) = watch::channel(Pulse::fresh());
+        let (beat, device_status) = watch::channel(DeviceStatus::fresh());
         let (role, key) = match join(home, Instant::now() + timeout).await? {
             Some((follower, key)) => (Role::Follower(follower), key),
             None => {
@@ -70,13 +70,13 @@ impl Shared {
             views: views.clone(),
             calls: queue,
             orphans: VecDeque::new(),
-            pulse: beat,
+            device_status: beat,
             closing: closing.clone(),
             overdue: overdue.clone(),
         };
         let (pauses, asked) = mpsc::unbounded_channel();
         tokio::spawn(link.run(role, asked, (Anchor::at(home)?, key), timeout));
-        Ok(Device::new(Self { calls, pauses, closing, overdue, views }, pulse, timeout))
+        Ok(Device::new(Self { calls, pauses, closing, overdue, views }, device_status, timeout))
     }
 }
 
@@ -151,12 +151,13 @@ impl Link {
                     }
                 }
             }
-            self.pulse.send_modify(Pulse::renew);
+            self.device_status.send_modify(DeviceStatus::renew);
             role = loop {
-                let (pulse, shows_messages) = (self.pulse.clone(), self.views.any());
+                let (device_status, shows_messages) =
+                    (self.device_status.clone(), self.views.any());
                 let attaching = async {
                     anchor.check()?;
-                    attach(anchor.home(), &key, &pulse, timeout, shows_messages).await
+                    attach(anchor.home(), &key, &device_status, timeout, shows_messages).await
                 };
                 match self.wait_for(attaching).await {
                     None => return,
@@ -217,7 +218,7 @@ async fn join(home: &Path, deadline: Instant) -> Result<Option<(Follower, Secret
 async fn attach(
     home: &Path,
     key: &Secret,
-    pulse: &watch::Sender<Pulse>,
+    device_status: &watch::Sender<DeviceStatus>,
     timeout: Duration,
     shows_messages: bool,
 ) -> Result<Role, Error> {
@@ -226,7 +227,7 @@ async fn attach(
     while Instant::now() < deadline {
         if let Some(rendezvous) = Rendezvous::claim(home)? {
             super::key::settle(home)?;
-            match Owner::start(home, key, rendezvous, pulse, shows_messages) {
+            match Owner::start(home, key, rendezvous, device_status, shows_messages) {
                 // A killed owner's two locks are not released in one instant.
                 Err(Error::HomeInUse(_)) => sleep(CLAIM_RETRY).await,
                 started => return started.map(Role::Owner),
@@ -259,7 +260,8 @@ mod tests {
     async fn a_command_that_cannot_open_the_device_leaves_the_new_lock_file_to_its_owner() {
         let (home, key) = (tempfile::tempdir().unwrap(), Secret::generate(&mut rand::rng()));
         let _owner = Client::open(Options::home(home.path(), key.clone()), |_| {}).unwrap();
-        let (pulse, mut claims) = (watch::Sender::default(), std::collections::BTreeSet::new());
+        let (device_status, mut claims) =
+            (watch::Sender::default(), std::collections::BTreeSet::new());
         // Each claim writes the name of another folder into the file.
         let counting = async {
             loop {
@@ -269,7 +271,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            role = attach(home.path(), &key, &pulse, Duration::from_secs(1), false) => {
+            role = attach(home.path(), &key, &device_status, Duration::from_secs(1), false) => {
                 assert!(matches!(role, Err(Error::HomeInUse(_))));
             }
             () = counting => {}

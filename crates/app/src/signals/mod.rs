@@ -10,7 +10,7 @@ use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command, Error};
 use crate::device::ask_chat;
 use crate::held::despite_held;
 use crate::index::Settings;
-use crate::names::{Circle, Purpose, Welcome};
+use crate::names::{KnownPeople, Purpose, Welcome};
 use crate::note::{Flag, Setting};
 use crate::{App, Line, Out, Outcome, Progress, Switch};
 
@@ -116,6 +116,6 @@ impl App {
             Some(host) => info(ChatId::direct(&me, &host)).await.ok(),
             None => None,
         };
-        Ok(Circle::new(me, &settings, with_host.as_slice()).welcome_by_host(&here))
+        Ok(KnownPeople::new(me, &settings, with_host.as_slice()).welcome_by_host(&here))
     }
 }

@@ -8,7 +8,7 @@ use lanternpost_platform::{Instant, sleep, timeout};
 use lanternpost_wire::{DELIVERY_RECEIPT_GAP_MS, MAX_SIGNALS, READ_RECEIPT_GAP_MS};
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Pulse, ask_chat};
+use crate::device::{DeviceStatus, ask_chat};
 use crate::index::{Row, Seen};
 use crate::names::Welcome;
 use crate::note::{Flag, place};
@@ -52,24 +52,26 @@ impl App {
 
     /// For a command that is about to end. It never fails for this.
     pub(crate) async fn offer_receipts(&self) {
-        if self.syncs && self.device.pulse().borrow().state.is_connected() {
+        if self.syncs && self.device.device_status().borrow().state.is_connected() {
             self.within(COMMAND_PATIENCE).send_receipts(true).await.ok();
         }
     }
 
     /// Sends receipts for as long as it is polled. It does nothing while there is no news.
     pub(crate) async fn keep_sending_receipts<T>(&self) -> T {
-        let (mut pulse, mut gap, mut next_delivery) =
-            (self.device.pulse(), READ_GAP, Instant::now());
-        let news = |now: &Pulse| (now.chats, now.vault);
-        while pulse.wait_for(|now| now.state.is_connected()).await.is_ok() {
+        let (mut device_status, mut gap, mut next_delivery) =
+            (self.device.device_status(), READ_GAP, Instant::now());
+        let news = |now: &DeviceStatus| (now.chats, now.vault);
+        while device_status.wait_for(|now| now.state.is_connected()).await.is_ok() {
             sleep(READING_TIME).await;
-            let seen = news(&pulse.borrow_and_update());
+            let seen = news(&device_status.borrow_and_update());
             let wait = next_delivery.saturating_duration_since(Instant::now());
             let Ok(has_sent) = self.send_receipts(wait.is_zero()).await else {
                 gap = MAX_GAP.min(2 * gap);
-                let has_synced = pulse.borrow().state.has_synced();
-                timeout(gap, pulse.wait_for(|now| now.state.has_synced() != has_synced)).await.ok();
+                let has_synced = device_status.borrow().state.has_synced();
+                timeout(gap, device_status.wait_for(|now| now.state.has_synced() != has_synced))
+                    .await
+                    .ok();
                 continue;
             };
             gap = READ_GAP;
@@ -77,7 +79,7 @@ impl App {
                 next_delivery = Instant::now() + DELIVERY_GAP;
                 sleep(READ_GAP - READING_TIME).await;
             }
-            let changed = pulse.wait_for(|now| news(now) != seen);
+            let changed = device_status.wait_for(|now| news(now) != seen);
             if !wait.is_zero() {
                 timeout(wait, changed).await.ok();
             } else if changed.await.is_err() {

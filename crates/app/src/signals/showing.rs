@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use lanternpost_client::{AccountId, ChatCommand, ChatId, Error, MessageId};
 use lanternpost_wire::MAX_SIGNAL_MEMBERS;
 
-use crate::device::{Pulse, ask_chat};
+use crate::device::{DeviceStatus, ask_chat};
 use crate::note::Flag;
 use crate::text::{Safe, Short};
 use crate::{App, Line, MemberReceipt, Out, Outcome, Receipts, Switch};
@@ -44,10 +44,10 @@ impl App {
     ) -> Result<Outcome, Error> {
         let has_synced = self.try_to_catch_up(out).await? == Outcome::Done;
         let chat = self.chat_info(chat).await?.chat;
-        let (mut pulse, mut shown) = (self.device.pulse(), None);
-        let news = |now: &Pulse| (now.chats, now.signals);
+        let (mut device_status, mut shown) = (self.device.device_status(), None);
+        let news = |now: &DeviceStatus| (now.chats, now.signals);
         loop {
-            let now = pulse.borrow_and_update().clone();
+            let now = device_status.borrow_and_update().clone();
             // The home may have passed to another process since the sync.
             let is_in_reach = self.syncs && (has_synced || now.state.is_connected());
             let all = self.receipts(chat, is_in_reach && shown.is_none()).await?;
@@ -57,7 +57,8 @@ impl App {
             if !follows {
                 return Ok(Outcome::Done);
             }
-            let changed = async { pulse.wait_for(|it| news(it) != news(&now)).await.map(drop) };
+            let changed =
+                async { device_status.wait_for(|it| news(it) != news(&now)).await.map(drop) };
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),
                 changed = changed => changed.map_err(|_| Error::Closed)?,

@@ -24,13 +24,13 @@ impl App {
     }
 
     async fn emit_changes(&self, out: &Out) -> Result<Outcome, Error> {
-        let mut pulse = self.device.pulse();
-        let warned = self.old_warnings(&pulse.borrow());
+        let mut device_status = self.device.device_status();
+        let warned = self.old_warnings(&device_status.borrow());
         let (mut warnings, mut synced_at) = (Vec::new(), None);
-        // The lines, and the pulse that they were read at.
+        // The lines, and the device status that they were read at.
         let mut held = (None, Vec::new());
         loop {
-            let mut now = pulse.borrow_and_update().clone();
+            let mut now = device_status.borrow_and_update().clone();
             let member = self.me.initialized()
                 || !matches!(self.device.call(Ask::LocalStatus).await, Err(Error::NoAccount));
             // History loads without events, so the index's cursor is what tells of it.
@@ -75,7 +75,7 @@ impl App {
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),
                 () = sleep(FOLLOW_LOADING), if !now.state.has_synced() => {}
-                changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+                changed = device_status.changed() => changed.map_err(|_| Error::Closed)?,
             }
         }
     }

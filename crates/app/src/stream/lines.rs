@@ -11,7 +11,7 @@ use crate::{Amended, App, Body, Event, Line, Placeholder};
 
 pub(super) struct LineMaker<'a> {
     app: &'a App,
-    /// Each with the pulse at which it was read.
+    /// Each with the device status at which it was read.
     titles: BTreeMap<ChatId, (u64, String)>,
 }
 
@@ -98,7 +98,7 @@ impl<'a> LineMaker<'a> {
 
     /// A pushed message can arrive before its conversation's members. The id then stands in.
     async fn title(&mut self, chat: ChatId) -> Result<String, Error> {
-        let now = self.app.device.pulse().borrow().titles;
+        let now = self.app.device.device_status().borrow().titles;
         if let Some((_, title)) = self.titles.get(&chat).filter(|(then, _)| *then == now) {
             return Ok(title.clone());
         }

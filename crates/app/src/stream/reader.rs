@@ -85,7 +85,7 @@ impl<'a> Reader<'a> {
     /// Syncs, showing messages as they come. The inner result is the sync's own.
     pub(super) async fn catch_up(&mut self) -> Result<Result<(), Error>, Error> {
         let (app, out) = (self.app, self.out);
-        let mut pulse = app.device.pulse();
+        let mut device_status = app.device.device_status();
         let done = tokio_util::sync::CancellationToken::new();
         let syncing = async {
             let _done = done.drop_guard_ref();
@@ -97,7 +97,7 @@ impl<'a> Reader<'a> {
         };
         let showing = async {
             let _done = done.drop_guard_ref();
-            while let Some(Ok(())) = done.run_until_cancelled(pulse.changed()).await {
+            while let Some(Ok(())) = done.run_until_cancelled(device_status.changed()).await {
                 self.drain().await?;
             }
             self.drain().await
@@ -177,7 +177,7 @@ impl<'a> Reader<'a> {
             let is_printed = printed?;
             self.own = self.own.map(|_| last);
             ahead = Some((last, next?)).filter(|(_, batch)| !batch.lines.is_empty());
-            // What has come meanwhile has a pulse of its own, and may never stop coming.
+            // What has come meanwhile has a device status of its own, and may never stop coming.
             if is_printed && ahead.is_none() && !self.is_preceded {
                 break;
             }

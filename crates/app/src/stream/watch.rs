@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use self::outage::Outage;
 use super::reader::Reader;
-use crate::device::{Pulse, ask, ask_chat};
+use crate::device::{DeviceStatus, ask, ask_chat};
 use crate::held::ToldHeld;
 use crate::{App, Event, Out, Outcome, Resume};
 
@@ -50,8 +50,8 @@ impl App {
 
     pub(crate) async fn watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
         let mut reader = Reader::new(self, from, out).await?;
-        let mut pulse = self.device.pulse();
-        let seen = pulse.borrow_and_update().clone();
+        let mut device_status = self.device.device_status();
+        let seen = device_status.borrow_and_update().clone();
         let (mut told_held, mut offline, mut told_why) = (ToldHeld::default(), false, None);
         loop {
             let catching_up = async {
@@ -100,7 +100,7 @@ impl App {
         }
         self.warn(out).await?;
         out.emit(Event::Ready).await?;
-        let watching = self.telling_stances(Watch::new(reader, seen, told_held).run(pulse));
+        let watching = self.telling_stances(Watch::new(reader, seen, told_held).run(device_status));
         let Some(news) = news else { return watching.await };
         // Side by side, so that messages never wait for the account's shard.
         let watching = async {
@@ -119,7 +119,7 @@ impl App {
     ) -> Result<T, Error> {
         let telling = async {
             if !*is_told {
-                self.stalled(self.device.pulse()).await;
+                self.stalled(self.device.device_status()).await;
                 out.emit(Event::Offline).await?;
                 *is_told = true;
             }
@@ -132,20 +132,20 @@ impl App {
         }
     }
 
-    async fn stalled(&self, pulse: watch::Receiver<Pulse>) {
+    async fn stalled(&self, device_status: watch::Receiver<DeviceStatus>) {
         let unread = || async {
             let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await;
             (!self.is_trickling().await).then_some(backlogs)
         };
-        stall::stalled(pulse, unread).await
+        stall::stalled(device_status, unread).await
     }
 }
 
 /// The part of `watch` that follows `ready`.
 struct Watch<'a> {
     reader: Reader<'a>,
-    /// The last pulse that has been acted on in full.
-    seen: Pulse,
+    /// The last device status that has been acted on in full.
+    seen: DeviceStatus,
     told_held: ToldHeld,
     barred_by: Option<DeviceId>,
     /// Whether messages have waited for the blocks since it was last online.
@@ -153,36 +153,36 @@ struct Watch<'a> {
 }
 
 impl<'a> Watch<'a> {
-    fn new(reader: Reader<'a>, seen: Pulse, told_held: ToldHeld) -> Self {
+    fn new(reader: Reader<'a>, seen: DeviceStatus, told_held: ToldHeld) -> Self {
         Self { reader, seen, told_held, barred_by: None, has_waited: false }
     }
 
-    async fn run(mut self, pulse: watch::Receiver<Pulse>) -> Result<Outcome, Error> {
+    async fn run(mut self, device_status: watch::Receiver<DeviceStatus>) -> Result<Outcome, Error> {
         let (outage, app, out) = (Outage::default(), self.reader.app, self.reader.out);
-        let stalled = || app.stalled(pulse.clone());
+        let stalled = || app.stalled(device_status.clone());
         tokio::select! {
             biased;
-            ended = self.keep_printing(pulse.clone(), &outage) => ended,
-            failed = outage.keep_telling(pulse.clone(), stalled, out) => failed,
+            ended = self.keep_printing(device_status.clone(), &outage) => ended,
+            failed = outage.keep_telling(device_status.clone(), stalled, out) => failed,
         }
     }
 
     async fn keep_printing(
         &mut self,
-        mut pulse: watch::Receiver<Pulse>,
+        mut device_status: watch::Receiver<DeviceStatus>,
         outage: &Outage,
     ) -> Result<Outcome, Error> {
         let (out, mut has_failed) = (self.reader.out, false);
         loop {
-            // No pulse tells of the end of these.
+            // No device status tells of the end of these.
             let is_unfinished = has_failed || self.has_waited || self.reader.is_unfinished();
             tokio::select! {
                 biased;
                 () = out.stopped() => return Ok(Outcome::Done),
-                changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+                changed = device_status.changed() => changed.map_err(|_| Error::Closed)?,
                 () = sleep(RETRY_GAP), if is_unfinished => {}
             }
-            has_failed = match self.act(&mut pulse, outage).await {
+            has_failed = match self.act(&mut device_status, outage).await {
                 // The owner is slow or suspended.
                 Err(Error::HomeInUse(_)) => true,
                 acted => acted.map(|()| false)?,
@@ -190,14 +190,14 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Prints what the latest pulse tells of.
+    /// Prints what the latest device status tells of.
     async fn act(
         &mut self,
-        pulse: &mut watch::Receiver<Pulse>,
+        device_status: &mut watch::Receiver<DeviceStatus>,
         outage: &Outage,
     ) -> Result<(), Error> {
         let (app, out) = (self.reader.app, self.reader.out);
-        let (was_offline, now) = (outage.is_told(), pulse.borrow_and_update().clone());
+        let (was_offline, now) = (outage.is_told(), device_status.borrow_and_update().clone());
         self.print(now.held != self.seen.held).await?;
         outage.set_stuck(self.reader.is_stuck);
         if out.is_stopped() {
@@ -219,7 +219,7 @@ impl<'a> Watch<'a> {
         if is_online && was_offline && self.has_waited {
             is_online = self.catch_up().await?;
         }
-        if is_online && was_offline && pulse.borrow().state.is_caught_up() {
+        if is_online && was_offline && device_status.borrow().state.is_caught_up() {
             outage.end(out).await?;
         }
         self.has_waited &= outage.is_told() || !is_online;

@@ -5,7 +5,7 @@ use lanternpost_platform::{Instant, sleep_until};
 use tokio::sync::watch;
 
 use super::OFFLINE_AFTER;
-use crate::device::Pulse;
+use crate::device::DeviceStatus;
 use crate::{Event, Out};
 
 #[derive(Clone, Copy, Default)]
@@ -39,14 +39,14 @@ impl Outage {
     /// node may be all that is left of that, so `stalled` says when a device that is behind gets nowhere.
     pub(super) async fn keep_telling<T, F: Future<Output = ()>>(
         &self,
-        pulse: watch::Receiver<Pulse>,
+        device_status: watch::Receiver<DeviceStatus>,
         stalled: impl Fn() -> F,
         out: &Out,
     ) -> Result<T, Error> {
         tokio::select! {
             biased;
-            failed = self.tell_of_losses(pulse.clone(), out) => failed,
-            failed = self.tell_of_stalls(pulse, stalled, out) => failed,
+            failed = self.tell_of_losses(device_status.clone(), out) => failed,
+            failed = self.tell_of_stalls(device_status, stalled, out) => failed,
         }
     }
 
@@ -59,18 +59,18 @@ impl Outage {
 
     async fn tell_of_stalls<T, F: Future<Output = ()>>(
         &self,
-        mut pulse: watch::Receiver<Pulse>,
+        mut device_status: watch::Receiver<DeviceStatus>,
         stalled: impl Fn() -> F,
         out: &Out,
     ) -> Result<T, Error> {
         let (mut state, is_behind) =
-            (self.0.subscribe(), |it: &Pulse| it.state == SyncState::Behind);
+            (self.0.subscribe(), |it: &DeviceStatus| it.state == SyncState::Behind);
         loop {
             state.wait_for(|it| !it.is_told).await.map_err(|_| Error::Closed)?;
-            pulse.wait_for(is_behind).await.map_err(|_| Error::Closed)?;
+            device_status.wait_for(is_behind).await.map_err(|_| Error::Closed)?;
             let has_stalled = tokio::select! {
                 biased;
-                _ = pulse.wait_for(|it| !is_behind(it)) => false,
+                _ = device_status.wait_for(|it| !is_behind(it)) => false,
                 () = stalled() => true,
             };
             if has_stalled {
@@ -81,20 +81,20 @@ impl Outage {
 
     async fn tell_of_losses<T>(
         &self,
-        mut pulse: watch::Receiver<Pulse>,
+        mut device_status: watch::Receiver<DeviceStatus>,
         out: &Out,
     ) -> Result<T, Error> {
         let (mut state, mut due) = (self.0.subscribe(), None);
         loop {
             let State { is_stuck, is_told } = *state.borrow_and_update();
-            let is_lost = is_stuck || !pulse.borrow_and_update().state.has_synced();
+            let is_lost = is_stuck || !device_status.borrow_and_update().state.has_synced();
             due = (is_lost && !is_told).then(|| due.unwrap_or(Instant::now() + OFFLINE_AFTER));
             if due.is_some_and(|at| at <= Instant::now()) {
                 self.tell(out).await?;
                 continue;
             }
             tokio::select! {
-                changed = pulse.changed() => changed.map_err(|_| Error::Closed)?,
+                changed = device_status.changed() => changed.map_err(|_| Error::Closed)?,
                 _ = state.changed() => {}
                 () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
             }

@@ -5,18 +5,18 @@ use lanternpost_platform::{Instant, sleep};
 use tokio::sync::watch;
 
 use super::OFFLINE_AFTER;
-use crate::device::Pulse;
+use crate::device::DeviceStatus;
 
 /// Ends once the device has been behind for [`OFFLINE_AFTER`], and has read nothing meanwhile.
 /// `unread` tells how much is left, or `None` while a long answer is coming in.
 pub(super) async fn stalled<T: PartialEq, F: Future<Output = Option<T>>>(
-    pulse: watch::Receiver<Pulse>,
+    device_status: watch::Receiver<DeviceStatus>,
     unread: impl Fn() -> F,
 ) {
     let (mut since, mut seen) = (Instant::now(), None);
     while since.elapsed() < OFFLINE_AFTER {
         sleep(OFFLINE_AFTER / 8).await;
-        let Pulse { state, chats, account, held, .. } = *pulse.borrow();
+        let DeviceStatus { state, chats, account, held, .. } = *device_status.borrow();
         if state.is_connected() {
             // Pushes from the shards within reach say nothing of those that have fallen silent.
             let news = (state != SyncState::Behind).then_some((chats, account, held));
@@ -36,22 +36,27 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_device_that_is_signed_in_is_offline_two_seconds_after_its_last_progress() {
-        let (_beat, pulse) =
-            watch::channel(Pulse { state: SyncState::CatchingUp, ..Pulse::default() });
+        let (_beat, device_status) = watch::channel(DeviceStatus {
+            state: SyncState::CatchingUp,
+            ..DeviceStatus::default()
+        });
         let start = Instant::now();
-        stalled(pulse, || ready(Some(5u64.saturating_sub(start.elapsed().as_secs())))).await;
+        stalled(device_status, || ready(Some(5u64.saturating_sub(start.elapsed().as_secs()))))
+            .await;
         assert_eq!(start.elapsed().as_secs(), 7);
     }
 
     #[tokio::test(start_paused = true)]
     async fn pushes_from_other_shards_are_no_progress_for_a_device_that_is_behind() {
-        let (beat, pulse) = watch::channel(Pulse { state: SyncState::Behind, ..Pulse::default() });
+        let (beat, device_status) =
+            watch::channel(DeviceStatus { state: SyncState::Behind, ..DeviceStatus::default() });
         let start = Instant::now();
         let unread = || {
             beat.send_modify(|it| it.chats += u64::from(start.elapsed().as_secs() < 60));
             ready(Some(0))
         };
-        let ended = lanternpost_platform::timeout(2 * OFFLINE_AFTER, stalled(pulse, unread)).await;
+        let ended =
+            lanternpost_platform::timeout(2 * OFFLINE_AFTER, stalled(device_status, unread)).await;
         assert!(ended.is_ok());
     }
 }

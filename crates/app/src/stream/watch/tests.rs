@@ -399,8 +399,8 @@ async fn a_watch_that_has_waited_for_the_blocks_is_online_only_once_it_has_synce
         }))
     });
     let (out, mut lines) = Out::channel();
-    let seen = Pulse { state: SyncState::Current, ..Pulse::default() };
-    let (beat, pulse) = watch::channel(seen.clone());
+    let seen = DeviceStatus { state: SyncState::Current, ..DeviceStatus::default() };
+    let (beat, device_status) = watch::channel(seen.clone());
     beat.send_modify(|it| it.chats += 1);
     let reader = Reader::new(&app, Resume { after: Some("start".into()) }, &out).await.unwrap();
     let shown_when_online = async {
@@ -416,7 +416,7 @@ async fn a_watch_that_has_waited_for_the_blocks_is_online_only_once_it_has_synce
     };
     tokio::select! {
         shown = shown_when_online => assert_eq!(shown, 2),
-        ended = Watch::new(reader, seen, ToldHeld::default()).run(pulse) => panic!("{:?}", ended.err()),
+        ended = Watch::new(reader, seen, ToldHeld::default()).run(device_status) => panic!("{:?}", ended.err()),
     }
 }
 
@@ -536,12 +536,12 @@ fn own_chat(is_current: bool) -> ChatReply {
     ChatReply::OwnChat(lanternpost_client::OwnChatRead { is_current, is_held, early, inbox: 1 })
 }
 
-/// The first line of a running `watch` that gets a single pulse, and how long that takes. The device
+/// The first line of a running `watch` that gets a single device status, and how long that takes. The device
 /// is in the state `then` from a moment later.
 async fn first_line(app: &App, then: SyncState) -> (serde_json::Value, Duration) {
     let ((out, mut lines), began) = (Out::channel(), lanternpost_platform::Instant::now());
-    let seen = Pulse { state: SyncState::Current, ..Pulse::default() };
-    let (beat, pulse) = watch::channel(seen.clone());
+    let seen = DeviceStatus { state: SyncState::Current, ..DeviceStatus::default() };
+    let (beat, device_status) = watch::channel(seen.clone());
     beat.send_modify(|it| it.chats += 1);
     let reader = Reader::new(app, Resume { after: Some("start".into()) }, &out).await.unwrap();
     let reading = async {
@@ -551,7 +551,7 @@ async fn first_line(app: &App, then: SyncState) -> (serde_json::Value, Duration)
     };
     tokio::select! {
         line = reading => (serde_json::to_value(line).unwrap(), began.elapsed()),
-        ended = Watch::new(reader, seen, ToldHeld::default()).run(pulse) => panic!("{:?}", ended.err()),
+        ended = Watch::new(reader, seen, ToldHeld::default()).run(device_status) => panic!("{:?}", ended.err()),
     }
 }
 
@@ -579,8 +579,8 @@ async fn a_watch_whose_node_has_lost_the_others_is_offline_until_it_has_caught_u
         }))
     });
     let (out, mut lines) = Out::channel();
-    let seen = Pulse { state: SyncState::Current, ..Pulse::default() };
-    let (beat, pulse) = watch::channel(seen.clone());
+    let seen = DeviceStatus { state: SyncState::Current, ..DeviceStatus::default() };
+    let (beat, device_status) = watch::channel(seen.clone());
     let reader = Reader::new(&app, Resume { after: Some("start".into()) }, &out).await.unwrap();
     let story = async {
         let mut said = Vec::new();
@@ -593,7 +593,7 @@ async fn a_watch_whose_node_has_lost_the_others_is_offline_until_it_has_caught_u
     };
     tokio::select! {
         said = story => assert_eq!(said, [Some("offline".into()), None, Some("online".into())]),
-        ended = Watch::new(reader, seen, ToldHeld::default()).run(pulse) => panic!("{:?}", ended.err()),
+        ended = Watch::new(reader, seen, ToldHeld::default()).run(device_status) => panic!("{:?}", ended.err()),
     }
 }
 

@@ -8,7 +8,7 @@ const MOST_WARNINGS: usize = 32;
 
 /// A summary of the device's events. A slow reader skips to the latest, and loses nothing by it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct DeviceStatus {
     /// Differs whenever a conversation may have changed.
     pub chats: u64,
     /// Differs whenever the title of one may have.
@@ -26,7 +26,7 @@ pub(crate) struct Pulse {
     pub warnings: Vec<(u64, Warning)>,
 }
 
-impl Pulse {
+impl DeviceStatus {
     pub(crate) fn fresh() -> Self {
         let [chats, titles, account, vault, held, signals] = rand::random();
         Self { chats, titles, account, vault, held, signals, ..Self::default() }

@@ -5,33 +5,33 @@ use std::time::Duration;
 use lanternpost_client::Error;
 use lanternpost_platform::timeout;
 
-use crate::device::Pulse;
+use crate::device::DeviceStatus;
 use crate::removal::Undoings;
 use crate::resignations::Resignations;
 use crate::{App, Event, Out, Outcome, Resume};
 
-/// How soon a failed errand is tried again, if the account has no news before.
+/// How soon a failed background task is tried again, if the account has no news before.
 const RETRY_GAP: Duration = Duration::from_secs(10);
-/// How often an idle device looks for an errand that has fallen due.
+/// How often an idle device looks for a background task that has fallen due.
 const IDLE_GAP: Duration = Duration::from_secs(300);
 /// How long a sync waits for an undoing before it prints anything.
 const HEAD_START: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
-pub(crate) struct Errands<'a> {
+pub(crate) struct BackgroundTasks<'a> {
     pub app: &'a App,
     pub out: &'a Out,
 }
 
-impl Errands<'_> {
-    /// Does `work`, and meanwhile each errand that falls due.
+impl BackgroundTasks<'_> {
+    /// Does `work`, and meanwhile each background task that falls due.
     pub(crate) async fn during<T>(self, work: impl Future<Output = T>) -> T {
         let Self { app, out } = self;
-        let (mut pulse, undoings) = (app.device.pulse(), Undoings { app, out });
+        let (mut device_status, undoings) = (app.device.device_status(), Undoings { app, out });
         let running = async {
             loop {
-                let news = |now: &Pulse| (now.account, now.state.has_synced());
-                let seen @ (_, has_synced) = news(&pulse.borrow_and_update());
+                let news = |now: &DeviceStatus| (now.account, now.state.has_synced());
+                let seen @ (_, has_synced) = news(&device_status.borrow_and_update());
                 let mut is_idle = true;
                 if has_synced {
                     undoings.carry_on().await.ok();
@@ -39,7 +39,7 @@ impl Errands<'_> {
                         && undoings.are_awaited().await == Ok(false);
                 }
                 let gap = if is_idle { IDLE_GAP } else { RETRY_GAP };
-                let changed = timeout(gap, pulse.wait_for(|now| news(now) != seen));
+                let changed = timeout(gap, device_status.wait_for(|now| news(now) != seen));
                 if changed.await.is_ok_and(|it| it.is_err()) {
                     return std::future::pending().await;
                 }
