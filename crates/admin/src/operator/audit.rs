@@ -90,18 +90,23 @@ impl Operator {
     /// Takes up what other commands have written into the folder.
     pub(super) fn reload(&self) -> Result<()> {
         self.keys.reload(&self.dir)?;
-        let kept = AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]);
-        self.known().add(kept);
-        self.keys.refuse_nodes(self.standing().revoked_nodes);
+        self.offer(AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]));
         Ok(())
     }
 
-    /// Goes by these lines from now on, even if the folder can't be written.
-    pub(super) fn learn(&self, lines: Vec<String>) -> Result<()> {
-        let lines = lines.into_iter().filter(|it| AuditLog::part_of(it) == STANDING_PART);
-        let news = self.known().add(lines);
+    /// Goes by these lines, and offers them to each node that it asks. The folder gets them only once
+    /// a node has taken them. A revocation that the nodes refuse would otherwise pass to a folder
+    /// that is made from this one, and count.
+    pub(super) fn offer(&self, lines: Vec<String>) {
+        self.known().add(lines);
         self.keys.refuse_nodes(self.standing().revoked_nodes);
-        audit::append(&self.dir, &news)
+    }
+
+    /// Goes by these lines from now on, even if the folder can't be written.
+    pub(super) fn learn(&self, mut lines: Vec<String>) -> Result<()> {
+        lines.retain(|it| AuditLog::part_of(it) == STANDING_PART);
+        self.offer(lines.clone());
+        audit::append(&self.dir, &AuditLog::load(&self.dir)?.add(lines))
     }
 
     /// Swaps with a node whose report shows that it differs.
@@ -115,7 +120,8 @@ impl Operator {
 
     pub(super) fn swap_standing(&self, line: &mut Line) -> Result<()> {
         let ours = self.known().lines_in(&[STANDING_PART]);
-        self.learn(swap(line, vec![STANDING_PART], ours)?)
+        let theirs = swap(line, vec![STANDING_PART], ours.clone())?;
+        self.learn([ours, theirs].concat())
     }
 
     /// Has the next node that answers log something that needs no node.

@@ -149,7 +149,7 @@ impl Operator {
         ensure!(!keys.is_empty(), "no operator is named {name}; see `cluster operator list`");
         keys.retain(|_, it| it.revoked_by.is_none());
         let has_stopped_follower = !keys.is_empty() && status.has_follower_of(name);
-        let spread = self.revoke(keys.into_keys().map(Revoked::Operator))?;
+        let spread = self.revoke(keys.into_keys().map(Revoked::Operator), SAVING)?;
         Ok(Spread { has_stopped_follower, ..spread })
     }
 
@@ -171,7 +171,8 @@ impl Operator {
         }
         let mut ids = Vec::from_iter(nodes.iter().map(|(node, _)| node.id));
         ids.retain(|id| !self.standing().revoked_in(status.era).contains(id));
-        let spread = self.revoke(ids.into_iter().map(|id| Revoked::Node(status.era, id)))?;
+        let spread =
+            self.revoke(ids.into_iter().map(|id| Revoked::Node(status.era, id)), SAVING)?;
         let status = self.status()?;
         let drain = |(node, state): &(&NodeInfo, _)| match state {
             None => self.change(&status, Admin::Reserve((*node).clone())),
@@ -180,17 +181,20 @@ impl Operator {
         Ok((spread, status.unavailable == 0 && nodes.iter().try_for_each(drain).is_ok()))
     }
 
-    pub(super) fn sign_revocations(&self, keys: impl Iterator<Item = Revoked>) -> Result<()> {
+    pub(super) fn sign_revocations(
+        &self,
+        keys: impl Iterator<Item = Revoked>,
+    ) -> Result<Vec<String>> {
         let credentials = self.keys.credentials();
         let sign = |revoked| Ok(Entry::Revocation(Revocation::new(revoked, &credentials)?).line());
-        self.learn(keys.map(sign).collect::<Result<_>>()?)
+        keys.map(sign).collect()
     }
 
-    fn revoke(&self, keys: impl Iterator<Item = Revoked>) -> Result<Spread> {
-        self.sign_revocations(keys)?;
+    fn revoke(&self, keys: impl Iterator<Item = Revoked>, patience: Duration) -> Result<Spread> {
+        self.offer(self.sign_revocations(keys)?);
         let mut spread = None;
         // Each look gives it to the nodes that lack it.
-        let waited = self.wait(SAVING, |status| {
+        let waited = self.wait(patience, |status| {
             let digest = self.known().digest(STANDING_PART);
             let gone = self.standing().revoked_in(status.era);
             let has = |node: &NodeStatus, test: fn(&AuditStatus) -> bool| {
@@ -216,9 +220,32 @@ impl Operator {
             (Some(spread), _) => Ok(spread),
             (None, Err(error)) if error.is::<Refused>() => Err(error),
             (None, _) => bail!(
-                "most nodes have not saved the revocation, and may still accept that key. This \
-                 folder and the other nodes pass it on; repeat the command to see when they have"
+                "most nodes have not saved the revocation, and may still accept that key; repeat \
+                 the command until it succeeds"
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::super::Plan;
+    use super::*;
+
+    #[test]
+    fn a_revocation_that_no_node_has_taken_does_not_stay_in_the_folder() -> Result<()> {
+        let (dir, node) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+        let sites = [format!("a={}", node.local_addr()?).parse()?];
+        std::thread::spawn(move || node.incoming().for_each(drop));
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let (operator, _) = Operator::init(dir.path(), plan, &sites)?;
+        let lines = || AuditLog::load(dir.path()).map(|it| it.lines_in(&[STANDING_PART]));
+        let (before, key) = (lines()?, Revoked::Operator("another's key".into()));
+        assert!(operator.revoke([key].into_iter(), Duration::ZERO).is_err());
+        assert_eq!(operator.known().lines_in(&[STANDING_PART]).len(), before.len() + 1);
+        assert_eq!(lines()?, before);
+        Ok(())
     }
 }

@@ -59,7 +59,7 @@ impl Operator {
         let authority = self.begin_rotation()?;
         // What the old key has signed is about to stop counting.
         let revoked = self.standing().revoked_in(status.era).into_iter();
-        self.sign_revocations(revoked.map(|id| Revoked::Node(status.era, id)))?;
+        self.learn(self.sign_revocations(revoked.map(|id| Revoked::Node(status.era, id)))?)?;
         for node in &members {
             self.give_key(&authority, node, status.era)
                 .with_context(|| unfinished(&node.info.name))?;

@@ -235,6 +235,8 @@ fn a_node_that_was_away_or_has_lost_its_log_obeys_no_revoked_operator() {
     });
     let error = bob.revoke_operator(&"founder".parse().unwrap()).unwrap_err().to_string();
     assert!(error.contains("most nodes have not saved"), "{error}");
+    let kept = std::fs::read_to_string(cluster.dir().join("bob/audit.jsonl")).unwrap();
+    assert_eq!(kept.matches("revocation").count(), 2, "it keeps what a node has taken");
 }
 
 /// The founder's folder never hears of the revocation, so only the ledger can bring it back.
