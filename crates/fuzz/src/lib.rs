@@ -13,11 +13,13 @@ pub mod device;
 pub mod entries;
 pub mod facts;
 pub mod frames;
+pub mod fronts;
 pub mod groups;
 pub mod links;
 pub mod messages;
 pub mod pieces;
 pub mod signals;
+pub mod sockets;
 
 use lanternpost_app::fuzzing as notes;
 use lanternpost_bucket::fuzzing as buckets;
@@ -50,6 +52,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "groups", check: groups::check, seeds: groups::seeds },
     Target { name: "links", check: links::check, seeds: links::seeds },
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
+    Target { name: "sockets", check: sockets::check, seeds: sockets::seeds },
+    Target { name: "fronts", check: fronts::check, seeds: fronts::seeds },
     Target { name: "history", check: fuzzing::check_history, seeds: fuzzing::history_seeds },
     Target { name: "peers", check: fuzzing::check_peers, seeds: fuzzing::peers_seeds },
     Target { name: "gateways", check: gateways::check, seeds: gateways::seeds },
