@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use lanternpost_edge::tls::{Tls, Tracked};
 use lanternpost_edge::websocket::{Decoder, Message};
 use rustls::pki_types::PrivateKeyDer;
+use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 
 const MAX_MESSAGE_BYTES: usize = 300;
@@ -17,10 +18,16 @@ static CONFIGS: LazyLock<(Arc<ClientConfig>, Arc<ServerConfig>)> = LazyLock::new
     let (mut roots, certificate) = (RootCertStore::empty(), issued.cert.der().clone());
     roots.add(certificate.clone()).expect("it has just been made");
     let key = PrivateKeyDer::Pkcs8(issued.signing_key.serialize_der().into());
-    let server = ServerConfig::builder().with_no_client_auth();
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let server = ServerConfig::builder_with_provider(provider.clone());
+    let server = server.with_protocol_versions(&[&TLS13]).expect("it has that version");
+    let server = server.with_no_client_auth();
     let mut server = server.with_single_cert(vec![certificate], key).expect("the key fits");
     (server.enable_secret_extraction, server.send_tls13_tickets) = (true, 0);
-    let client = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let client = ClientConfig::builder_with_provider(provider);
+    let client = client.with_protocol_versions(&[&TLS13]).expect("it has that version");
+    let client = client.with_root_certificates(roots).with_no_client_auth();
     (client.into(), server.into())
 });
 
