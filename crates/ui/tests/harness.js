@@ -126,7 +126,15 @@ export class Stage {
    */
   run(home, args, input = "") {
     const options = { env: this.#env, input, maxBuffer: 1 << 30 };
-    return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+    try {
+      return execFileSync(PROGRAM, [...this.#home(home), ...args], options).toString();
+    } catch (error) {
+      // A send gives its reason on stdout, and the nodes' logs go with the stage.
+      const { message, stdout } = /** @type {Error & {stdout: Buffer}} */ (error);
+      const logs = this.#nodes().map((it) => readFileSync(it.log, "utf8").slice(-4000));
+      console.error([new Date().toISOString(), message, stdout, ...logs].join("\n"));
+      throw error;
+    }
   }
 
   /**
@@ -189,9 +197,12 @@ export class Stage {
    * @param {number} [count]
    */
   signalNodes(signal, count) {
-    /** @type {{pid: number}[]} */
-    const nodes = JSON.parse(readFileSync(join(this.folder, "dev", "nodes.json"), "utf8"));
-    for (const { pid } of nodes.slice(0, count)) process.kill(pid, signal);
+    for (const { pid } of this.#nodes().slice(0, count)) process.kill(pid, signal);
+  }
+
+  /** @returns {{pid: number, log: string}[]} */
+  #nodes() {
+    return JSON.parse(readFileSync(join(this.folder, "dev", "nodes.json"), "utf8"));
   }
 
   /** @param {string} home */
