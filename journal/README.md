@@ -7,7 +7,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 |---|---|---|
 | `decisions/` | One file for each design decision | [The architecture](../docs/architecture.md), and then the twelve entries under [Start here](#start-here) |
 | `measurements/` | Runs and profiles, with their methods | [Where the time goes](measurements/where-the-time-goes.md) at full size, [crowds on one machine](measurements/crowds-measured.md), [how we measure](measurements/measuring.md), and [the figures of earlier code](measurements/earlier-figures.md) |
-| `bugs/` | Bugs, and the checks and model reviews that found them | [The bugs by subsystem](bugs/bugs.md), [where each stands](bugs/where-each-bug-stands.md), [the checks of the promises](bugs/promise-checks.md), and [the tests that were replaced](bugs/replaced-tests.md) |
+| `bugs/` | Bugs, and the checks and model reviews that found them | [The bugs by subsystem](bugs/bugs.md), [where each stands](bugs/where-each-bug-stands.md), [the checks of the promises](bugs/promise-checks.md), [the tests that were replaced](bugs/replaced-tests.md), and [those that stand for scripts](bugs/scripts-with-no-verdict.md) |
 
 ## Start here
 

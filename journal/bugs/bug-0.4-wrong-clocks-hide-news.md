@@ -34,3 +34,16 @@ Seed 26 of `cluster` showed ten messages twice. All nodes had restarted, two of 
 
 Origins alone can't decide, since nodes that were apart can have two at once, and news would then be hidden although all clocks were right. So they overrule only a head whose date is over 5 s ahead of the cluster's present, which shows that a clock is wrong. The device still warns.
 With two origins at once and a wrong clock, it can now leave news unannounced that it used to show. It narrows the fault and does not end it: a smaller error stays, and so do old entries below a head that is news.
+
+## No rule on the device ends both
+
+We looked for one, and there is none, since two histories give the device the same frames. In both it signs in under origin X, and later gets a head of origin Y with a later date.
+
+| History | The head is |
+|---|---|
+| Y was the uptime before all nodes restarted, and their clocks are now slow. | old |
+| Some nodes restarted out of the others' reach, began Y with fast clocks, and saved a message. They have since taken up X. | news |
+
+The counts don't help. Of two origins at once the lower count gives way, but an earlier uptime can have been short too, and the device may have signed in on the side that gave way.
+Only a node that gives an origin up knows how the two counts relate. It would have to pass that on to all nodes for as long as any of them runs, and each listing would have to carry it, since the sign-in may be older than the meeting.
+That is a new frame on both sides, for a case that needs a lost cache, an outage, a restart and a wrong clock at once, and in which the device warns and `history` is whole. We did not build it, and the rule above stays.

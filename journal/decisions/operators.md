@@ -50,6 +50,9 @@ and that a refused `drain` of 0.5.0 filled a screen of the log with its repeats,
 Reading it again found three more. A replacement ended the revocations of nodes with the key that had signed them, so the command now signs them again. With every operator revoked and the cluster down, no one could
 begin a restore. And a removed node could hold 8 MiB for ten minutes on each connection, before anyone had asked whether it was a member.
 
+A tester then had two operators revoke each other at once. The loser's folder had saved her revocation before it offered it, so a folder made from hers passed it on, and it counted. A command now offers its revocation from memory, and the folder gets it
+only once a node has taken it. So a revocation that reached no node must be typed again, as its error says.
+
 ## What the tests don't show
 
 The simulator has no certificates, so only the signed changes are in it. Merging and who counts have unit tests, and the rest runs on real processes, with a ledger in a folder and never in a bucket.
