@@ -137,7 +137,8 @@ class Cluster(Operator):
         self.mark("fault", "restore")
         kill_together(self.nodes)
 
-    def restore(self, backup: Path, backup_t: float, *options: str) -> None:
+    def restore(self, backup: Path | str, backup_t: float, *options: str) -> None:
+        """`backup` is a folder, or a bucket's URL."""
         self.record.add(Restored(now(), backup_t))
         founders = [f"{node.name}={node.addr}" for node in self.nodes]
         self.operate("restore", str(backup), *founders, *options).check_returncode()

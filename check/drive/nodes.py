@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -68,6 +69,7 @@ class Node:
         self._old = folder / f"{self.name}.old"
         self._stall = folder / f"{self.name}.stall"
         self._env: dict[str, str] = {}
+        self._settings: Sequence[str] = ()
         self._counter: Path | None = None
         self._pid: int | None = entry.get("pid")
         self._pidfd = os.pidfd_open(self._pid) if self._pid else None
@@ -166,6 +168,18 @@ class Node:
         settings.write_text(f'faults = "faults.json"\n{settings.read_text()}')
         self._env[_STDIN] = "1"
 
+    def configure(self, settings: Sequence[str]) -> None:
+        """Adds settings such as `lanes=3` or `limits.connections=9`. They outlast a restore."""
+        self._settings, path = settings, self.data.with_name("node.toml")
+        text = path.read_text()
+        for name, value in (setting.split("=", 1) for setting in settings):
+            table, _, key = name.rpartition(".")
+            head = f"[{table}]\n" if table else ""
+            before, after = text.split(head) if head else ("", text)
+            after = re.sub(f"(?m)^{key} = .*\n", "", after)
+            text = f"{before}{head}{key} = {value}\n{after}"
+        path.write_text(text)
+
     def set_faults(self, **faults: object) -> None:
         """Cuts links or moves the clock. With no arguments, it ends all such faults."""
         none = {"deaf_to": [], "no_devices": False, "wall_offset_ms": 0, "timer_offset_ms": 0}
@@ -200,13 +214,15 @@ class Node:
         shutil.rmtree(self.data)
         self.data.mkdir()
 
-    def found_anew(self, token: Path, backup: Path) -> None:
+    def found_anew(self, token: Path, backup: Path | str) -> None:
         """Becomes a node of a restored cluster, in a new folder but on the old ports."""
         self.forget_boot()
         self._counter = None
         folder = Path(f"{self.data.parent}-restored")
-        self._argv = _join(self._argv[0], token, folder, "--backup", backup)
+        copied = ["--backup", str(backup)] if isinstance(backup, Path) else []
+        self._argv = _join(self._argv[0], token, folder, *copied)
         self.data = folder / "data"
+        self.configure(self._settings)
         _listen_at(folder, self.addr, self._http)
         if _STDIN in self._env:
             self.allow_faults()

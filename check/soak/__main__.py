@@ -12,7 +12,7 @@ import traceback
 from pathlib import Path
 
 from check.soak import judge, plants
-from check.soak.drive import play
+from check.soak.drive import buckets, play, takeovers
 from check.soak.drive.world import Plan
 from check.soak.judge import calls
 from check.soak.judge.model import Model
@@ -24,7 +24,10 @@ SETS = {
     "all": ALL,
     "churn": play.THROUGHOUT,
     "staged": ["crossed_admins", "removed_member", "kill_front", "rollback_beside_follower"],
+    "bucket": list(buckets.STORIES),
+    "idle": list(takeovers.STORIES),
 }
+NEED_NO_LOAD = {*SETS["staged"], *SETS["bucket"], *SETS["idle"], "revoke_operator"}
 
 
 def fault_names(text: str) -> list[str]:
@@ -35,7 +38,7 @@ def fault_names(text: str) -> list[str]:
             raise argparse.ArgumentTypeError(f"{name} is none of {', '.join([*SETS, *ALL])}")
         names = set(SETS.get(name, [name]))
         chosen = chosen | names if name == word else chosen - names
-    return sorted(chosen if chosen <= set(SETS["staged"]) else chosen | {"load"})
+    return sorted(chosen if chosen <= NEED_NO_LOAD else chosen | {"load"})
 
 
 def parse() -> argparse.Namespace:
@@ -46,6 +49,11 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="fixes the choices, not the timing")
     add("--nodes", type=int, default=3)
     add("--replicas", type=int, default=3)
+    add("--fronts", type=int, default=1, help="several run behind a balancer")
+    stored = "keep the ledger, the backup and old history in a bucket of this server"
+    add("--minio", type=Path, metavar="PROGRAM", help=stored)
+    setting = "a setting for every node, such as lanes=3 or limits.connections=900"
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help=setting)
     add("--seconds", type=float, default=0, help="repeat faults for at least so long")
     names = f"names or sets ({', '.join(SETS)}); no-NAME leaves one out, as in all,no-twin"
     add("--faults", type=fault_names, default="all", help=names)
@@ -55,7 +63,9 @@ def parse() -> argparse.Namespace:
     add("--plant", nargs="*", choices=TITLES, metavar="PROMISE", help=planted)
     add("--examples", type=int, default=3, help="how many to print of each broken promise")
     args = parser.parse_args()
-    for program in filter(None, () if args.judge else (args.program, args.upgrade_from)):
+    for program in filter(
+        None, () if args.judge else (args.program, args.upgrade_from, args.minio)
+    ):
         if not program.is_file():
             parser.error(f"there is no {program}")
     return args
@@ -85,9 +95,9 @@ def main() -> int:
     folder = (args.dir or Path(tempfile.mkdtemp(prefix="lanternpost-soak-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     programs = args.program.resolve(), args.upgrade_from and args.upgrade_from.resolve()
-    play.play(
-        folder, Plan(*programs, args.seed, args.nodes, args.replicas, args.seconds, args.faults)
-    )
+    course = args.seed, args.nodes, args.replicas, args.seconds, args.faults
+    extras = args.fronts, args.minio and args.minio.resolve(), args.set
+    play.play(folder, Plan(*programs, *course, *extras))
     if code := conclude(folder, args):
         print(f"The record, the homes and the nodes' logs are in {folder}")
     elif not args.dir:

@@ -19,6 +19,7 @@ from check.soak.judge.history import FRESH, exports
 from check.soak.judge.model import Model, Send, Sighting, claims_current, is_message
 from check.soak.judge.state import plain_sends
 from check.soak.judge.streams import Life, due, lives, moments
+from check.soak.judge.takeovers import watch_of
 from check.soak.judge.verdicts import TITLES, Verdicts
 
 
@@ -524,6 +525,58 @@ def a_device_goes_round_its_dead_front(f: Forgery) -> None:
 @plant("R1")
 def a_device_does_not_return_with_its_front(f: Forgery) -> None:
     f.note("expected", promise="R1: its devices return with it").update(got="3")
+
+
+def a_step_fails(promise: str) -> Plant:
+    return lambda f: f.note("expected", promise=promise).update(got="3")
+
+
+PLANTS["K2"] = a_step_fails("K2: texts go on")
+PLANTS["K3"] = a_step_fails("K3: one device of three sends")
+PLANTS["K5"] = a_step_fails("K5: it verifies")
+
+
+@plant("K1")
+def a_removal_is_confirmed_without_the_ledger(f: Forgery) -> None:
+    call = f.call("device", lambda call: call.about.get("no_ledger"))
+    f.add(call, {"status": "confirmed"})
+
+
+@plant("K4")
+def a_sync_skips_what_is_out_of_reach(f: Forgery) -> None:
+    f.change(f.call("sync", lambda c: c.about.get("no_history") and c.code), code=0, outputs=[])
+
+
+@plant("O11")
+def a_revoked_operator_is_obeyed(f: Forgery) -> None:
+    since = f.note("revoked")["t"]
+    next(n for n in f.notes if n["what"] == "order" and n["begin"] > since).update(code=0)
+
+
+@plant("O12")
+def an_order_is_logged_under_another_name(f: Forgery) -> None:
+    audit = f.note("audit")
+    audit["lines"] = [line | {"operator": "founder"} for line in audit["lines"]]
+
+
+def a_push_waits_for_the_heal(promise: str) -> Plant:
+    def delay(f: Forgery) -> None:
+        due = f.note("due", promise=promise)
+        call = watch_of(f.model, due["homes"][0])
+        later = [(max(at, due["t"]) if at > due["begin"] else at, row) for at, row in call.outputs]
+        f.change(call, outputs=later)
+
+    return delay
+
+
+PLANTS["R5"] = a_push_waits_for_the_heal("R5")
+PLANTS["R6"] = a_push_waits_for_the_heal("R6")
+
+
+@plant("W6")
+def an_idle_watch_stays_online(f: Forgery) -> None:
+    call = watch_of(f.model, f.note("silent")["homes"][0])
+    f.change(call, outputs=[item for item in call.outputs if item[1].get("event") != "offline"])
 
 
 @plant("U1")

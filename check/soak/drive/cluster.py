@@ -1,17 +1,26 @@
-"""A cluster of any size with a front, whose links can be cut and whose program can be replaced."""
+"""A cluster of any size with fronts, whose links can be cut and whose program can be replaced."""
 
 import itertools
+import json
 import shlex
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 from check.drive.cluster import Cluster
 from check.drive.nodes import WHOLE_S, Node, free_ports
-from check.record import Recorder, now
+from check.record import Line, Recorder, now
+from check.soak.drive.minio import Bucket
 
 SHARDS = 24
+MOVE_ALL = [
+    "tuning.flush_every_ms=500",
+    "tuning.recent_history_bytes=0",
+    "load.old_history_bytes=0",
+]
+"""With these settings, even a little history moves to a bucket, and no cache hides that."""
 
 
 class SetupError(Exception):
@@ -27,24 +36,35 @@ def install(program: Path, at: Path, next_version: bool = False) -> None:
     subprocess.run(["sh", "-c", write, at], input=script, text=True, check=True)
 
 
+def objects(printed: str) -> list[Line]:
+    return [json.loads(line) for line in printed.splitlines()]
+
+
+def serve(argv: list[str | Path], log: Path) -> subprocess.Popen[bytes]:
+    """Starts a server that prints `ready`, and waits for that."""
+    with log.open("ab") as errors:
+        process = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=errors)
+    assert process.stdout
+    if b"ready" not in process.stdout.readline():
+        raise SetupError(f"{log.stem} did not start")
+    return process
+
+
 class Front:
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster, self._addr = cluster, f"127.0.0.1:{free_ports(1)[0]}"
+    def __init__(self, cluster: Cluster, port: int) -> None:
+        self._cluster, self._port = cluster, port
         self._process: subprocess.Popen[bytes] | None = None
-        self.link = ""
 
     def start(self) -> None:
         cluster, operator = self._cluster, self._cluster.credentials
-        if not self.link:
-            cluster.operate("front", f"http://{self._addr}").check_returncode()
-        argv: list[str | Path] = [cluster.program, "--json", "front", "--listen", self._addr]
+        argv: list[str | Path] = [cluster.program, "--json", "front"]
+        argv += ["--listen", f"127.0.0.1:{self._port}"]
         argv += ["--cluster", operator / "cluster.json", "--key", operator / "front.key"]
-        with (cluster.folder / "front.log").open("ab") as log:
-            self._process = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=log)
-        assert self._process.stdout
-        if b"ready" not in self._process.stdout.readline():
-            raise SetupError("the front did not start")
-        self.link = (operator / "link.txt").read_text().strip()
+        self._process = serve(argv, cluster.folder / f"front-{self._port}.log")
+
+    def signal(self, number: int) -> None:
+        assert self._process
+        self._process.send_signal(number)
 
     def kill(self) -> None:
         if self._process:
@@ -55,17 +75,49 @@ class Front:
 
 
 class SoakCluster(Cluster):
-    def __init__(self, program: Path, folder: Path, record: Recorder) -> None:
+    def __init__(self, program: Path, folder: Path, record: Recorder, settings: list[str]) -> None:
         super().__init__([], folder / "program", folder, record)
         folder.mkdir()
         install(program, self.program)
-        self.front, self._numbers = Front(self), itertools.count(1)
+        self._settings, self._numbers = settings, itertools.count(1)
+        self.fronts: list[Front] = []
+        self.link = ""
+        self.bucket: Bucket | None = None
+        self._balancer: subprocess.Popen[bytes] | None = None
 
     def found(self, nodes: int, replicas: int) -> None:
         sizes = ["--shards", str(SHARDS), "--replicas", str(replicas)]
         self._add(nodes, "init", "--open-signup", *sizes)
         if not self.whole():
             raise SetupError("the new cluster did not become whole")
+
+    def open_fronts(self, count: int) -> None:
+        """Several get a balancer."""
+        ports = free_ports(count)
+        public = free_ports(1)[0] if count > 1 else ports[0]
+        self.operate("front", f"http://127.0.0.1:{public}").check_returncode()
+        self.fronts = [Front(self, port) for port in ports]
+        for front in self.fronts:
+            front.start()
+        if count > 1:
+            argv: list[str | Path] = [sys.executable, "-P", Path(__file__).with_name("balancer.py")]
+            argv += [str(port) for port in (public, *ports)]
+            self._balancer = serve(argv, self.folder / "balancer.log")
+        self.link = (self.credentials / "link.txt").read_text().strip()
+
+    def use_bucket(self, minio: Path) -> None:
+        """The ledger and the backup go there, and so does history, after 5 s."""
+        self.bucket = Bucket(minio, self.folder / "bucket")
+        self.bucket.start()
+        soon = ["--durable", "--unsafe-keep-ms", "5000"]
+        self.operate("history", *self.bucket.access, *soon).check_returncode()
+
+    def status(self) -> tuple[int, Line]:
+        ran = self.operate("status")
+        return ran.returncode, json.loads(ran.stdout or "{}")
+
+    def backup_state(self) -> str | None:
+        return (self.status()[1].get("bucket_backup") or {}).get("state")
 
     def grow(self) -> Node:
         self._add(1, "token")
@@ -78,6 +130,7 @@ class SoakCluster(Cluster):
         for name, port in ports.items():
             self.nodes.append(node := Node.join(self.program, self.credentials, name, port))
             node.allow_faults()
+            node.configure(self._settings)
             node.start()
 
     def whole(self, seconds: int = WHOLE_S) -> bool:
@@ -88,7 +141,7 @@ class SoakCluster(Cluster):
             time.sleep(0.1)
         return True
 
-    def restore(self, backup: Path, backup_t: float, *options: str) -> None:
+    def restore(self, backup: Path | str, backup_t: float, *options: str) -> None:
         for node in self.nodes:
             shutil.rmtree(node.data.parent)
         super().restore(backup, backup_t, *options)
@@ -101,6 +154,11 @@ class SoakCluster(Cluster):
         node.forget_boot()
 
     def close(self) -> None:
-        self.front.kill()
+        for server in filter(None, [*self.fronts, self.bucket]):
+            server.kill()
+        if self._balancer:
+            self._balancer.kill()
+            self._balancer.communicate()
+            self._balancer = None
         for node in list(self.nodes):
             self.drop(node)

@@ -1,4 +1,4 @@
-"""The front dies under the devices that use it."""
+"""All fronts die under the devices that use them."""
 
 import random
 import time
@@ -9,7 +9,7 @@ from check.soak.drive.world import World, succeed
 
 
 def kill_front(world: World, dice: random.Random) -> None:
-    number, front = len(world.extras), world.cluster.front
+    number, fronts = len(world.extras), world.cluster.fronts
     far = people.sign_up(world, f"ada{number}", "staged", fronted=True)
     near = people.sign_up(world, f"bo{number}", "staged", fronted=False)
     world.extras += [far, near]
@@ -20,12 +20,14 @@ def kill_front(world: World, dice: random.Random) -> None:
 
     write_from_afar(30)
     with harm(world, "kill_front"):
-        front.kill()
+        for front in fronts:
+            front.kill()
         world.recorder.note("front_killed")
         sent = succeed(lambda: near.homes[0].send(f"@{far.name}", world.text()), 30)
         world.recorder.expect("R1: other devices do without it", sent.code, 0)
         write_from_afar(0)
         time.sleep(dice.choice([0, 3, 9]))
         world.recorder.note("front_starting")
-        front.start()
+        for front in fronts:
+            front.start()
     world.recorder.expect("R1: its devices return with it", write_from_afar(30), 0)

@@ -14,8 +14,19 @@ from check.drive.device import search
 from check.drive.follower import Follower
 from check.drive.program import Setting
 from check.record import Line, Ran, Recorder, now
-from check.soak.drive import files, fronts, group_stories, groups, load, people, upgrades
-from check.soak.drive.cluster import SetupError, SoakCluster, install
+from check.soak.drive import (
+    buckets,
+    files,
+    fronts,
+    group_stories,
+    groups,
+    load,
+    operators,
+    people,
+    takeovers,
+    upgrades,
+)
+from check.soak.drive.cluster import MOVE_ALL, SetupError, SoakCluster, install
 from check.soak.drive.faults import NODE_FAULTS, Fault
 from check.soak.drive.home import WRECKED, Home
 from check.soak.drive.stories import STORIES
@@ -24,8 +35,9 @@ from check.soak.drive.world import Person, Plan, World, each, persist, succeed
 NAMES = ["ada", "bo", "cy", "di", "ed", "flo", "gus", "hal"]
 SCHEDULED: dict[str, Fault] = NODE_FAULTS | STORIES | group_stories.STORIES
 SCHEDULED |= {"kill_front": fronts.kill_front, "rolling_upgrade": upgrades.rolling_upgrade}
+SCHEDULED |= takeovers.STORIES | buckets.STORIES | {"revoke_operator": operators.revoke_operator}
 ONCE = {"grow_and_drain", "roll_back_all", "overload", "rollback_beside_follower"}
-ONCE |= {"rolling_upgrade", *(name for name in STORIES if "restore" in name)}
+ONCE |= {"rolling_upgrade", *(name for name in SCHEDULED if "restore" in name)}
 THROUGHOUT = [*people.CHURN, "load", "groups", "admins", "files", "signals"]
 CALM_SECS = 33
 OLD_RELEASE_SECS = 25
@@ -33,6 +45,13 @@ OLD_RELEASE_SECS = 25
 
 def say(text: str) -> None:
     print(f"{now():.1f}  {text}", file=sys.stderr, flush=True)
+
+
+def unfit(plan: Plan) -> set[str]:
+    """The faults that this cluster can't have."""
+    without_bucket = {"roll_back_all", "rollback_beside_follower"}
+    names = without_bucket if plan.minio else set(buckets.STORIES)
+    return names if plan.fronts > 1 else names | {"lose_a_front"}
 
 
 def populate(world: World) -> None:
@@ -80,7 +99,7 @@ def await_agreement(world: World) -> None:
 def inject(world: World) -> None:
     """Every chosen fault once, and then more of them until the time is up."""
     dice, deadline = world.dice("faults"), time.monotonic() + world.plan.seconds
-    chosen = [name for name in SCHEDULED if name in world.faults]
+    chosen = [name for name in SCHEDULED if name in world.faults - unfit(world.plan)]
     queue, again = dice.sample(chosen, len(chosen)), [name for name in chosen if name not in ONCE]
     # The made-up version comes last, so that the other faults meet the real one.
     queue.sort(key=lambda name: name != "rolling_upgrade")
@@ -182,7 +201,9 @@ def run(world: World) -> None:
         world.faults -= upgrades.UNKNOWN_TO_OLD
         populate(world)
         upgrade_from_the_old_release(world)
-    cluster.front.start()
+    if world.plan.minio:
+        cluster.use_bucket(world.plan.minio)
+    cluster.open_fronts(world.plan.fronts)
     if has_load and not world.people:
         populate(world)
     with churning(world):
@@ -193,6 +214,9 @@ def run(world: World) -> None:
     await_agreement(world)
     say("audit")
     end(world)
+    operators.audit(world)
+    if cluster.bucket:
+        buckets.verify(world)
     exited = [node.name for node in cluster.nodes if not node.is_running()]
     cluster.close()
     for place in ("homes", "nodes"):
@@ -202,9 +226,10 @@ def run(world: World) -> None:
 
 def play(folder: Path, plan: Plan) -> None:
     first = plan.old_program or plan.program
+    settings = plan.settings + (MOVE_ALL if plan.minio else [])
     with (
         closing(Recorder(folder / "record.jsonl")) as record,
-        closing(SoakCluster(first, folder / "nodes", record)) as cluster,
+        closing(SoakCluster(first, folder / "nodes", record, settings)) as cluster,
     ):
         setting = Setting(
             folder / "program", cluster.credentials / "cluster.json", folder, record, 0

@@ -29,26 +29,26 @@ def backed_up(world: World, name: str, follow: bool) -> Iterator[Callable[[], No
     """Takes a backup, and gives the function that restores it. Then all devices connect."""
     cluster, folder = world.cluster, world.cluster.folder / "backup"
     shutil.rmtree(folder, ignore_errors=True)
-    facts: Line = {"since": now(), "follow": follow, "restore": True}
+    bucket = cluster.bucket  # If there is one, the backup is there already.
+    facts: Line = {"since": now(), "follow": follow or bool(bucket), "restore": True}
     follower = Follower(cluster, folder)
     with contextlib.ExitStack() as outage:
         outage.callback(follower.kill)
-        if follow:
+        if follow and not bucket:
             follower.start()
-        else:
+        elif not bucket:
             cluster.operate("backup", str(folder)).check_returncode()
         time.sleep(5)
 
         def lose_and_restore() -> None:
             outage.enter_context(harm(world, name))
-            if follow:
+            if facts["follow"]:
                 facts["since"] = now() - FOLLOWER_LAG_S
             for node in cluster.nodes:
                 node.kill()
             facts["until"] = now()
-            if follow:
-                follower.kill()
-            cluster.restore(folder, facts["since"])
+            follower.kill()
+            cluster.restore(bucket.url if bucket else folder, facts["since"])
 
         yield lose_and_restore
         # The manual asks users to connect all devices. Twice, as they depend on each other.

@@ -56,6 +56,10 @@ class Plan:
     replicas: int
     seconds: float
     faults: list[str]
+    fronts: int
+    minio: Path | None
+    """A server for the bucket that has the ledger, the backup and old history."""
+    settings: list[str]
 
 
 class World:
@@ -68,6 +72,7 @@ class World:
         self.groups: list[Group] = []
         self.homes: list[Home] = []
         self.thieves: list[Home] = []
+        self.revoked: list[Path] = []  # operators' folders
         self.ending = threading.Event()
         self.losses = Gate()  # Shut while nothing may be removed, left or forgotten.
         self._tokens, self._homes = itertools.count(1), itertools.count(1)
@@ -84,7 +89,7 @@ class World:
         """Unless it is told, every third one uses the front."""
         number = next(self._homes)
         fronted = number % 3 == 0 if fronted is None else fronted
-        link = self.cluster.front.link if fronted else ""
+        link = self.cluster.link if fronted else ""
         self.homes.append(home := Home(self.setting, f"{account}.{number}", account, role, link))
         return home
 

@@ -7,7 +7,19 @@ from collections import Counter
 from collections.abc import Callable
 
 from check.record import Line
-from check.soak.judge import admins, files, history, revisions, sends, signals, state, streams
+from check.soak.judge import (
+    admins,
+    buckets,
+    files,
+    history,
+    operators,
+    revisions,
+    sends,
+    signals,
+    state,
+    streams,
+    takeovers,
+)
 from check.soak.judge.calls import NEVER, Record
 from check.soak.judge.model import Model, is_message
 from check.soak.judge.verdicts import TITLES, Verdicts
@@ -15,6 +27,7 @@ from check.soak.judge.verdicts import TITLES, Verdicts
 CHECKS: list[Callable[[Model, Verdicts], None]]
 CHECKS = [*sends.CHECKS, *streams.CHECKS, *history.CHECKS, *state.CHECKS]
 CHECKS += [*admins.CHECKS, *files.CHECKS, *revisions.CHECKS, *signals.CHECKS]
+CHECKS += [*buckets.CHECKS, *operators.CHECKS, *takeovers.CHECKS]
 
 
 def judge(model: Model) -> Verdicts:
