@@ -775,3 +775,8 @@ A second model reader confirmed that. It found the first two as strict in their 
 
 `old_history_moves_to_minio_and_on_to_garage` failed once, since it moved the ledger while a shard did not serve, just after a wiped node and the bucket had come back. The command rightly refused, and changed nothing.
 It and its twin now wait for the cluster first, and assert the same. We did not find out why that shard was down, and this has had no second reader.
+
+## The judge of bars, and a remover that is lost
+
+Seed 4000055 of `outages`, with three lanes, was said to show a message behind a bar. One of three devices had asked to remove both others, and was then lost. The two outvoted it, which rightly ended the second one's bar, and a recovery put that one out later.
+The judge already excused a bar whose author was outvoted, but knew of that only from the author's own events. It now also takes the cluster's list of pending removals, where the author is barred by two or more signers. Nothing else is excused that was not before.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{ChatEvent, Event};
 use lanternpost_group::{Change, Fact};
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{
     Answer, Barred, Body, ChatId, Failure, FromNode, MessageId, Request, Stored,
 };
@@ -22,6 +22,8 @@ pub(super) struct Bars {
     /// Each offer to put an account out of a group, with its log's head at the time.
     partings: Vec<(AccountId, ChatId, u64)>,
     promises: Vec<Promise>,
+    /// The devices that the cluster has listed as barred by the votes of two or more.
+    outvoted: BTreeSet<DeviceId>,
 }
 
 /// The cluster's word that some are barred.
@@ -65,6 +67,11 @@ impl Bars {
                 match (result, chat) {
                     (Ok(Answer::Saved(saved)), Some(chat)) => {
                         self.heads.insert(chat, self.head(chat).max(saved.seq));
+                    }
+                    (Ok(Answer::Pending(pending)), _) => {
+                        let all = pending.removals.iter();
+                        let lost = all.filter(|it| it.is_barred && it.signed_by.len() > 1);
+                        self.outvoted.extend(lost.map(|it| it.device));
                     }
                     (Err(Failure::Unwritten(barred)), _) => self.promises.push(Promise {
                         to: who,
@@ -161,11 +168,13 @@ impl Run {
         Ok(())
     }
 
-    /// Its own votes then bar no one any more.
+    /// Its own votes then bar no one any more. A device that is lost by then never hears of it.
     fn was_outvoted(&self, who: Who) -> bool {
         let is_device = |id| self.actors.values().any(|it| it.id == Some(id));
         let is_bar = |it: &Event| matches!(*it, Event::Barred { by: Some(by) } if is_device(by));
+        let is_listed = |id| self.wire.borrow().bars.outvoted.contains(&id);
         self.world.events(who).iter().any(is_bar)
+            || self.actors.get(&who).and_then(|it| it.id).is_some_and(is_listed)
     }
 
     fn ids_shown(&self, who: Who) -> impl Iterator<Item = MessageId> {
