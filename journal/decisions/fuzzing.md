@@ -69,3 +69,19 @@ Each target then had five minutes on one core of a busy machine, with overflow c
 
 **A target that tested nothing.** Between those two runs, `gateways` missed a planted fault that let a detour skip a frame. Detours had just come to need a list of the cluster's members, and the target gave none, so none opened. A run of 11 million inputs in that state counts only for the parser.
 With the list, the fault was found in 7,311 inputs, and a test now shows that a frame gets through.
+
+## The edge, buckets, old history and operators
+The edge had no target, although any caller reaches its cutting of TLS records. `sockets` sends plaintext through a real handshake, spoils a byte, and asserts that only what was sent comes out, and that its WebSocket messages don't depend on how it is read.
+`fronts` gives raw HTTP/2 to a node's end of a link, and asserts only that it comes to rest without a panic.
+
+Each of these had 150 s on one core of a very busy machine, from its seeds, with overflow checks and no sanitizer. Only our own crates reported coverage, so the search was blind inside `h2` and `rustls`. None found anything. The code was about `5411993e`.
+
+| Target | Millions of inputs | Target | Millions of inputs |
+|---|---|---|---|
+| `audit` | 0.56 | `gateways` | 1.4 |
+| `buckets` | 0.33 | `history` | 12.6 |
+| `commands` | 6.7 | `links` | 2.8 |
+| `frames` | 3.1 | `peers` | 1.6 |
+| `fronts` | 2.9 | `sockets` | 0.025 |
+
+`sockets` pays for a handshake with each input, so its search is shallow.

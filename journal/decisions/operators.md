@@ -52,6 +52,7 @@ begin a restore. And a removed node could hold 8 MiB for ten minutes on each con
 
 A tester then had two operators revoke each other at once. The loser's folder had saved her revocation before it offered it, so a folder made from hers passed it on, and it counted. A command now offers its revocation from memory, and the folder gets it
 only once a node has taken it. So a revocation that reached no node must be typed again, as its error says.
+With the loser stopped between her look at the nodes and her offer, the winner was later put out in three of three tries before that change, and in none of three after it.
 
 ## What the tests don't show
 
