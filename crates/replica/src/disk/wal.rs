@@ -34,6 +34,15 @@ struct Files {
     spares: Arc<Spares>,
     dir: PathBuf,
     rewritten: Arc<Rewritten>,
+    /// The index after each slot's last append, even if that has been trimmed.
+    ends: Mutex<BTreeMap<Slot, u64>>,
+    /// Held by a purge, and by a write that replaces entries or removes a slot. `raft-engine` lists a slot's
+    /// old entries and then moves them in batches. It panics if others have taken their indexes in between.
+    moving: Mutex<()>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Where the rewrite queue's last write ends: its file's number, and an offset.
@@ -42,7 +51,7 @@ struct Rewritten(Mutex<(u64, u64)>);
 
 impl Rewritten {
     fn end(&self) -> MutexGuard<'_, (u64, u64)> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0)
     }
 }
 
@@ -114,7 +123,7 @@ impl Wal {
     }
 
     fn revived(&self) -> MutexGuard<'_, BTreeMap<Slot, u64>> {
-        self.revived.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.revived)
     }
 }
 
@@ -152,7 +161,9 @@ impl Files {
         Manifest::load(dir)?.map_or(Ok(()), |manifest| manifest.check(dir, append, rewrite))?;
         let last = FileId { queue: LogQueue::Rewrite, seq: rewrite.1 };
         *rewritten.end() = (last.seq, last.build_file_path(dir).metadata()?.len());
-        let wal = Self { engine, spares, dir: dir.into(), rewritten };
+        let (ends, moving) = Default::default();
+        let wal = Self { engine, spares, dir: dir.into(), rewritten, ends, moving };
+        lock(&wal.ends).extend(wal.spans().into_iter().map(|(slot, span)| (slot, span.end)));
         wal.save_manifest()?;
         Ok(wal)
     }
@@ -205,8 +216,32 @@ impl Files {
         }
     }
 
+    fn write<'a>(&self, ops: impl Iterator<Item = &'a LogOp> + Clone) -> Result<(), DiskError> {
+        let (mut batch, mut ends) = (batch_of(ops.clone())?, lock(&self.ends));
+        let replaces = |op: &LogOp| match op {
+            LogOp::Append(slot, new) => {
+                new.first().zip(ends.get(slot)).is_some_and(|(first, end)| first.index < *end)
+            }
+            LogOp::Remove(_) => true,
+            LogOp::Put(..) | LogOp::Trim(..) => false,
+        };
+        let _alone = ops.clone().any(replaces).then(|| lock(&self.moving));
+        self.writing(LogQueue::Append, || self.engine.write(&mut batch, FSYNC))?;
+        for op in ops {
+            match op {
+                LogOp::Append(slot, new) => ends.extend(new.last().map(|it| (*slot, it.index + 1))),
+                LogOp::Remove(slot) => _ = ends.remove(slot),
+                LogOp::Put(..) | LogOp::Trim(..) => {}
+            }
+        }
+        Ok(())
+    }
+
     fn purge(&self) -> Result<(), DiskError> {
-        let outcome = self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files());
+        let outcome = self.writing(LogQueue::Rewrite, || {
+            let _alone = lock(&self.moving);
+            self.engine.purge_expired_files()
+        });
         // A purge that ran out of space may still have let go of some files.
         if matches!(outcome, Ok(()) | Err(DiskError::Full)) && self.spares.has_purged() {
             self.save_manifest()?;
@@ -304,8 +339,7 @@ impl LogStore for Wal {
             let mut revived = self.revived();
             let trims =
                 Vec::from_iter(revived.iter().map(|(slot, last)| LogOp::Trim(*slot, *last)));
-            let mut batch = batch_of(trims.iter().chain(ops))?;
-            files.writing(LogQueue::Append, || files.engine.write(&mut batch, FSYNC))?;
+            files.write(trims.iter().chain(ops))?;
             revived.clear();
             Ok(())
         })

@@ -222,6 +222,44 @@ fn a_read_that_races_a_purge_gets_its_entries() {
     }
 }
 
+#[test]
+fn entries_may_be_replaced_while_a_purge_moves_them() {
+    let entries = |indexes: Range<u64>, term| {
+        Vec::from_iter(indexes.map(|index| Entry { term, ..entry(index, 20_000) }))
+    };
+    let ways = [(vec![], 3), (vec![LogOp::Trim(1, 40)], 3), (vec![LogOp::Remove(1)], 1)];
+    for (before, first) in ways {
+        let dir = tempfile::tempdir().unwrap();
+        let wal = Wal::open(dir.path()).unwrap();
+        // A purge moves these in five batches.
+        wal.write(&[LogOp::Append(1, entries(1..31, 1))]).unwrap();
+        fill(&wal, 2);
+        let rewritten = wal.with(|it| it.rewritten.clone());
+        let (wrote, has_written) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            // This holds the purge between writing its first batch and noting that.
+            let hold = rewritten.end();
+            let purge = scope.spawn(|| wal.purge());
+            let path = file(dir.path(), LogQueue::Rewrite, 1);
+            while !fs::read(&path).unwrap().windows(99).any(|bytes| bytes == [7; 99]) {
+                std::thread::yield_now();
+            }
+            scope.spawn(|| {
+                wal.write(&before).unwrap();
+                wal.write(&[LogOp::Append(1, entries(first..31, 2))]).unwrap();
+                wrote.send(()).unwrap();
+            });
+            // A write that rightly waits for the purge gives no sign.
+            has_written.recv_timeout(std::time::Duration::from_millis(300)).ok();
+            drop(hold);
+            assert_eq!(purge.join().unwrap(), Ok(()));
+        });
+        drop(wal);
+        let read = Wal::open(dir.path()).unwrap().entries(1, first..31, usize::MAX).unwrap();
+        assert!(read == entries(first..31, 2));
+    }
+}
+
 /// The last vote after a restart, when a file is reused in which a command looks like a second one.
 fn vote_beside_a_planted_one(is_wiped: bool, is_killed: bool) -> Result<u8, DiskError> {
     let dirs = [(); 4].map(|()| tempfile::tempdir().unwrap());
