@@ -6,7 +6,8 @@ use lanternpost_backup::{Choice, Halt, LedgerId, Op, Reply};
 use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// An operation on a ledger. The runtime tries it once, and answers within about five seconds.
+/// An operation on a ledger. The runtime tries it once, and answers within about five seconds,
+/// unless it [may be slow](LedgerRequest::may_be_slow).
 #[derive(Clone, Debug)]
 pub struct LedgerRequest {
     /// For [`crate::Node::ledger_done`].
@@ -17,6 +18,13 @@ pub struct LedgerRequest {
     pub place: String,
     /// What to do there.
     pub op: Op,
+}
+
+impl LedgerRequest {
+    /// Whether a late answer is still of use, so that the runtime waits as long as for any store.
+    pub fn may_be_slow(&self) -> bool {
+        self.ticket.asker == Asker::OldHistory
+    }
 }
 
 /// Names a [`LedgerRequest`].

@@ -58,6 +58,8 @@ pub(crate) struct HistoryRead {
     pub job: store::ReadJob,
     pub urgency: Urgency,
     pub fetched: Fetched,
+    /// When it first lacked old history, and how often it has.
+    pub lacked: Option<(u64, u32)>,
 }
 
 /// A query that is to be tried again.

@@ -62,6 +62,8 @@ pub struct Fetched {
     pub wanted: BTreeSet<Run>,
     /// Nothing is taken out of these, so every try gets further than the last.
     pub runs: BTreeMap<Run, RunRecords>,
+    /// It has waited or read enough, so an answer that comes in pages should end its page.
+    pub is_hurried: bool,
 }
 
 pub(crate) fn check_of(bytes: &[u8]) -> [u8; 16] {

@@ -9,6 +9,7 @@ mod cold_reads;
 mod feed;
 mod files;
 mod held;
+mod kept_runs;
 mod ledger;
 mod lulls;
 mod outbox;

@@ -324,7 +324,8 @@ impl Server {
         match work {
             store::Work::Ready(reply) => cx.links.answer(recipient.asker, recipient.ended(reply)),
             store::Work::Job(job) => {
-                let read = HistoryRead { shard, job, urgency, fetched: Default::default() };
+                let (fetched, lacked) = Default::default();
+                let read = HistoryRead { shard, job, urgency, fetched, lacked };
                 self.start(Read::History(read.into()), recipient, urgency, cx)
             }
             store::Work::Held(_) => unreachable!("only a command's reply is held"),

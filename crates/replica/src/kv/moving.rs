@@ -12,6 +12,9 @@ use super::{History, HistoryError, Kv, Page, Shared};
 use crate::DiskError;
 use crate::moved::{self, Fetched, Run, TOTAL_KEY};
 
+/// About the most that a reader asks for ahead of need. It takes about as long as a round trip to a bucket.
+const AHEAD_BYTES: u64 = 1 << 20;
+
 thread_local! {
     /// It belongs to the thread, as an attempt does.
     static FETCHED: RefCell<Option<Fetched>> = const { RefCell::new(None) };
@@ -30,6 +33,22 @@ impl Fetched {
     /// Whether the read on this thread has lacked a run. It may then go on to find what else it lacks.
     pub fn is_wanting() -> bool {
         FETCHED.with_borrow(|it| it.as_ref().is_some_and(|it| !it.wanted.is_empty()))
+    }
+
+    /// Reads a part that an answer can do without. It is `None` if it lacks runs, and the read is
+    /// [hurried](Self::is_hurried).
+    pub fn unless_hurried<T>(
+        read: impl FnOnce() -> Result<T, HistoryError>,
+    ) -> Result<Option<T>, HistoryError> {
+        let before = FETCHED
+            .with_borrow(|it| it.as_ref().filter(|it| it.is_hurried).map(|it| it.wanted.clone()));
+        match (read(), before) {
+            (Err(_), Some(before)) if Self::is_wanting() => {
+                FETCHED.with_borrow_mut(|it| it.as_mut().map(|it| it.wanted = before));
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
+        }
     }
 }
 
@@ -65,6 +84,35 @@ impl History {
     /// [`Kv::floor`] as of the last flush. It waits for the disk.
     pub fn floor(&self, log: u64) -> Result<u64, HistoryError> {
         self.0.noted(self.0.floor(log))
+    }
+
+    /// For a reader that goes backwards, and has just lacked the record at `position`: also asks for the
+    /// runs that it will need if it takes `steps` more, of about `stride` positions each.
+    pub fn want_before(
+        &self,
+        log: u64,
+        position: u64,
+        (steps, stride): (u64, u64),
+    ) -> Result<(), HistoryError> {
+        let runs = |positions| self.0.noted(self.0.runs(log, &positions, usize::MAX));
+        let Some(run) = runs(position..position + 1)?.pop() else { return Ok(()) };
+        // The index is read only forwards, so this run stands for the size of the others' records.
+        let within = AHEAD_BYTES.saturating_mul(run.last - run.first + 1) / u64::from(run.bytes);
+        if stride > within / 2 {
+            return Ok(());
+        }
+        let first = position.saturating_sub(steps.saturating_mul(2 * stride).min(within));
+        let (mut ahead, mut bytes) = (runs(first..position + 1)?, 0);
+        ahead.reverse();
+        FETCHED.with_borrow_mut(|fetched| {
+            let Some(Fetched { wanted, runs: given, .. }) = fetched else { return };
+            let lacking = ahead.into_iter().filter(|it| !given.contains_key(it));
+            wanted.extend(lacking.take_while(|it| {
+                bytes += u64::from(it.bytes);
+                bytes <= AHEAD_BYTES
+            }));
+        });
+        Ok(())
     }
 
     /// The flushed value under `key`, such as one that was written as a floor rose. It waits for the disk.
@@ -118,7 +166,7 @@ impl Shared {
     ) -> Result<bool, DiskError> {
         let runs = self.runs(log, positions, page.room_bytes)?;
         Ok(FETCHED.with_borrow_mut(|fetched| {
-            let Some(Fetched { wanted, runs: given }) = fetched else { return runs.is_empty() };
+            let Some(Fetched { wanted, runs: given, .. }) = fetched else { return runs.is_empty() };
             for (at, run) in runs.iter().enumerate() {
                 let Some(records) = given.get(run) else {
                     wanted.extend(runs[at..].iter().filter(|it| !given.contains_key(it)));

@@ -103,9 +103,13 @@ async fn in_time(operation: impl Future<Output = LedgerResult>) -> LedgerResult 
 
 /// Never waits.
 pub(super) fn send(shared: &Arc<Shared>, lane: u8, request: LedgerRequest) {
+    let may_be_slow = request.may_be_slow();
     let (LedgerRequest { ticket, place, op, .. }, own) = (request, shared.clone());
     shared.ledger.runtime.spawn(async move {
-        let result = own.ledger.run(&place, op).await;
+        let result = match may_be_slow {
+            true => async { own.ledger.store(&place)?.run(op).await }.await,
+            false => own.ledger.run(&place, op).await,
+        };
         let result = result.map_err(|cause| format!("{}: {cause}", own.settings.node.name));
         own.lane(lane).send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
     });

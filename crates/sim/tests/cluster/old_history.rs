@@ -1,13 +1,14 @@
 //! History that has moved from the disks to a bucket.
 
 use lanternpost_bucket::Pace;
-use lanternpost_client::{Command, Event, SendStatus};
+use lanternpost_client::{ChatCommand, ChatRef, Command, Event, SendStatus};
 use lanternpost_replica::MemoryDisk;
-use lanternpost_sim::{BUCKET, Setup, Who, World};
+use lanternpost_sim::{BUCKET, LedgerWeather, Setup, Who, World};
 use lanternpost_store::{HistoryStep, Holdup};
 use lanternpost_wire::limits::MAX_CHECKPOINTS;
 use lanternpost_wire::{
-    Answer, Append, ChatId, End, Failure, Filter, Outage, Page, Read, Request, VERSION,
+    Answer, Append, ChatId, Checkpoint, End, Failure, Filter, Outage, Page, Position, Read,
+    Request, Stored, VERSION,
 };
 
 const WAIT_MS: u64 = 20_000;
@@ -47,6 +48,14 @@ impl Scene {
         scene
     }
 
+    /// The same with messages of about 12 KB.
+    fn with_long_messages(seed: u64, count: usize) -> Self {
+        let mut scene = Self::new(seed, 0);
+        scene.texts.extend((0..count).map(|n| noise(n).repeat(20)));
+        scene.texts[1..].iter().for_each(|text| _ = scene.world.say(scene.ada, "@bob", text));
+        scene
+    }
+
     fn talk(&mut self, count: usize) {
         for _ in 0..count {
             let text = noise(self.texts.len());
@@ -74,6 +83,16 @@ impl Scene {
             Answer::Page(page) => Ok(page),
             other => panic!("{other:?}"),
         }
+    }
+
+    fn read_all(&mut self) -> Vec<Stored> {
+        let mut page = self.read(0).unwrap();
+        let mut all = std::mem::take(&mut page.entries);
+        while page.until < page.head {
+            page = self.read(page.until).unwrap();
+            all.append(&mut page.entries);
+        }
+        all
     }
 
     #[track_caller]
@@ -157,21 +176,63 @@ fn a_segment_that_is_lost_or_damaged_during_its_wait_is_stored_again_and_waits_a
 }
 
 #[test]
-fn a_page_of_a_proof_reads_few_entries_that_have_moved() {
-    let Scene { mut world, ada, bob, chat, .. } = Scene::new(4, 300).move_all();
-    let device = world.keys(ada).1.id();
+fn a_query_takes_round_trips_to_the_bucket_by_its_bytes_and_not_by_its_entries() {
+    let mut scene = Scene::with_long_messages(4, 100).move_all();
+    let all = scene.read_all();
+    let Scene { mut world, ada, bob, chat, .. } = scene;
+    let (reader, writer) = (world.keys(bob), world.keys(ada));
     let laptop = world.link(&[ada]);
     world.remove(&[laptop], ada);
-    let (account, keys) = world.keys(bob);
-    let (mut until, mut pages) = (None, Vec::new());
-    while pages.is_empty() || until.is_some() {
-        let request = Request::Proof { chat, device, after_n: 0, until };
-        let Ok(Answer::Proof(proof)) = world.ask(1, account, &keys, request) else { panic!() };
-        pages.push(proof.digests.len());
-        until = proof.rest;
+    world.ledger_weather = LedgerWeather { late: 1.0, late_ms: 100, ..Default::default() };
+    let mut ask = |(account, keys): &(_, _), request| {
+        let began_ms = world.now_ms();
+        let answer = world.ask(1, *account, keys, request).unwrap();
+        // A round trip takes up to 200 ms, and the log has 1.2 MB in over 30 runs.
+        assert!(world.now_ms() - began_ms < 700, "{} ms", world.now_ms() - began_ms);
+        answer
+    };
+
+    let request = Request::Proof { chat, device: writer.1.id(), after_n: 0, until: None };
+    let Answer::Proof(proof) = ask(&reader, request) else { panic!() };
+    assert_eq!(proof.digests, Vec::from_iter(all.iter().map(|it| it.entry.digest())));
+
+    let request = Request::EarlierEntries(Position { chat, seq: 102 });
+    let Answer::Chat(state) = ask(&writer, request) else { panic!() };
+    assert!(state.recent.iter().map(|it| it.0).eq(all[..101].iter().map(|it| it.entry.id)));
+
+    let places = all.iter().step_by(3).map(|it| Checkpoint { seq: it.seq, hash: it.hash });
+    let request = Request::Check { chat, checkpoints: places.collect() };
+    let Answer::Checked(checked) = ask(&reader, request) else { panic!() };
+    assert_eq!(checked.held, [true; 34]);
+}
+
+#[test]
+fn a_new_device_becomes_current_however_slow_the_bucket_is() {
+    for late_ms in [400, 3_000, 12_000] {
+        let mut scene = Scene::new(17, 0);
+        let Scene { world, ada, bob, .. } = &mut scene;
+        let (ada, bob) = (*ada, *bob);
+        let group = world.create_group(ada, "team", &["bob"]);
+        let phone = world.link(&[ada]);
+        world.say(phone, "team", "early");
+        world.sync(bob);
+        world.chat(bob, ChatCommand::LeaveGroup(ChatRef::Id(group)));
+        // Only a proof of all these shows that the first was written before the removal.
+        (0..200).for_each(|n| _ = world.say(phone, "team", &noise(n).repeat(20)));
+        scene.talk(100);
+        let Scene { mut world, texts, .. } = scene.move_all();
+        world.remove(&[ada], phone);
+        let new = world.link(&[bob]);
+        world.ledger_weather = LedgerWeather { late: 1.0, late_ms, ..Default::default() };
+        world.rebuild(new);
+        let began_ms = world.now_ms();
+        while world.call(new, Command::Sync).is_err() {
+            assert!(world.now_ms() - began_ms < 20 * late_ms + 10_000, "{late_ms}");
+            world.run_for(100);
+        }
+        assert_eq!(world.texts(new, &group.to_string()), ["early"]);
+        assert_eq!(world.texts(new, "@ada"), texts);
     }
-    assert_eq!(pages.iter().sum::<usize>(), 302);
-    assert!(pages.iter().all(|digests| *digests < 64), "{pages:?}");
 }
 
 #[test]

@@ -3,15 +3,15 @@
 use std::borrow::Cow;
 
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_replica::Kv;
+use lanternpost_replica::{HistoryError, Kv};
 use lanternpost_wire::{
     Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, Entry, FactCursor, Filter,
-    MissingChainEnd, Position, Proof, Read, Saved, Stored, Tip,
+    MissingChainEnd, Position, Proof, Read, Stored, Tip,
 };
 
 use super::device_set::seats;
 use super::moving::MovedMessages;
-use super::reader::Reader;
+use super::reader::{Reader, receipt};
 use super::state::{Access, KeyState, Log, Status, Writer};
 use super::{Chats, group};
 use crate::keys::Space;
@@ -23,8 +23,6 @@ use crate::{Caller, Outcome, ReadJob};
 const MAX_CHAIN_ENDS: usize = 128;
 /// The most digests in a page of a proof, or entries in a page of a chain. Each is a read of history, which may be cold.
 const PROOF_PAGE_DIGESTS: usize = 1024;
-/// The most of a proof's page that are of old history. Each may take a round trip to the bucket, one after another.
-const PROOF_PAGE_MOVED: usize = 32;
 /// Stands for the `seq` of a chain end that is kept beside the log.
 const NO_PLACE: u64 = u64::MAX;
 
@@ -113,8 +111,8 @@ impl Chats {
         let shelf = self.logs.peek(&chat, kv).map(|log| log.shelf).unwrap_or_default();
         let mut reader = Reader::new(kv, &self.authors, chat, shelf, account);
         ReadJob::new(move || {
-            let receipts = places.into_iter().map(|seq| reader.receipt(seq));
-            let found = receipts.collect::<Result<Vec<_>, _>>()?.into_iter().find(|it| it.0 == id);
+            let receipts = read_all(places.into_iter().map(|seq| reader.receipt(seq)))?;
+            let found = receipts.into_iter().find(|it| it.0 == id);
             let denied = || Err(Denial::Malformed("its id is too like an earlier one".into()));
             Ok(found.map_or_else(denied, |(_, saved)| answer(Answer::Saved(saved))))
         })
@@ -131,15 +129,13 @@ impl Chats {
         let last = self.own_writer(&chat, &who, kv).seq;
         let mut reader = Reader::new(kv, &self.authors, chat, log.shelf, who.account);
         Ok(ReadJob::new(move || {
-            let is_there = seq <= last && reader.hash(seq)?.is_some();
-            let named = is_there.then(|| reader.entry(seq)).transpose()?;
-            let own = named.filter(|it| it.entry.device == who.device);
-            let (mut next, mut recent) = (own.map_or(0, |it| it.prev_seq), Vec::new());
-            while next > 0 && recent.len() < PROOF_PAGE_DIGESTS {
-                let Stored { seq, prev_seq, at_ms, hash, entry, .. } = reader.entry(next)?;
-                let tip = Tip { n: entry.n, hash: entry.hash() };
-                recent.push((entry.id, Saved { seq, at_ms, hash, tip }));
-                next = prev_seq;
+            let mut recent = Vec::new();
+            if seq <= last {
+                reader.walk_named_chain(seq, (2, PROOF_PAGE_DIGESTS + 1), |stored| {
+                    let is_own = stored.entry.device == who.device;
+                    recent.extend((stored.seq < seq).then(|| receipt(stored)));
+                    is_own
+                })?;
             }
             recent.reverse();
             let (head, head_hash, tip, attempt, key, reseat, skipped_at_ms) = Default::default();
@@ -186,26 +182,31 @@ impl Chats {
         };
         let mut at = until.unwrap_or(ChainPlace { seq: writer.seq, tip: writer.tip });
         Ok(ReadJob::new(move || {
-            // The caller may name any place, but is told only of this device's entries.
-            if until.is_some() {
-                let is_there = at.seq < chain_end_seq && reader.hash(at.seq)?.is_some() && {
-                    let entry = reader.entry(at.seq)?.entry;
-                    (entry.device, entry.n, entry.hash()) == (device, at.tip.n, at.tip.hash)
-                };
-                if !is_there {
-                    return Ok(nothing());
+            let count = at.tip.n.saturating_sub(after_n).min(PROOF_PAGE_DIGESTS as u64) as usize;
+            let (from, mut digests) = (at.seq, Vec::new());
+            let visit = |Stored { prev_seq, entry, .. }| {
+                // The caller may name any place, but is told only of this device's entries.
+                let is_named =
+                    || (entry.device, entry.n, entry.hash()) == (device, at.tip.n, at.tip.hash);
+                let fits = !digests.is_empty() || until.is_none() || is_named();
+                if fits {
+                    digests.push(entry.digest());
+                    at = ChainPlace {
+                        seq: prev_seq,
+                        tip: Tip { n: at.tip.n - 1, hash: entry.prev },
+                    };
                 }
+                fits
+            };
+            match until {
+                None => reader.walk_chain(from, (1, count), visit)?,
+                Some(_) if from < chain_end_seq => {
+                    reader.walk_named_chain(from, (1, count), visit)?
+                }
+                Some(_) => {}
             }
-            let (mut digests, mut moved, floor) = (Vec::new(), 0, reader.floor()?);
-            while at.tip.n > after_n
-                && digests.len() < PROOF_PAGE_DIGESTS
-                && moved < PROOF_PAGE_MOVED
-            {
-                moved += usize::from(at.seq < floor);
-                let stored = reader.entry(at.seq)?;
-                digests.push(stored.entry.digest());
-                let tip = Tip { n: at.tip.n - 1, hash: stored.entry.prev };
-                at = ChainPlace { seq: stored.prev_seq, tip };
+            if until.is_some() && digests.is_empty() {
+                return Ok(nothing());
             }
             digests.reverse();
             let mut cut = match ending {
@@ -264,11 +265,12 @@ impl Chats {
         let (is_member, has_skipped) = (access.is_member(), self.skips.at_ms.is_some());
         ReadJob::new(move || {
             let (mut held, mut skipped) = (Vec::new(), Vec::new());
-            for it in checkpoints {
-                let is_readable = ranges.iter().any(|range| range.contains(&it.seq));
-                let found = (is_readable && it != head).then(|| reader.hash(it.seq)).transpose()?;
+            let may_read = |it: &Checkpoint| ranges.iter().any(|range| range.contains(&it.seq));
+            let hash = |it: &Checkpoint| (may_read(it) && *it != head).then(|| reader.hash(it.seq));
+            let hashes = read_all(checkpoints.iter().map(|it| hash(it).transpose()))?;
+            for (it, found) in checkpoints.into_iter().zip(hashes) {
                 held.push(it == head || found == Some(Some(it.hash)));
-                skipped.push(match is_readable {
+                skipped.push(match may_read(&it) {
                     true => found == Some(None),
                     false if is_member && it.seq > head.seq => it.seq < next,
                     // The truth would tell how much is written while the account is out.
@@ -306,6 +308,13 @@ impl Chats {
         let writer = self.writers.peek(&(*chat, who.device), kv);
         writer.filter(|writer| writer.account == who.account).unwrap_or_default()
     }
+}
+
+/// Goes on after a failure, so that whatever the reads lack of old history is fetched side by side.
+fn read_all<T>(
+    reads: impl Iterator<Item = Result<T, HistoryError>>,
+) -> Result<Vec<T>, HistoryError> {
+    Vec::from_iter(reads).into_iter().collect()
 }
 
 /// A chain end that the log has lost.

@@ -27,6 +27,12 @@ const ELIDED_BYTES: usize = 128;
 const LEAST_ENTRY_BYTES: usize = 2 * ELIDED_BYTES;
 /// About what a seal takes.
 const SEAL_BYTES: usize = 1_200;
+/// A chain's last so many steps stand for the length of its next.
+const STRIDE_STEPS: usize = 8;
+/// The length that is assumed before the first.
+const FIRST_STRIDE: u64 = 4;
+/// A page that lacks old history also asks for the start of so many further times of membership.
+const SPANS_AHEAD: usize = 16;
 /// The most history that one page of a line of admins is picked from.
 const SUCCESSION_SCAN_BYTES: usize = 8 << 20;
 
@@ -109,7 +115,7 @@ impl Reader {
     }
 
     /// Where the entries begin that the disk has.
-    pub fn floor(&self) -> Result<u64, HistoryError> {
+    fn floor(&self) -> Result<u64, HistoryError> {
         self.floor_of(self.shelf.entries())
     }
 
@@ -126,11 +132,62 @@ impl Reader {
 
     /// The id of the entry at a place that exists, and what its author was told.
     pub fn receipt(&mut self, seq: u64) -> Result<(MessageId, Saved), HistoryError> {
-        // It needs no seal, which may have moved.
+        self.entry_without_seal(seq).map(receipt)
+    }
+
+    /// The seal may have moved.
+    fn entry_without_seal(&mut self, seq: u64) -> Result<Stored, HistoryError> {
         let is_sealed = std::mem::replace(&mut self.attaches_seals, false);
         let entry = self.entry(seq);
         self.attaches_seals = is_sealed;
-        entry.map(receipt)
+        entry
+    }
+
+    /// Gives `visit` the entry at `seq`, and then its device's earlier ones, until it has had `count` or
+    /// returns false. A read that is hurried may end after the `least`.
+    pub fn walk_chain(
+        &mut self,
+        mut seq: u64,
+        (least, count): (usize, usize),
+        mut visit: impl FnMut(Stored) -> bool,
+    ) -> Result<(), HistoryError> {
+        let mut places = Vec::new();
+        while seq > 0 && places.len() < count {
+            let recent = &places[places.len().saturating_sub(STRIDE_STEPS)..];
+            let stride = recent.first().map_or(FIRST_STRIDE, |it| (it - seq) / recent.len() as u64);
+            let ahead = ((count - places.len() - 1) as u64, stride);
+            let mut read = || match self.entry_without_seal(seq) {
+                Err(error) if Fetched::is_wanting() => {
+                    self.history.want_before(self.shelf.entries(), seq, ahead).and(Err(error))
+                }
+                read => read,
+            };
+            let found =
+                if places.len() < least { Some(read()?) } else { Fetched::unless_hurried(read)? };
+            let Some(stored) = found else { break };
+            places.push(std::mem::replace(&mut seq, stored.prev_seq));
+            if !visit(stored) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// [`Reader::walk_chain`] from a place that a device has named, which the log may lack.
+    pub fn walk_named_chain(
+        &mut self,
+        seq: u64,
+        counts @ (_, count): (usize, usize),
+        visit: impl FnMut(Stored) -> bool,
+    ) -> Result<(), HistoryError> {
+        match self.hash(seq) {
+            Ok(None) => Ok(()),
+            Ok(Some(_)) => self.walk_chain(seq, counts, visit),
+            Err(error) => {
+                let ahead = (count as u64, FIRST_STRIDE);
+                self.history.want_before(self.shelf.entries(), seq, ahead).and(Err(error))
+            }
+        }
     }
 
     /// The running hash at `seq`, if the log has that place.
@@ -165,7 +222,11 @@ impl Reader {
 
     /// The first message at any of `places`, which exist.
     pub fn first_message(&mut self, places: Vec<u64>) -> Result<Option<Stored>, HistoryError> {
+        let floor = self.floor()?;
         for seq in places {
+            if self.control_below(floor, seq)?.is_some() {
+                continue;
+            }
             let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
             if let Record::Message(message) = decode(&record) {
                 return self.message(seq, message).map(Some);
@@ -240,25 +301,50 @@ impl Reader {
         if read.from == End::Newest {
             spans.reverse();
         }
-        'full: for mut span in spans {
+        let mut is_cut = false;
+        'full: for (at, mut span) in spans.iter().copied().enumerate() {
             let mut width = limit.min(most_bytes / LEAST_ENTRY_BYTES + 1) as u64;
             while span.0 < span.1 {
-                for (seq, record) in self.next_run(read, &mut span, &mut width)? {
+                let mut next = || {
+                    let found = self.next_run(read, &mut span, &mut width);
+                    found.inspect_err(|_| self.want_spans(read, &spans[at + 1..]))
+                };
+                let found = match page.entries.is_empty() {
+                    true => Some(next()?),
+                    false => Fetched::unless_hurried(next)?,
+                };
+                is_cut = found.is_none();
+                for (seq, record) in found.into_iter().flatten() {
                     page.entries.push(self.parse(seq, &record, read.filter)?);
-                    if page.entries.len() == limit || self.read_bytes >= most_bytes {
-                        match read.from {
-                            End::Oldest => page.until = seq,
-                            End::Newest => page.after = seq - 1,
-                        }
-                        break 'full;
+                    is_cut = page.entries.len() == limit || self.read_bytes >= most_bytes;
+                    if is_cut {
+                        break;
                     }
                 }
+                if is_cut {
+                    break 'full;
+                }
             }
+        }
+        match (page.entries.last().filter(|_| is_cut), read.from) {
+            (Some(last), End::Oldest) => page.until = last.seq,
+            (Some(last), End::Newest) => page.after = last.seq - 1,
+            (None, _) => {}
         }
         if read.from == End::Newest {
             page.entries.reverse();
         }
         Ok(page)
+    }
+
+    /// A short time of membership then takes no round trip of its own.
+    fn want_spans(&self, read: &Read, spans: &[(u64, u64)]) {
+        if read.filter != Filter::Control && Fetched::is_wanting() {
+            for (low, high) in spans.iter().take(SPANS_AHEAD) {
+                let bytes = PAGE_BYTES / SPANS_AHEAD;
+                self.history.records(self.shelf.entries(), low + 1..high + 1, bytes).ok();
+            }
+        }
     }
 
     /// Fills `page` from all its places, whether or not the account was a member there.
