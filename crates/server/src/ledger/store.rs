@@ -25,6 +25,10 @@ use crate::s3;
 /// How long a store may be silent. A long listing takes any time, while names keep coming.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// How many names a listing asks for at first, and then. Most have one or two, and Garage loads as many rows of
+/// its index as are asked for, whatever the prefix.
+const PAGE_NAMES: [usize; 3] = [16, 128, 1_000];
+
 /// The objects of a cluster's ledgers.
 pub struct Store {
     objects: Box<dyn ObjectStore>,
@@ -62,7 +66,9 @@ impl Store {
                 }
                 Op::Delete { name } => timeout(PATIENCE, self.delete(&name)).await??,
                 Op::First { folder } => timeout(PATIENCE, self.first(&folder)).await??,
-                Op::List { folder, after } => self.list(&folder, &after).await?,
+                Op::List { folder, after } => {
+                    Reply::Names(self.names(&folder, &after, usize::MAX).await?)
+                }
             };
             self.check_in_place().map(|()| reply)
         };
@@ -103,32 +109,35 @@ impl Store {
 
     /// A bucket lists in order, and a folder does not.
     async fn first(&self, folder: &str) -> io::Result<Reply> {
-        let Some((bucket, prefix)) = &self.bucket else {
-            let all = self.list(folder, "").await?;
-            return Ok(Reply::Names(
-                all.names().into_iter().flatten().min().map(Into::into).into_iter().collect(),
-            ));
-        };
-        let (folder, mut page_token) = (format!("{prefix}/{folder}"), None);
-        loop {
-            let options =
-                PaginatedListOptions { max_keys: Some(1), page_token, ..Default::default() };
-            let page =
-                bucket.list_paginated(Some(&folder), options).await.map_err(io::Error::other)?;
-            let names = page
-                .result
-                .objects
-                .iter()
-                .filter_map(|it| it.location.as_ref().strip_prefix(&folder));
-            let names = Vec::from_iter(names.take(1).map(String::from));
-            page_token = page.page_token.filter(|_| names.is_empty());
-            if page_token.is_none() {
-                return Ok(Reply::Names(names));
-            }
-        }
+        let names = self.names(folder, "", 1).await?;
+        Ok(Reply::Names(names.into_iter().min().into_iter().collect()))
     }
 
-    async fn list(&self, folder: &str, after: &str) -> io::Result<Reply> {
+    /// All names, or at least the `enough` that sort first.
+    async fn names(&self, folder: &str, after: &str, enough: usize) -> io::Result<Vec<String>> {
+        let Some((bucket, prefix)) = &self.bucket else {
+            return self.names_in_folder(folder, after).await;
+        };
+        let folder = format!("{prefix}/{folder}");
+        let offset = (!after.is_empty()).then(|| format!("{folder}{after}"));
+        let (mut names, mut page_token) = (Vec::new(), None);
+        for size in PAGE_NAMES.into_iter().chain(std::iter::repeat(PAGE_NAMES[2])) {
+            let (offset, max_keys) = (offset.clone(), Some(size.min(enough)));
+            let options =
+                PaginatedListOptions { offset, max_keys, page_token, ..Default::default() };
+            let page = timeout(PATIENCE, bucket.list_paginated(Some(&folder), options)).await?;
+            let page = page.map_err(io::Error::other)?;
+            let found = page.result.objects.iter().map(|it| it.location.as_ref());
+            names.extend(found.filter_map(|it| it.strip_prefix(&folder)).map(String::from));
+            page_token = page.page_token;
+            if page_token.is_none() || names.len() >= enough {
+                break;
+            }
+        }
+        Ok(names)
+    }
+
+    async fn names_in_folder(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
         let (prefix, offset) = (folder.into(), format!("{folder}{after}").into());
         let mut listing = match after {
             "" => self.objects.list(Some(&prefix)),
@@ -140,7 +149,7 @@ impl Store {
         {
             names.extend(object.location.as_ref().strip_prefix(folder).map(String::from));
         }
-        Ok(Reply::Names(names))
+        Ok(names)
     }
 
     /// A folder that has gone would otherwise seem empty, and the next write would make it anew.
