@@ -225,7 +225,7 @@ impl Run {
         self.check_what_devices_did()?;
         self.check_answers(&truth)?;
         self.check_secrecy(&truth.journals, &truth.logs)?;
-        if self.mode == Mode::Outages {
+        if matches!(self.mode, Mode::Outages | Mode::History) {
             self.check_bars(&truth)?;
         }
         Ok(truth)
