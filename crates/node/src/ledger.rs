@@ -69,6 +69,9 @@ pub struct ShardLedger {
     pub serves: bool,
     /// Why the ledger does not answer, if it has not for a while.
     pub outage: Option<String>,
+    /// How many records it has written under its claim, while it copies its earlier rows.
+    #[serde(default)]
+    pub copied_records: u64,
 }
 
 /// See [`ShardLedger`].

@@ -73,6 +73,7 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<()> {
         let (began, mut moved, mut least) = (Instant::now(), Instant::now(), usize::MAX);
+        let mut records_before = 0;
         loop {
             let waited_ms = began.elapsed().as_millis() as u64;
             let ClusterStatus { bucket_backup, shards: of, ledger, unavailable, .. } =
@@ -83,12 +84,12 @@ impl Operator {
             } else if backup.uncopied_shards < least {
                 (least, moved) = (backup.uncopied_shards, Instant::now());
                 tell(BackupEvent::Copied { shards: of - least, of })?;
-            } else if backup.state != BackupState::Stopped
-                && unavailable == 0
-                && !ledger.has_failed()
+            } else if ledger.copied_records > records_before
+                || backup.state != BackupState::Stopped && unavailable == 0 && !ledger.has_failed()
             {
                 moved = Instant::now();
             }
+            records_before = ledger.copied_records;
             ensure!(moved.elapsed() < STUCK, "the nodes go on trying, but {backup}; {ledger}");
             std::thread::sleep(Duration::from_millis(200));
         }

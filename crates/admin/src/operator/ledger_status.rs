@@ -31,6 +31,9 @@ pub struct LedgerSummary {
     /// How many shards take changes without it, since they have yet to open it.
     #[serde(skip)]
     pub(super) unrecorded_shards: usize,
+    /// It changes as long as shards get further with copying their earlier changes.
+    #[serde(skip)]
+    pub(super) copied_records: u64,
     #[serde(skip)]
     pub(super) followers: usize,
 }
@@ -118,6 +121,7 @@ impl LedgerSummary {
                 .filter(|it| place.is_some() && it.stage == LedgerStage::Whole)
                 .count(),
             unrecorded_shards: shards().filter(is_unrecorded).count(),
+            copied_records: shards().map(|it| it.copied_records).sum(),
             waiting_shards: shards().filter(|it| !it.serves).count(),
             cause: cause.filter(|_| place.is_some()),
             place: place.map(|it| it.name().into()),

@@ -107,7 +107,7 @@ impl Keepers {
 
     pub fn status(&self, cx: &mut Context, shard: ShardId, is_due: bool) -> Option<ShardLedger> {
         let keeper = self.keepers.get(&shard);
-        let (stage, is_closed) = cx.host.read(shard, |machine, _| {
+        let (stage, is_closed, copied_records) = cx.host.read(shard, |machine, _| {
             let (gate, state) = (machine.gate(), machine.ledger());
             let stage = match gate.halt.or(keeper.and_then(|it| it.trouble)) {
                 _ if is_due || gate.choice < self.choice => LedgerStage::Opening,
@@ -122,9 +122,9 @@ impl Keepers {
                 }
                 None => LedgerStage::Copying,
             };
-            (stage, gate.closed.is_some())
+            (stage, gate.closed.is_some(), if state.is_copying { state.applied } else { 0 })
         })?;
         let outage = keeper.and_then(|it| it.line.outage(cx.now_ms)).map(Into::into);
-        Some(ShardLedger { stage, serves: !is_closed && !is_due, outage })
+        Some(ShardLedger { stage, serves: !is_closed && !is_due, outage, copied_records })
     }
 }
