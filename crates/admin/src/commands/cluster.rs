@@ -264,7 +264,7 @@ impl ClusterArgs {
             Command::People(command) => command.run(&open()?, json)?,
             Command::Operators(command) => command.run(&open()?, json)?,
             Command::Status { give_up_files } => {
-                let status = open()?.status()?;
+                let status = open()?.status_to_report()?;
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())

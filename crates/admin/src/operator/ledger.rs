@@ -69,7 +69,7 @@ impl Operator {
     }
 
     fn status_for_naming(&self) -> Result<ClusterStatus> {
-        let status = self.status()?;
+        let status = self.status_between_hand_overs()?;
         ensure!(
             status.active_version >= Some(LEDGER_VERSION),
             "a ledger needs protocol version {LEDGER_VERSION}; first run `cluster upgrade`"

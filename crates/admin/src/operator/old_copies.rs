@@ -176,7 +176,7 @@ impl Operator {
     /// Puts back, from `backup`, the objects of old history that the bucket lacks or has damaged. It begins
     /// with those that the nodes have found, and then reads all. Returns how many there were.
     pub fn mend_history(&self, backup: &BackupPlace) -> Result<usize> {
-        let (objects, status) = (backup.objects()?, self.status()?);
+        let (objects, status) = (backup.objects()?, self.status_between_hand_overs()?);
         let summary =
             status.old_history.as_ref().context("the cluster keeps no history in a bucket")?;
         ensure!(

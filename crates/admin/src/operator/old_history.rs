@@ -41,7 +41,7 @@ impl Operator {
     ) -> Result<ClusterStatus> {
         let place = access.place().text();
         let gather = || {
-            let status = self.status()?;
+            let status = self.status_between_hand_overs()?;
             ensure!(status.unavailable == 0, "every shard must serve ({})", status.progress());
             if let Some(old) = status.old_history_elsewhere(&place) {
                 let reports = status.nodes.iter().flat_map(|it| &it.report);
@@ -56,7 +56,10 @@ impl Operator {
             Ok(status)
         };
         // The backup follows only then, since a restore looks for old history beside it.
-        if self.status().is_ok_and(|it| it.old_history_elsewhere(&place).is_some()) {
+        if self
+            .status_between_hand_overs()
+            .is_ok_and(|it| it.old_history_elsewhere(&place).is_some())
+        {
             self.add_bucket(access)?;
             gather()?;
         }
@@ -68,7 +71,7 @@ impl Operator {
         let step = HistoryStep::Policy(HistoryPolicy { place, is_durable, wait_ms });
         let steps = (0..status.shards as u16).map(|shard| Inquiry::OldHistory(shard, step.clone()));
         self.desk()?.ask_all(steps)?.into_iter().try_for_each(|it| it.map(drop))?;
-        self.status()
+        self.status_between_hand_overs()
     }
 
     /// Gives nodes the key to old history if they lack it, since a token has only that of the ledger.
@@ -89,7 +92,9 @@ impl Operator {
 
     /// Fails if the nodes' backup in `place` would lack old history.
     pub(super) fn ensure_history_is_in(&self, place: &str) -> Result<()> {
-        if let Some(old) = self.status().ok().and_then(|it| it.old_history_elsewhere(place)) {
+        if let Some(old) =
+            self.status_between_hand_overs().ok().and_then(|it| it.old_history_elsewhere(place))
+        {
             bail!(
                 "nothing was changed, since a backup there would lack the old history in {old}. To \
                  move that too, run `cluster history {place}`"
@@ -101,7 +106,7 @@ impl Operator {
     /// Fails if the ledger, and with it the backup, would leave old history behind for `place`.
     pub(super) fn ensure_history_stays(&self, place: &str) -> Result<()> {
         // A key is to be kept even if no node answers.
-        let Ok(status) = self.status() else { return Ok(()) };
+        let Ok(status) = self.status_between_hand_overs() else { return Ok(()) };
         let live = status.ledger.live().map(|it| it.text());
         let left = status.old_history_elsewhere(place).filter(|it| Some(it) == live.as_ref());
         ensure!(

@@ -173,7 +173,7 @@ impl Operator {
         ids.retain(|id| !self.standing().revoked_in(status.era).contains(id));
         let spread =
             self.revoke(ids.into_iter().map(|id| Revoked::Node(status.era, id)), SAVING)?;
-        let status = self.status()?;
+        let status = self.status_between_hand_overs()?;
         let drain = |(node, state): &(&NodeInfo, _)| match state {
             None => self.change(&status, Admin::Reserve((*node).clone())),
             Some(_) => self.set(&status, node.id, NodeState::Draining),

@@ -13,6 +13,11 @@ const POLL: Duration = Duration::from_millis(200);
 /// How long a change that is due, and may never come, is waited for.
 const GRACE: Duration = Duration::from_secs(10);
 
+/// How long a shard may take to pass from one leader to the next, which must also open its ledger.
+const HAND_OVER: Duration = Duration::from_secs(5);
+/// The same while every node answers, for a command that only reports.
+const PROMPT_HAND_OVER: Duration = Duration::from_millis(500);
+
 /// No waiting mends this.
 #[derive(Debug)]
 struct NotFounded;
@@ -40,6 +45,20 @@ impl Operator {
         wait_at_rest(|| self.found_and_look().inspect(|status| progress(status)), timeout)
     }
 
+    /// The status for a command that needs to hear from every shard's leader. Nodes answer at different moments,
+    /// so a shard that is only being handed over may seem to have none. This outlasts that.
+    pub(crate) fn status_between_hand_overs(&self) -> Result<ClusterStatus> {
+        look_again_while(|| self.status(), ClusterStatus::lacks_a_leader, HAND_OVER)
+    }
+
+    /// The status to show, in which a hand-over does not pass for a fault.
+    pub(crate) fn status_to_report(&self) -> Result<ClusterStatus> {
+        let may_pass = |it: &ClusterStatus| {
+            !it.is_healthy() && it.nodes.iter().all(|it| it.report.is_some() || !it.is_in_cluster())
+        };
+        look_again_while(|| self.status(), may_pass, PROMPT_HAND_OVER)
+    }
+
     fn found_and_look(&self) -> Result<ClusterStatus> {
         self.found().context(NotFounded)?;
         self.status()
@@ -53,6 +72,19 @@ impl Operator {
     ) -> Result<()> {
         poll(timeout, || Ok(obstacle(&self.status()?)))
     }
+}
+
+fn look_again_while(
+    mut look: impl FnMut() -> Result<ClusterStatus>,
+    may_pass: impl Fn(&ClusterStatus) -> bool,
+    patience: Duration,
+) -> Result<ClusterStatus> {
+    let (mut status, started) = (look()?, Instant::now());
+    while may_pass(&status) && !status.ledger.has_failed() && started.elapsed() < patience {
+        std::thread::sleep(POLL);
+        status = look()?;
+    }
+    Ok(status)
 }
 
 /// A change that is only due does not fail the wait, if the last look found the cluster settled.
@@ -100,6 +132,10 @@ impl ClusterStatus {
     pub fn not_joined(&self) -> Vec<&str> {
         let nodes = self.nodes.iter().filter(|node| node.state.is_none());
         nodes.map(|node| node.info.name.as_str()).collect()
+    }
+
+    fn lacks_a_leader(&self) -> bool {
+        self.unavailable > 0 || self.old_history.iter().any(|it| it.unknown_shards > 0)
     }
 
     fn members_reports(&self) -> impl Iterator<Item = (&NodeStatus, &Report)> {
@@ -176,6 +212,16 @@ mod tests {
             (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
         };
         ClusterStatus::of(1, None, [1, 2, 3].map(node).into())
+    }
+
+    #[test]
+    fn a_command_looks_past_a_hand_over_but_not_past_an_outage() {
+        let leaderless = || ClusterStatus::of(1, None, BTreeMap::new());
+        let mut looks = [leaderless(), status(0)].into_iter();
+        let lacks = ClusterStatus::lacks_a_leader;
+        let seen = look_again_while(|| Ok(looks.next().unwrap()), lacks, Duration::MAX);
+        assert_eq!(seen.unwrap().unavailable, 0);
+        assert_eq!(look_again_while(|| Ok(leaderless()), lacks, POLL).unwrap().unavailable, 1);
     }
 
     #[test]
