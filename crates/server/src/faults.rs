@@ -29,6 +29,10 @@ pub struct Faults {
     pub disk_delay_ms: u64,
     /// Nodes that differ in this share no memory, as if on different machines. It is read at a start.
     pub machine: u32,
+    // Only for tests: it shows trimming within seconds, but a store that syncs late could lose the backup. See
+    // journal/decisions/keeping-a-bucket.md.
+    /// Whether it folds, copies and trims its backup in a bucket every second or so. It is read at a start.
+    pub hurries_bucket: bool,
     /// What befalls the frames that it sends.
     pub link: LinkFaults,
 }

@@ -46,6 +46,11 @@ impl LocalCluster {
         self.set_faults(index, |faults| faults.forces_gateway_threads = true)
     }
 
+    /// Has a node fold and trim its backup in a bucket within seconds, from its next start on.
+    pub fn hurry_bucket(&mut self, index: usize) -> Result<()> {
+        self.set_faults(index, |faults| faults.hurries_bucket = true)
+    }
+
     /// Lets a frozen or stuttering node go on.
     pub fn resume(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(false)

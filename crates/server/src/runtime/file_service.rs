@@ -56,12 +56,17 @@ impl Files {
         let (links, handle) = (PieceLinks::new(keys)?, threads.handle().clone());
         let runtime = Arc::new(Threads { shared: shared.clone(), handle, links });
         let service = FileService::start(config, runtime.clone());
+        let mut pace = lanternpost_bucket::Pace::default();
+        if shared.faults.borrow().hurries_bucket {
+            (pace.pack_ms, pace.fold_ms, pace.folds_per_copy) = (200, 1_000, 2);
+            (pace.settle_ms, pace.trim_ms) = (500, 500);
+        }
         let bucket = BucketService::new(lanternpost_bucket::Config {
             site: runtime.clone(),
             runtime,
             files: settings.files.are_backed_up().then(|| service.clone()),
             copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
-            pace: Default::default(),
+            pace,
         });
         threads.spawn(bucket.clone().run());
         Ok(Self { service, bucket, threads })

@@ -1,10 +1,13 @@
 //! Backups in real buckets: written by the nodes, checked, copied and restored.
 
 mod bucket {
+    use std::collections::BTreeSet;
     use std::path::Path;
     use std::time::Duration;
 
     use lanternpost_admin::{BackupState, LedgerState, OldHistoryState};
+    use lanternpost_backup::Op;
+    use lanternpost_server::{ledger::Store, token::InvitationKey};
 
     use super::super::churn::Churn;
     use super::super::{cut_power, wait_for};
@@ -93,6 +96,57 @@ mod bucket {
         nodes_back_up_and_are_restored(S3Server::minio());
     }
 
+    fn a_trimmed_backup_is_restored(server: S3Server) {
+        let (mut cluster, shell, (url, key)) = (Cluster::new(3), Shell::new(), way_to(&server));
+        for node in 0..3 {
+            cluster.hurry_bucket(node).unwrap();
+            cluster.kill(node).unwrap();
+        }
+        cluster.restart_all().unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+        let mut uploader = Uploader::sign_up(&cluster);
+        uploader.send(&cluster, 0).unwrap();
+        shell.run(&command(&cluster, &format!("backup {url} --follow {key}")));
+        let churn = Churn::start(&cluster);
+        let cluster_key = InvitationKey::load(&cluster.dir().join("operator")).unwrap();
+        let store = Store::in_bucket(&server.access(), &cluster_key.0).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for kind in ["packs", "rows", "bases"] {
+            let (folder, mut seen) = (format!("backup/{kind}/"), BTreeSet::new());
+            wait_until(&format!("some of the {kind} have been deleted"), || {
+                uploader.say(&cluster, 0, None);
+                let list = Op::List { folder: folder.clone(), after: String::new() };
+                let listed = runtime.block_on(store.run(list)).unwrap();
+                let names = Vec::from_iter(listed.names().unwrap().map(String::from));
+                seen.extend(names.iter().cloned());
+                seen.len() > names.len()
+            });
+        }
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        cut_power(&mut cluster);
+        let witnesses = churn.stop();
+
+        assert!(shell.run(&command(&cluster, &format!("verify {url}"))).contains("is whole"));
+        let node = restore(&mut cluster, Path::new(&url));
+        witnesses.check();
+        uploader.check(&cluster, node).unwrap();
+        // It is taken only if the log ends with the last message before the loss.
+        wait_for(&cluster, LedgerState::Whole);
+        uploader.say(&cluster, node, None);
+    }
+
+    #[test]
+    #[ignore = "it needs the program `garage`, which .ci/run installs"]
+    fn a_backup_that_was_trimmed_on_garage_is_restored() {
+        a_trimmed_backup_is_restored(S3Server::garage());
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_backup_that_was_trimmed_on_minio_is_restored() {
+        a_trimmed_backup_is_restored(S3Server::minio());
+    }
+
     fn old_history_moves_and_is_read(mut server: S3Server, other: S3Server) {
         const MOVED_BYTES: u64 = 6 << 20;
         let mut cluster = Cluster::with(3, |it| it.tuning.flush_every_ms = 200);
@@ -134,8 +188,6 @@ mod bucket {
         server.start();
         assert_eq!(people.stored(&file, 0), people.saved(0));
 
-        // A ledger moves only while every shard serves, and the wiped node may still be joining.
-        cluster.wait_ready(PATIENCE).unwrap();
         let (elsewhere, key) = way_to(&other);
         shell.fails(&command(&cluster, &format!("ledger {elsewhere} {key}")), "cluster history");
         shell.run(&command(&cluster, &format!("history {elsewhere} {key} --durable")));
