@@ -566,7 +566,7 @@ No message was lost, repeated or shown wrongly. Every break is a wait or a refus
 A script repeats this on a calm cluster with default settings. Someone leaves a group, a phone writes 1,000 messages there among 12 MB of others, history moves, and the phone is removed.
 The leaver's new device then needs a proof of that phone's chain. The store follows the chain backwards, and at each run that has moved it makes one request and begins the page again. We saw 20 to 50 requests a second for 334 runs, and a gateway gives up after 5 s.
 The device was not current after 62 s. Without the removal, or with the history on the disks, it was current within a second.
-A page of a proof now ends after 32 entries that have moved. That bounds each call, but the requests still go one after another.
+We first ended a page of a proof after 32 entries that have moved, which [was not enough](#two-more-soaks-with-old-history).
 
 We did not prove that the load alone caused the other breaks.
 
@@ -582,3 +582,15 @@ But the store takes a new device only on one head, and 57 such races with a rota
 
 Of the 298 scripted cases, 281 held, 3 failed, and 14 could not be judged, as on 0.5.0. Two of the three failed before this work too. The third missed its limit of 11 s, as the earlier program did under the same load, and then met it.
 One of the 281 held only once its client spoke version 5 in place of 4.
+
+## Two more soaks with old history
+
+The same model ran these with the same set-up and judge: five nodes with three lanes, a front, and old history in MinIO that is kept for 5 s and read with no cache.
+
+| Commit | Seed | Faults | Load average | Saved | Held | Broken | Not exercised |
+|---|---|---|---|---|---|---|---|
+| `7190d388` | 102 | Kills, a paused majority, a split, an empty and an old disk, a new and a drained node, and MinIO's death | 48 to 74 | 14,216 | 52 | None | 13 |
+| `b0019b81` | 302 | Kills, a cut, an empty disk, the deaths of the front and MinIO, an unfinished removal and a rolling restart | 49 to 218 | 32,884 | 53 | P4 five times, and O4 | 10 |
+
+In the second, an account's devices were not all current for up to 79 s with no fault, and one new device took 113 s. During the rolling restart, a device that had been linked half a minute before had 55 sends refused after 10 s, since it had yet to find its earlier messages.
+[We traced these to how old history was read](../decisions/old-history.md#reads-that-always-get-further).

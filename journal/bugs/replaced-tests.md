@@ -774,7 +774,15 @@ A second model reader confirmed that. It found the first two as strict in their 
 ## A missing wait in the tests of old history
 
 `old_history_moves_to_minio_and_on_to_garage` failed once, since it moved the ledger while a shard did not serve, just after a wiped node and the bucket had come back. The command rightly refused, and changed nothing.
-It and its twin now wait for the cluster first, and assert the same. We did not find out why that shard was down, and this has had no second reader.
+It and its twin were then made to wait for the cluster first (`5e351984`). **A second model reader found that looser,** since `revive` had already waited, and suggested waiting for the last hand-over right after `revive`.
+
+We then traced it. For about 2 s after `revive`, leaders hand shards back to the wiped node. In three of six rebuilds, `status` called one shard unavailable for up to 0.1 s of that time, since the nodes report at different moments, or a new leader has yet to hear from its followers.
+So the command had failed on a mere hand-over, which is the product's fault. Commands now look again for up to 5 s. Both tests are as they were before that commit, with neither wait.
+
+## The test of a proof's pages
+
+`a_page_of_a_proof_reads_few_entries_that_have_moved` had not failed. It asserted that a page has under 64 digests of moved entries, which stood for a bound on round trips. Pages are longer now, so
+`a_query_takes_round_trips_to_the_bucket_by_its_bytes_and_not_by_its_entries` replaces it. That bounds the simulated time itself, and compares every digest.
 
 ## The judge of bars, and a remover that is lost
 

@@ -46,6 +46,15 @@ The backup is mended by the copy that leaders make anyway. The follower asks the
 - **A copy of an idle shard tied with the damaged one,** and the hash in the pointer's name chose between them. Bases now have a number.
 - **A restore read every record of the ledger,** at about a thousand a second. At the target that is over two hours for the sign-ups alone, which no run with a few hundred accounts shows. It now reads those that the nodes will replay.
 
+## On real stores
+
+A local cluster's nodes can be told to fold, copy and trim every second or so. `a_backup_that_was_trimmed_on_garage_is_restored` and its twin for MinIO wait until packs, rows and bases have been deleted, cut the power, and restore.
+Both passed at the first try.
+
+**With two million accounts, listings took Garage's whole network.** It keeps a bucket's index on one server, and loads as many rows as a listing asks for, whatever the prefix. Small objects are stored in those rows.
+A leader lists its claims after every record, and the library asks for 1,000 names, so that server sent 130 to 260 MB/s while 256 shards copied their rows. The ledger counted as down for minutes, and `cluster history` gave up.
+A listing now asks for 16 names, then 128, and then 1,000. The command also counts that copy as progress.
+
 ## Healing
 
 A zone that was away for five minutes started a copy of a third of all data, which left every shard with two replicas in one zone. We now replace no zone of which no node works, and no node unless every other has room for its part.

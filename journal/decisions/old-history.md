@@ -70,6 +70,35 @@ No story on MinIO or Garage lost a message. Three left the old ones unreadable, 
 that follows a lost one, or a lost key. Each later entry then left a loose checkpoint, and the 63rd stopped it again. So it asks about the loose ones alone, and lets the head stand for them. We did not let the shard vouch for a moved checkpoint by its place,
 since an old rollback may have used that place twice. A device that has missed several key records still waits, since a page can't say that it leaves a seal out.
 
+## Reads that always get further
+
+[A soak](../bugs/promise-checks.md#two-more-soaks-with-old-history) had new devices take up to 113 s to become current. Its record and logs show two things.
+
+- **Round trips by the entry.** Three of the late devices held messages for at least 12 to 40 s while they waited for proofs of removed devices' chains. A chain is linked backwards, so each run was asked for only once the one after it had come.
+  A device's own earlier entries were read in the same way, and so were the up to 64 checkpoints of a check.
+- **Retries that began from nothing.** In the calm at the end, the nodes logged 100 times in 40 s that the bucket did not answer in time. A refused read lost all that it had fetched, the soak runs with no cache, and while the bucket counts as silent the requests go out all the same.
+  So every retry asked for everything again, which kept the bucket slow. The default cache is no remedy, since a full one gives new runs little room.
+
+The machine's load was 90 to 218, and the record can't tell how much of the rest was that.
+
+| Change | What it does |
+|---|---|
+| A walk along a chain asks for up to 1 MiB before the run that it lacks | It judges the distance by its last eight steps, so a short or sparse chain reads nothing in vain. |
+| Checks, repeated entries and short times of membership ask side by side | One round trip, where each place took one |
+| Runs that follow each other in an object share a request | A page takes one GET for each object, where it took one for each 32 KiB. |
+| A page ends at what it lacks, once it has taken 1 s, 16 rounds or 4 MiB | It replaces the bound of 32 entries, which was too many for a slow bucket and too few for a fast one. |
+| A refused read's runs are kept for a minute, and a request may take 30 s | The next attempt finds them, even with no cache. A lane keeps 16 MiB of those at most. |
+
+We did not keep the digests on the disks, which would need no bucket at all. That is 32 bytes for each message, three times what stays now.
+
+In the simulator, a new device needs a proof of 200 messages of 12 KB, and a hundred other messages, with no cache.
+
+| The bucket's mean round trip | Before | After |
+|---|---|---|
+| 0.4 s | Not current after 18 s, when the test gives up | 2.2 s |
+| 3 s | Not played | 20 s |
+| 12 s | Not played | 57 s |
+
 ## Measured
 
 One run of three nodes with one lane and 8 shards, 3 million messages and MinIO, all in memory, on a machine that other work kept at a load of about 50. The wait was 5 s. `lanternpost-lab scenario old-history` has the figures under load.
