@@ -42,7 +42,7 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
             &store_config(settings, settings.cluster.shards),
             restore.era,
             backup.active_version().max(ledger.is_some().then_some(LEDGER_VERSION)),
-            &mut |shard| share.chunks(shard),
+            &mut share.chunks(),
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.

@@ -1,9 +1,11 @@
 //! A backup of either kind, as a restore reads it: a follower's folder, or objects in a bucket or a folder.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use lanternpost_backup::{Chain, Place};
 use lanternpost_bucket::{Cut, Hold};
 use lanternpost_files::PieceDisk;
@@ -173,6 +175,20 @@ impl ObjectBackup {
     }
 }
 
+/// How many further shards' first chunks are fetched while one is stored.
+const SHARDS_AHEAD: usize = 2;
+
+/// The same chunks, from a thread that stays two ahead.
+fn in_background(
+    mut chunks: impl Iterator<Item = Result<Bytes, DiskError>> + Send + 'static,
+) -> Chunks {
+    let (sender, fetched) = std::sync::mpsc::sync_channel(1);
+    let thread = std::thread::spawn(move || chunks.try_for_each(|it| sender.send(it)).ok());
+    // A panic must not pass for the shard's end.
+    let ending = std::iter::once_with(|| thread.join().err()).flatten();
+    Box::new(fetched.into_iter().chain(ending.map(|panic| std::panic::resume_unwind(panic))))
+}
+
 /// One founder's shards.
 pub(crate) enum Share<'a> {
     Follower(&'a Backup, Vec<ShardId>),
@@ -180,10 +196,19 @@ pub(crate) enum Share<'a> {
 }
 
 impl Share<'_> {
-    pub fn chunks(&self, shard: ShardId) -> Chunks {
-        match self {
+    /// Gives each shard's chunks. Objects are fetched ahead, while the caller stores what it has.
+    pub fn chunks(&self) -> impl FnMut(ShardId) -> Chunks {
+        let mut begun = BTreeMap::new();
+        move |shard| match self {
             Self::Follower(backup, _) => backup.chunks(shard),
-            Self::Objects(share) => share.chunks(shard),
+            Self::Objects(share) => {
+                let begin = |shard| in_background(share.chunks(shard));
+                let own = begun.remove(&shard).unwrap_or_else(|| begin(shard));
+                for next in share.shards().filter(|it| *it > shard).take(SHARDS_AHEAD) {
+                    begun.entry(next).or_insert_with(|| begin(next));
+                }
+                own
+            }
         }
     }
 

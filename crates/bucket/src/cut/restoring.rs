@@ -8,7 +8,7 @@ use futures_executor::block_on;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_files::PieceName;
 use lanternpost_node::backup::Later;
-use lanternpost_replica::{Chunks, DiskError, Export, ShardId};
+use lanternpost_replica::{DiskError, Export, ShardId};
 use lanternpost_store::{OldSegment, OldSegments, SentFiles};
 
 use super::Cut;
@@ -98,8 +98,16 @@ impl Contents {
 }
 
 impl Share<'_> {
+    /// Its shards, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.contents.keys().copied()
+    }
+
     /// The rows and records of one of its shards, for [`Restore::begin`](lanternpost_replica::Restore::begin).
-    pub fn chunks(&self, shard: ShardId) -> Chunks {
+    pub fn chunks(
+        &self,
+        shard: ShardId,
+    ) -> Box<dyn Iterator<Item = Result<Bytes, DiskError>> + Send> {
         let Some(contents) = self.contents.get(&shard) else { return Box::new(std::iter::empty()) };
         let (objects, mut loader) =
             (self.objects.clone(), Loader::new(contents.data().cloned().collect(), BATCH_BYTES));

@@ -201,7 +201,7 @@ impl World {
         };
         let all = cut.share(objects.clone(), &Vec::from_iter(cut.shards()));
         let all = all.expect("the backup is whole");
-        let chunks = |shard| all.chunks(shard);
+        let chunks = |shard| all.chunks(shard) as _;
         self.found_anew(cut.active_version(), with_ledger.then_some(BUCKET), &chunks, &load)
     }
 
