@@ -86,10 +86,10 @@ impl Scene {
     }
 
     fn read_all(&mut self) -> Vec<Stored> {
-        let mut page = self.read(0).unwrap();
+        let mut page = self.read(0).expect("the bucket answers");
         let mut all = std::mem::take(&mut page.entries);
         while page.until < page.head {
-            page = self.read(page.until).unwrap();
+            page = self.read(page.until).expect("the bucket answers");
             all.append(&mut page.entries);
         }
         all
