@@ -35,6 +35,8 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
     }
     let most_bytes = limits.memory_share(4) as u64 * 3;
     process::spawn("memory", move || {
+        #[cfg(target_os = "linux")]
+        super::code_pages::enlarge();
         while let Some(usage) = measure(std::process::id()) {
             if usage.memory_bytes > most_bytes {
                 forgo_huge_pages();

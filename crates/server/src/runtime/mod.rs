@@ -21,6 +21,8 @@ mod bad_link;
 mod behind;
 mod bulk;
 mod clock;
+#[cfg(target_os = "linux")]
+mod code_pages;
 mod crew;
 mod devices;
 mod driver;
