@@ -5,7 +5,7 @@
 //! only after the live frames that were sent before it, so the node need only allow for its being late.
 
 use std::io;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_node::{Channel, Priority};
@@ -24,10 +24,9 @@ const TWIN: u8 = 2;
 /// Eight bytes: how many live frames must be read before what follows on the bulk connection.
 const AFTER: u8 = 3;
 const MAX_FRAME_BYTES: usize = 32 << 20;
-/// A lazy frame waits for an urgent one for between one and two of these, until the Unix time is a
-/// multiple of it. So all links' lazy frames leave in one turn, and all peers' arrive in few. Where
-/// clocks differ, they only arrive in more. See `journal/decisions/a-turns-fixed-costs.md`.
-const LAZY_STEP: Duration = Duration::from_millis(14);
+/// How long a lazy frame waits for an urgent one. A link with only lazy traffic then sends one packet
+/// between two heartbeats.
+const RIDE_ALONG: Duration = Duration::from_millis(25);
 /// Lazy frames that fill several packets by themselves gain nothing by waiting.
 const RIDE_ALONG_BYTES: usize = 32 << 10;
 /// An idle bulk connection speaks this often, so that no firewall forgets it unnoticed.
@@ -167,7 +166,7 @@ impl Link {
     pub fn flush_live(&mut self, scratch: &mut Scratch, now: Instant) -> io::Result<()> {
         self.urgent |= self.live.unsent_bytes() > RIDE_ALONG_BYTES;
         if self.live.unsent_bytes() > 0
-            && (self.urgent || now >= *self.write_at.get_or_insert_with(lazy_deadline))
+            && (self.urgent || now >= *self.write_at.get_or_insert(now + RIDE_ALONG))
         {
             self.live.flush(scratch, header)?;
             self.write_at = None;
@@ -196,14 +195,6 @@ pub(super) fn name(peer: NodeId) -> String {
         0 => format!("node {peer}"),
         lane => format!("lane {lane} of node {}", node_of_host(peer)),
     }
-}
-
-fn lazy_deadline() -> Instant {
-    Instant::now() + lazy_wait(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
-}
-
-fn lazy_wait(unix_time: Duration) -> Duration {
-    2 * LAZY_STEP - Duration::from_nanos_u128(unix_time.as_nanos() % LAZY_STEP.as_nanos())
 }
 
 fn header(kind: u8, length: usize, out: &mut Vec<u8>) {
@@ -269,15 +260,6 @@ pub(super) mod tests {
         let credentials = Keys::new(Authority::create(dir.path())?.issue_node(node)?)?;
         let (live, bulk) = (connection(&credentials).await?, connection(&credentials).await?);
         Ok((Link::new(live.0, bulk.0), Link::new(live.1, bulk.1)))
-    }
-
-    #[test]
-    fn lazy_frames_of_one_step_leave_together_and_wait_for_at_least_a_step() {
-        let start = LAZY_STEP * 4_000_000_000;
-        for unix_time in (0..100).map(|part| start + LAZY_STEP * part / 100) {
-            assert_eq!(unix_time + lazy_wait(unix_time), start + 2 * LAZY_STEP);
-        }
-        assert_eq!(lazy_wait(start + LAZY_STEP), 2 * LAZY_STEP);
     }
 
     #[tokio::test]
