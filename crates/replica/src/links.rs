@@ -1,6 +1,6 @@
 //! What a node knows of each peer, and what it has yet to send it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::frame::{Heartbeat, Item};
 use crate::incarnation::Incarnation;
@@ -169,38 +169,37 @@ impl Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct Outboxes {
-    by_peer: BTreeMap<NodeId, Outbox>,
-    /// Those in which something is waited for.
-    pub urgent: BTreeSet<NodeId>,
-}
+pub(crate) struct Outboxes(BTreeMap<NodeId, Outbox>);
 
 /// The bodies of the frames to send to one peer.
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub live: Vec<Vec<u8>>,
     pub bulk: Vec<Vec<u8>>,
+    /// Something in it is waited for.
+    pub urgent: bool,
 }
 
 impl Outboxes {
     pub(crate) fn of(&mut self, peer: NodeId) -> &mut Outbox {
-        self.by_peer.entry(peer).or_default()
+        self.0.entry(peer).or_default()
     }
 
     /// Queues an item, unless the peer has gone quiet: nothing piles up behind a dead link.
     pub(crate) fn send(&mut self, links: &Links, to: NodeId, item: &Item) {
         if links.peers.get(&to).is_some_and(|peer| peer.heard_ms.is_some()) {
-            self.urgent.extend((!item.is_routine()).then_some(to));
-            self.of(to).push(item);
+            let outbox = self.of(to);
+            outbox.urgent |= !item.is_routine();
+            outbox.push(item);
         }
     }
 
     pub(crate) fn forget(&mut self, peer: NodeId) {
-        self.by_peer.get_mut(&peer).into_iter().for_each(Outbox::forget);
+        self.0.get_mut(&peer).into_iter().for_each(Outbox::forget);
     }
 
     pub(crate) fn forget_all(&mut self) {
-        self.by_peer.values_mut().for_each(Outbox::forget);
+        self.0.values_mut().for_each(Outbox::forget);
     }
 }
 

@@ -119,8 +119,6 @@ pub(crate) struct ReadIndexBatches<W> {
     busy_until_ms: u64,
     /// Each linked node's latest answer, and the ReadIndex batch that it was for.
     answers: BTreeMap<NodeId, (u64, Terms)>,
-    /// The node that was last found to owe an answer. Most turns need look at no other.
-    awaited: Option<NodeId>,
 }
 
 impl<W> ReadIndexBatches<W> {
@@ -134,7 +132,6 @@ impl<W> ReadIndexBatches<W> {
             questions_per_s,
             busy_until_ms: 0,
             answers: BTreeMap::new(),
-            awaited: None,
         }
     }
 
@@ -206,9 +203,7 @@ impl<W> ReadIndexBatches<W> {
                 && (node == links.me || cluster.slow_nodes().all(|slow| slow.node != node))
         };
         let patience_ms = PATIENCE_MS * cluster.patience();
-        let likeliest = self.awaited.filter(|node| links.reaches(*node));
-        self.awaited = likeliest.into_iter().chain(links.nodes()).find(|node| is_awaited(*node));
-        if now_ms < began_ms + patience_ms && self.awaited.is_some() {
+        if now_ms < began_ms + patience_ms && links.nodes().any(is_awaited) {
             return None;
         }
         let fresh =

@@ -244,15 +244,15 @@ impl NodeControl {
         }
         let mut leaving = Vec::new();
         for (&to, peer) in self.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
+            let outbox = cx.shared.outboxes.of(to);
             let has_news = std::mem::take(&mut peer.heartbeat_due);
             let is_round = is_tick && self.ticks.is_multiple_of(2);
             let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
             // A quiet link's heartbeat is all that times it, so it must not wait.
-            let urgent = cx.shared.outboxes.urgent.remove(&to) || has_news || is_quiet;
+            let urgent = std::mem::take(&mut outbox.urgent) || has_news || is_quiet;
             if !urgent && !is_round {
                 continue;
             }
-            let outbox = cx.shared.outboxes.of(to);
             let is_spoken_to = has_news || !outbox.live.is_empty();
             peer.spoken_to = !is_round && (is_spoken_to || peer.spoken_to);
             // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
