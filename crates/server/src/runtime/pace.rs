@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Below this many entries a second, rounds would be too empty to save anything.
-const QUIET_PER_S: f64 = 200.0;
+/// Below this many entries a second, rounds would be too empty to save anything. At twice as many, a
+/// large cluster's nodes already save a fifth. See `journal/decisions/a-turns-fixed-costs.md`.
+const QUIET_PER_S: f64 = 100.0;
 /// Up to this many, work that shares few wake-ups takes a longer round to gather. That round grows as
 /// the node's work goes from the first of these shares of one thread's time to the second.
 const SPARSE_PER_S: f64 = 1_000.0;
@@ -132,9 +133,9 @@ mod tests {
             (0..ms / 50).map(step).fold(Duration::ZERO, |_, round| round)
         };
         assert_eq!(round_after(50, 5_000, 1.0), Duration::ZERO);
-        assert_eq!(round_after(5_000, 180, 1.0), Duration::ZERO);
+        assert_eq!(round_after(5_000, 80, 1.0), Duration::ZERO);
         assert_eq!(round_after(5_000, 900, 0.2), Duration::ZERO);
-        assert_eq!(round_after(5_000, 420, 0.5), SPARSE_ROUND);
+        assert_eq!(round_after(5_000, 220, 0.5), SPARSE_ROUND);
         assert_eq!(round_after(1_000, 3_000, 1.0), LONGEST_ROUND);
         let at_ease = round_after(5_000, 3_000, BUSY_SHARE / 2.0);
         assert_eq!(at_ease.as_micros(), LONGEST_ROUND.as_micros() / 2);
