@@ -176,6 +176,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [A hub and cores](decisions/a-hub-and-cores.md). Devices' calls run on as few threads as will do.
 - [Keeping a beat under load](decisions/keeping-a-beat.md). A busy node gathers work, so that messages share packets and syncs.
 - [Cold turns](decisions/cold-turns.md). Where a send's CPU goes, and what each saving gained.
+- [A turn's fixed costs](decisions/a-turns-fixed-costs.md). Code in huge pages, an earlier beat, and why a small memory budget is passed.
 - [Splitting the node's state, and a design for several cores](decisions/splitting-the-node.md). Dividing the node's state among owners.
 - [Owners in the gateway and the group](decisions/owners-in-the-gateway-and-the-group.md). Dividing the two largest types.
 - [Which thread does what in a node](decisions/threads-and-sockets.md). Replaced. The first layout of threads.

@@ -41,7 +41,7 @@ Halving the round took 2 to 2.3 ms off the p50, which fits.
 ## What we tried
 
 Switches changed every 1.5 s within one run, forward and then backward, since two runs differ by more than most gains. The machine had 32 otherwise idle vCPUs, and six nodes played half the peak in plain release builds.
-Figures are medians of four or five windows. The cost rises through a run, so **differences under 4% mean little**. Rows of different runs compare only roughly. The switches were not kept.
+Figures are medians of four or five windows. The cost rises through a run, so **differences under 4% mean little**. Rows of different runs compare only roughly. The switches were not kept, and `1bd769f7` has them.
 
 | Run | Design | µs a send | p50; p99, ms |
 |---|---|---:|---|
