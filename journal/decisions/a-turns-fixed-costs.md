@@ -69,8 +69,8 @@ The programs are now linked so that Linux can map their files in huge pages, and
 
 | Design | Our guess | Result |
 |---|---|---|
-| A turn looks only at peers that have traffic, where it walked all links about ten times (`DIRTY`) | 7% on 18 nodes, from the profile | Half of 24 nodes ran it, and took 1.02 and 1.00 of the other half's CPU. Three runs of 18 nodes with two lanes were 6% cheaper than two without it, on a busy host. |
-| All links' lazy frames leave at multiples of 14 ms of the Unix time, and not by each link's timer (`GRID`) | A quarter of the wake-ups | On 24 nodes, 2,834 and 2,758 µs against 2,853 and 2,857, with no fewer wake-ups. We think that nearly all lazy frames already ride with urgent ones. |
+| A turn looks only at peers that have traffic, where it walked all links about ten times (`0bdb4f1f`) | 7% on 18 nodes, from the profile | Half of 24 nodes ran it, and took 1.02 and 1.00 of the other half's CPU. Three runs of 18 nodes with two lanes were 6% cheaper than two without it, on a busy host. |
+| All links' lazy frames leave at multiples of 14 ms of the Unix time, and not by each link's timer (`fe7a9522`) | A quarter of the wake-ups | On 24 nodes, 2,834 and 2,758 µs against 2,853 and 2,857, with no fewer wake-ups. We think that nearly all lazy frames already ride with urgent ones. |
 
 Neither was tried on 36 nodes, where both should count for more.
 
