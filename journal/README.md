@@ -117,6 +117,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 ## When nodes fail
 
 - [A death, in milliseconds](decisions/a-death-in-milliseconds.md). The timeline of a node's death among many devices.
+- [A death in a crowd](decisions/a-death-in-a-crowd.md). Why one death overloaded the dead node's neighbours, and how idle devices now wait for spare time.
 - [Moving devices off a silent node](decisions/moving-off-a-silent-node.md). How devices learn that their node has frozen.
 - [Losing a zone](decisions/losing-a-zone.md). A device's spare connection goes to another zone.
 - [Moving devices off a node that stops, and home again](decisions/gentle-moves.md). Why a restart was worse than a crash, and no longer is.

@@ -788,3 +788,17 @@ So the command had failed on a mere hand-over, which is the product's fault. Com
 
 Seed 4000055 of `outages`, with three lanes, was said to show a message behind a bar. One of three devices had asked to remove both others, and was then lost. The two outvoted it, which rightly ended the second one's bar, and a recovery put that one out later.
 The judge already excused a bar whose author was outvoted, but knew of that only from the author's own events. It now also takes the cluster's list of pending removals, where the author is barred by two or more signers. Nothing else is excused that was not before.
+
+It and its twin now wait for the cluster first, and assert the same. We did not find out why that shard was down, and this has had no second reader.
+
+## The three stories that failed with three lanes
+
+CI now plays [all three](#five-stories-with-three-lanes) with three lanes too.
+
+| Test | The cause | What was done |
+|---|---|---|
+| `a_long_visit_renews_its_cursor_…` | The device shuns a node for 3 s after it has lost it, and was invited back within that time. Our earlier reading was wrong. | An invitation ends the shunning. The test is unchanged. |
+| `a_device_that_the_inbox_can_answer_passes_…` | Only a question that was read together with its sign-in could pass the line. With three lanes this one came a millisecond later. | Any question is now judged by its cursor. The test is unchanged. |
+| `a_device_whose_question_is_voided_in_line_…` | Each core has a line of its own, and the dozen devices had filled another's. So the test's own check of its set-up failed. | **Its node now has one core.** It asserts the same, and fails with one lane and with three if a voided question loses its place. |
+
+The front's `a_failed_links_tunnels_close_in_turn_…` counts the tunnels that are left after one turn. That is now 95 in place of 90, since a turn closes three and not eight.

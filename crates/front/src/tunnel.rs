@@ -284,6 +284,6 @@ mod tests {
         tunnels.close(&opener);
         let rousing = tunnels.clone();
         tokio::spawn(async move { rousing.rouse_in_turn().await });
-        assert_eq!([open_after(1).await, open_after(100).await], [90, 0]);
+        assert_eq!([open_after(1).await, open_after(100).await], [95, 0]);
     }
 }

@@ -18,8 +18,9 @@ use slab::Slab;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-/// So many tunnels are roused at a time, this far apart. That takes about a twentieth of a core.
-const ROUSED_AT_ONCE: usize = 8;
+/// So many tunnels are roused at a time, this far apart, or more if that would take over so many times.
+const ROUSED_AT_ONCE: usize = 3;
+const MOST_ROUSINGS: usize = 1_000;
 const ROUSING_GAP: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
@@ -84,9 +85,11 @@ impl Tunnels {
         carried.for_each(|(_, bell)| bell.is_node_silent.store(false, Relaxed));
     }
 
-    /// Closes the tunnels of a link that has failed.
+    /// Closes the tunnels of a link that has failed. Their devices hear why, so that they don't all ask their standbys.
     pub fn close(&self, link: &Opener) {
-        self.line_up(|bell| bell.is_on(link));
+        self.line_up(|bell| {
+            bell.is_on(link).then(|| self.tell(bell, &bell.is_node_silent)).is_some()
+        });
     }
 
     /// Its devices get no messages until they hear this, and all other fronts share the work.
@@ -118,10 +121,15 @@ impl Tunnels {
     }
 
     pub async fn rouse_in_turn(&self) -> Infallible {
+        let mut at_once = ROUSED_AT_ONCE;
         loop {
+            at_once = at_once.max(lock(&self.line).len().div_ceil(MOST_ROUSINGS));
             let next = std::iter::from_fn(|| lock(&self.line).pop_front());
-            match next.take(ROUSED_AT_ONCE).map(|bell| bell.rouse()).count() {
-                0 => self.has_line.notified().await,
+            match next.take(at_once).map(|bell| bell.rouse()).count() {
+                0 => {
+                    at_once = ROUSED_AT_ONCE;
+                    self.has_line.notified().await
+                }
                 _ => sleep(ROUSING_GAP).await,
             }
         }

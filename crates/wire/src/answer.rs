@@ -112,10 +112,13 @@ pub enum Notice {
         wait_ms: u32,
     },
     /// The device should ask `ChangesSince` again, since its cursor is getting too old for its homes'
-    /// inboxes. It has missed nothing.
+    /// inboxes. It has missed nothing. On a standby that has taken over, this ends the wait.
     #[n(161)]
     RenewCursor,
 }
+
+/// The longest that a standby which has [taken over](Notice::TakenOver) has its device wait.
+pub const LONGEST_REST_MS: u64 = 300_000;
 
 /// From this version on, a standby can sign in and [take over](Notice::TakenOver).
 pub const TAKEOVER_VERSION: Version = 6;

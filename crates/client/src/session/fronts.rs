@@ -1,9 +1,9 @@
 //! What fronts say. A standby passes through another front than the active link, and that one tells
 //! of the first one's loss, so no device has to ping for it.
 
-use lanternpost_wire::{FrontId, FrontNotice, NodeAddress, TunnelTerms};
+use lanternpost_wire::{FrontId, FrontNotice, NodeAddress, NodeId, TunnelTerms};
 
-use super::{Link, Session};
+use super::{DOUBT_MS, Link, Session};
 use crate::{LinkId, Output};
 
 /// How often in a row a spare is dialled again to get another front. A balancer that picks one of two
@@ -31,6 +31,8 @@ pub(super) struct Passage {
     pub(super) is_blocked: bool,
     /// Its front has said that the active link's is lost. No node takes over for that unasked.
     pub(super) is_beside_lost: bool,
+    /// The node that the active link's front last said had failed, and when.
+    pub(super) failed_node: Option<(NodeId, u64)>,
     /// When it is to be replaced, as a standby that shares the active link's front.
     part_ms: Option<u64>,
 }
@@ -39,6 +41,11 @@ impl Passage {
     /// Whether a front will say if the link's node falls silent.
     pub(super) fn is_watched(&self) -> bool {
         self.front.is_some()
+    }
+
+    /// Whether the active link has just been lost with its node, and so with a crowd.
+    pub(super) fn has_node_failed(&self, now_ms: u64) -> bool {
+        self.failed_node.is_some_and(|(_, at_ms)| now_ms < at_ms + DOUBT_MS)
     }
 }
 
@@ -75,8 +82,14 @@ impl<T> Session<T> {
                 self.parting.refusals += 1;
                 self.dial_again(at);
             }
-            (FrontNotice::NodeSilent, Some(at), Some(_)) => self.fail_spare(now_ms, at),
-            (FrontNotice::NodeSilent, None, Some(link)) => link.passage.is_blocked = true,
+            (FrontNotice::NodeSilent, Some(at), active) if active.is_some() || self.is_resting => {
+                self.fail_spare(now_ms, at)
+            }
+            (FrontNotice::NodeSilent, None, Some(link)) => {
+                link.passage.is_blocked = true;
+                let failed = Some((link.node.id, now_ms));
+                self.spares.iter_mut().for_each(|it| it.passage.failed_node = failed);
+            }
             (FrontNotice::Lost(front), Some(at), active) => {
                 let is_own = |link: &&mut Link| link.passage.front == Some(front);
                 active.filter(is_own).into_iter().for_each(|it| it.passage.is_blocked = true);

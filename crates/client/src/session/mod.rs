@@ -371,6 +371,10 @@ impl<T> Session<T> {
             Input::Frame(_, FromNode::Notice(Notice::Avoid(nodes))) => {
                 self.avoid_as_told(now_ms, nodes)
             }
+            Input::Frame(_, FromNode::Notice(Notice::GoAway)) => {
+                self.sent_away = true;
+                self.hear_dismissal()
+            }
             Input::Frame(_, FromNode::Notice(Notice::Home(home))) => self.go_home(home),
             Input::Frame(_, FromNode::Notice(Notice::Queued { call })) => {
                 self.calls.put_in_line(call, now_ms)
@@ -379,7 +383,6 @@ impl<T> Session<T> {
                 if let Notice::Entry(stored) = &notice {
                     self.calls.last_push = Some(stored.hash);
                 }
-                self.sent_away |= notice == Notice::GoAway;
                 self.happenings.push_back(Happening::Notice(notice))
             }
         }
@@ -532,12 +535,13 @@ impl<T> Session<T> {
         for at in (0..self.spares.len()).rev() {
             let link @ Link { id, binding, heard_ms, pinged_ms, .. } = &self.spares[at];
             let (id, heard_ms) = (*id, *heard_ms);
+            let gap_ms = if link.is_pushing() { self.idle_ping_ms } else { STANDBY_PING_MS };
             let mut asked_ms =
                 if binding.is_some() { *pinged_ms } else { Some(link.waiting_since_ms()) };
             // Whatever silenced the active link may have silenced this one too.
             let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
             let unproven = unproven && self.unanswered(now_ms) && !self.is_leaving();
-            if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + STANDBY_PING_MS)) {
+            if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + gap_ms)) {
                 asked_ms = Some(self.ping(id, now_ms));
                 let spare = &mut self.spares[at];
                 spare.pinged_ms = asked_ms;

@@ -119,6 +119,12 @@ impl Nodes {
         self.reported.retain(|node, _| !is_sound(*node));
     }
 
+    /// Forgets all that stands against `node`, the device's own loss of it too.
+    pub(super) fn welcome_back(&mut self, node: NodeId) {
+        self.reported.remove(&node);
+        self.avoided_until_ms.remove(&node);
+    }
+
     pub(super) fn avoid(&mut self, now_ms: u64, node: NodeId) {
         self.avoided_until_ms.insert(node, now_ms + AVOID_MS);
     }

@@ -1,8 +1,8 @@
 //! The standby: an idle connection to a node in another zone, which says when to leave the active one.
 
-use lanternpost_wire::{NodeId, Notice, Request};
+use lanternpost_wire::{NodeId, Request};
 
-use super::{Happening, Link, Session};
+use super::{Link, Session};
 use crate::{Failover, Output};
 
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
@@ -70,7 +70,7 @@ impl<T> Session<T> {
     /// Moves to `home` once no call is open. A standby elsewhere makes way for the link there.
     pub(super) fn go_home(&mut self, home: NodeId) {
         (self.nodes.home, self.homing) = (Some(home), true);
-        self.nodes.acquit(|node| node == home);
+        self.nodes.welcome_back(home);
         if self.is_homeward() && self.spares.iter().all(|spare| spare.node.id != home) {
             self.close_spares();
         }
@@ -103,12 +103,13 @@ impl<T> Session<T> {
         self.nodes.hear(now_ms, link.node.id, &nodes);
         let was_unfit = link.is_unfit();
         link.avoided = nodes;
-        if link.is_unfit() && !was_unfit {
-            self.happenings.push_back(Happening::Notice(Notice::GoAway));
-        }
+        let is_dismissed = link.is_unfit() && !was_unfit;
         let lost = |spare: &Link| link.avoids(spare.node.id);
         if let Some(at) = self.spares.iter().position(lost) {
             self.fail_spare(now_ms, at);
+        }
+        if is_dismissed {
+            self.hear_dismissal();
         }
     }
 

@@ -6,7 +6,9 @@
 
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, Failure, Notice, Request, SignIn, TAKEOVER_VERSION};
+use lanternpost_wire::{
+    Answer, Failure, LONGEST_REST_MS, Notice, Request, SignIn, TAKEOVER_VERSION,
+};
 
 use super::{Happening, Link, Session};
 use crate::Output;
@@ -15,8 +17,12 @@ use crate::Output;
 const ANSWER_MS: u64 = 400;
 /// How long it waits for that to happen unasked, which spares a failed node's crowd a call each.
 const UNASKED_MS: u64 = 100;
-/// The longest that a device rests or goes without a standby, whatever a node says.
-const LONGEST_WAIT_MS: u64 = 25_000;
+/// If a front says that the node has failed, its crowd waits for so many parts of the standby's spread, up to a limit.
+/// The standby's node needs half of that to tell them all, and pushes any news at once meanwhile.
+const UNASKED_PARTS: u64 = 8;
+const LONGEST_UNASKED_MS: u64 = 10_000;
+/// The longest that a device goes without a standby, whatever a node says.
+const LONGEST_SPREAD_MS: u64 = 120_000;
 
 /// How far a spare has come towards taking over.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +63,7 @@ impl Link {
     pub(super) fn on_standby_sign_in(&mut self, result: Result<Answer, Failure>) {
         self.cover = match result {
             Ok(Answer::StandingBy { spread_ms }) => {
-                Cover::Ready { spread_ms: LONGEST_WAIT_MS.min(spread_ms.into()) }
+                Cover::Ready { spread_ms: LONGEST_SPREAD_MS.min(spread_ms.into()) }
             }
             _ => Cover::Refused,
         };
@@ -68,6 +74,15 @@ impl<T> Session<T> {
     /// Gives the member's key with which standbys are to sign in, or takes it away.
     pub(crate) fn set_signer(&mut self, signer: Option<(AccountId, SigningKey)>) {
         self.signer = signer.map(Box::new);
+    }
+
+    /// Passes on that the active link's node wants devices gone, unless a standby is there to take over. The
+    /// device would only ask that node for its facts, and so could not rest.
+    pub(super) fn hear_dismissal(&mut self) {
+        let covers = |it: &Link| matches!(it.cover, Cover::Ready { .. } | Cover::Pushing { .. });
+        if !self.spares.iter().any(|it| it.is_sound_standby() && covers(it)) {
+            self.happenings.push_back(Happening::Notice(Notice::GoAway));
+        }
     }
 
     fn can_sign_standbys_in(&self) -> bool {
@@ -104,15 +119,20 @@ impl<T> Session<T> {
         let link = &mut self.spares[at];
         match notice {
             Notice::TakenOver { wait_ms } => {
+                // If only the front had lost the node, the wait may have outlasted what was kept.
+                self.is_needed |= matches!(link.cover, Cover::Asked { .. })
+                    && link.passage.failed_node.is_some_and(|(node, _)| !link.avoids(node));
                 link.cover =
-                    Cover::Pushing { until_ms: now_ms + LONGEST_WAIT_MS.min(wait_ms.into()) };
+                    Cover::Pushing { until_ms: now_ms + LONGEST_REST_MS.min(wait_ms.into()) };
                 // The lease was the other node's.
                 self.happenings.push_back(Happening::Notice(Notice::LeaseLapsed));
             }
             Notice::Entry(_) if link.is_pushing() => {
                 self.happenings.push_back(Happening::Notice(notice))
             }
-            Notice::Account { .. } | Notice::Resync if link.is_pushing() => self.is_needed = true,
+            Notice::Account { .. } | Notice::Resync | Notice::RenewCursor if link.is_pushing() => {
+                self.is_needed = true
+            }
             Notice::Out | Notice::Role => link.cover = Cover::Refused,
             _ => {}
         }
@@ -125,17 +145,21 @@ impl<T> Session<T> {
         else {
             return false;
         };
-        let (cover, is_in_vain) = (self.spares[at].cover, self.spares[at].passage.is_beside_lost);
-        let is_lost =
-            self.active.as_ref().is_none_or(|link| link.passage.is_blocked || link.is_unfit());
+        let cover = self.spares[at].cover;
+        let is_in_vain = self.sent_away || self.spares[at].passage.is_beside_lost;
+        let is_lost = self.sent_away
+            || self.active.as_ref().is_none_or(|link| link.passage.is_blocked || link.is_unfit());
         let rests = match cover {
             Cover::Pushing { until_ms } | Cover::Asked { until_ms }
                 if !self.due(now_ms, until_ms) =>
             {
                 true
             }
-            Cover::Ready { .. } if is_lost && !is_in_vain => {
-                let until_ms = now_ms + self.nodes.jitter(UNASKED_MS);
+            Cover::Ready { spread_ms } if is_lost && !is_in_vain => {
+                let is_in_crowd = self.spares[at].passage.has_node_failed(now_ms);
+                let crowd_ms = if is_in_crowd { spread_ms / UNASKED_PARTS } else { 0 };
+                let until_ms =
+                    now_ms + self.nodes.jitter(crowd_ms.clamp(UNASKED_MS, LONGEST_UNASKED_MS));
                 self.spares[at].cover = Cover::Awaited { until_ms };
                 !self.due(now_ms, until_ms)
             }

@@ -156,6 +156,7 @@ pub(crate) struct Gateway {
     watchers: Watchers,
     /// Its core's number, and how many there are.
     place: (usize, usize),
+    has_headroom: bool,
 }
 
 impl Gateway {
@@ -165,6 +166,7 @@ impl Gateway {
         Self {
             inbox: Inbox::new((inbox_bytes - inbox_bytes / relay::PERIODS_SHARE) / place.1),
             place,
+            has_headroom: false,
             sessions: Sessions::default(),
             router: Router::new(config.limits.open_calls, place),
             read_index_batches: Waiters::new(),
@@ -177,7 +179,7 @@ impl Gateway {
             renewals: Renewals::default(),
             journals: Journals::default(),
             pushes: Pushes::default(),
-            notices: Notices::new(cluster),
+            notices: Notices::new(cluster, place.1),
             watchers: Watchers::default(),
         }
     }
@@ -216,13 +218,13 @@ impl Gateway {
             Event::LivenessChanged(lane, host, _) => self.router.lost(lane, host, cx),
             Event::MapChanged => self.notices.map_changed(cx, &self.sessions),
             Event::EraBegan => {
-                self.pushes.takeovers.forget();
+                self.pushes.takeovers.forget(|_| true);
                 self.close(cx, self.sessions.matching(|it| it.user.is_some()), None)
             }
             Event::Gap(shard) => {
-                self.pushes.takeovers.forget();
+                self.pushes.takeovers.forget(|it| it == shard);
                 self.inbox.note_gap(shard);
-                self.sessions.hear_gap()
+                self.sessions.hear_gap(cx, shard)
             }
             Event::Avoid(nodes) => {
                 let with_news = self.pushes.takeovers.avoid(cx, &self.sessions, &nodes);
@@ -306,12 +308,19 @@ impl Gateway {
 
     /// A crowd could also fill a narrow link, and every message would then be slow to be saved.
     pub fn set_headroom(&mut self, has_headroom: bool) {
-        self.catch_up.set_headroom(has_headroom && !self.router.scheduler.are_all_saves_slow);
+        self.has_headroom = has_headroom && !self.router.scheduler.are_all_saves_slow;
+        self.catch_up.set_headroom(self.has_headroom);
     }
 
     pub fn load(&self) -> Load {
         let (command_bytes, pieces) = (self.router.command_bytes(), self.costly.pieces());
-        self.catch_up.load(Load { command_bytes, pieces, ..self.router.scheduler.load() })
+        let routed = self.router.scheduler.load();
+        self.catch_up.load(Load {
+            command_bytes,
+            pieces,
+            open: routed.open + self.unrouted(),
+            ..routed
+        })
     }
 
     /// `counts`, with how things stand now.
@@ -340,6 +349,9 @@ impl Gateway {
         self.catch_up.sweep(cx, &mut self.sessions, self.router.scheduler.least_turns());
         if self.catch_up.waiting() == 0 {
             self.renewals.sweep(cx, &mut self.sessions);
+            if self.has_headroom && self.router.scheduler.has_time_to_spare() {
+                self.pushes.takeovers.resting.call_in(cx, &mut self.sessions);
+            }
         }
         self.sessions.send_resyncs(cx, &mut self.router);
         self.sessions.check_doubted(cx, &mut self.router);

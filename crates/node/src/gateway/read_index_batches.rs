@@ -70,21 +70,23 @@ pub(crate) struct Waiters<W> {
     /// Those that the hub has yet to hear of.
     next: Vec<W>,
     asked: VecDeque<Vec<W>>,
+    count: usize,
     /// As [`ReadIndexBatches::is_busy`].
     pub is_busy: bool,
 }
 
 impl<W> Waiters<W> {
     pub fn new() -> Self {
-        Self { next: Vec::new(), asked: VecDeque::new(), is_busy: false }
+        Self { next: Vec::new(), asked: VecDeque::new(), count: 0, is_busy: false }
     }
 
     pub fn join(&mut self, waiter: W) {
+        self.count += 1;
         self.next.push(waiter);
     }
 
     pub fn waiting(&self) -> usize {
-        self.next.len() + self.asked.iter().map(Vec::len).sum::<usize>()
+        self.count
     }
 
     /// How many have joined since the last time, if any have. They will end together.
@@ -95,7 +97,9 @@ impl<W> Waiters<W> {
     }
 
     pub fn end_oldest(&mut self) -> Vec<W> {
-        self.asked.pop_front().unwrap_or_default()
+        let ended = self.asked.pop_front().unwrap_or_default();
+        self.count -= ended.len();
+        ended
     }
 }
 

@@ -113,7 +113,11 @@ impl<W> Router<W> {
     }
 
     pub fn route(&mut self, cx: &mut Context, task: Task, waiter: impl Into<W>) {
-        self.scheduler.join(task.class(), cx.now_ms, (task, waiter.into()));
+        self.route_as(cx, task.class(), task, waiter);
+    }
+
+    pub fn route_as(&mut self, cx: &mut Context, class: Class, task: Task, waiter: impl Into<W>) {
+        self.scheduler.join(class, cx.now_ms, (task, waiter.into()));
         self.begin_due(cx.now_ms, cx.cluster, cx.links);
     }
 

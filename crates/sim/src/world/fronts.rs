@@ -86,6 +86,11 @@ impl World {
         });
     }
 
+    /// Fronts say why they close the tunnels of a node that has died.
+    pub(super) fn let_fronts_lose(&mut self, node: NodeId) {
+        self.tell_tunnels(FrontNotice::NodeSilent, |it| it.node == node)
+    }
+
     pub(super) fn dial_by_any_way(
         &mut self,
         (who, run, link): (Who, u64, LinkId),

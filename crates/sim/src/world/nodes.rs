@@ -310,6 +310,7 @@ impl World {
         self.note(format_args!("node {id} is killed"));
         self.slot(id).process = None;
         self.reset_links_of(id);
+        self.let_fronts_lose(id);
         self.reset_connections_to(id);
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternpost_client::SyncState;
 use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
-use lanternpost_wire::{FromNode, NodeId, Notice, Request};
+use lanternpost_wire::{Answer, FromNode, NodeId, Notice, Request};
 
 /// Counts the questions of what has changed.
 fn count_questions(world: &mut World) -> Rc<Cell<usize>> {
@@ -222,4 +222,162 @@ fn a_sender_on_a_busy_standby_is_saved_within_25_ms() {
     let began_ms = world.now_ms();
     world.say(bob, "@ada", "answer");
     assert!(world.now_ms() < began_ms + 25, "{} ms", world.now_ms() - began_ms);
+}
+
+/// Makes 400 idle devices, and returns those of them that are on node 1.
+fn crowd_on_first_node(setup: Setup, fronts: usize) -> (World, Vec<Who>) {
+    let mut world = World::with(1, Setup { shards: 6, cores: 1, ..setup });
+    world.run_for(10_000);
+    (0..fronts).for_each(|_| _ = world.start_front());
+    // Nodes say what they would if they had 80,000 connections.
+    world.filter(|_, frame| {
+        if let Frame::Down(
+            FromNode::Answer { result: Ok(Answer::StandingBy { spread_ms }), .. },
+            _,
+        ) = frame
+        {
+            *spread_ms = 80_000;
+        }
+        Verdict::Pass
+    });
+    let mut all = Vec::from_iter((0..400).map(|nth| world.sign_up(&format!("user{nth}")).0));
+    world.run_for(15_000);
+    all.retain(|who| world.nodes_of(*who)[0] == 1);
+    (world, all)
+}
+
+fn count_calls(world: &mut World, is_meant: fn(&Request) -> bool) -> Rc<Cell<usize>> {
+    let calls = Rc::new(Cell::new(0));
+    let counted = calls.clone();
+    world.filter(move |_, frame| {
+        if matches!(frame, Frame::Up(call) if is_meant(&call.request)) {
+            counted.update(|count| count + 1);
+        }
+        Verdict::Pass
+    });
+    calls
+}
+
+#[test]
+fn a_crowd_whose_front_says_that_its_node_has_died_waits_to_be_taken_over() {
+    let mut setup = Setup::default();
+    // A node then tells 64 a second.
+    setup.limits.moves_per_s = 2;
+    let (mut world, crowd) = crowd_on_first_node(setup, 2);
+    let asked = count_calls(&mut world, |it| *it == Request::TakeOver);
+    world.kill_node(1);
+    world.run_for(10_000);
+    assert_eq!(asked.get(), 0, "of {}", crowd.len());
+    assert!(crowd.iter().all(|who| is_current(&mut world, *who)));
+}
+
+#[test]
+fn a_resting_crowd_signs_in_slowly_unless_its_nodes_have_time_to_spare() {
+    let (mut world, crowd) = crowd_on_first_node(Setup::default(), 0);
+    let current = |world: &mut World| crowd.iter().filter(|it| is_current(world, **it)).count();
+    world.kill_node(1);
+    world.run_for(1_400);
+    assert_eq!(current(&mut world), 0);
+    [2, 3].into_iter().for_each(|id| world.operate(id, |node| node.set_headroom(true)));
+    world.run_for(1_400);
+    assert_eq!(current(&mut world), crowd.len());
+}
+
+#[test]
+fn the_idle_devices_of_a_node_that_stops_rest_too() {
+    let (mut world, crowd) = crowd_on_first_node(Setup::default(), 0);
+    let questions = count_questions(&mut world);
+    world.operate_lanes(1, |node| node.step_aside(100));
+    world.run_for(500);
+    assert_eq!(world.node(1).map(|it| it.stats().connections), Some(0));
+    assert!(3 * questions.get() < 2 * crowd.len(), "{} of {}", questions.get(), crowd.len());
+}
+
+/// Bob rests for a minute, and his home restarts meanwhile. The nodes are that and his standby's.
+fn long_rest(fronts: usize) -> (World, Who, [NodeId; 2]) {
+    let mut world = World::new(1, 3);
+    world.run_for(10_000);
+    (0..fronts).for_each(|_| _ = world.start_front());
+    let bob = world.sign_up("bob").0;
+    world.run_for(15_000);
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Down(FromNode::Notice(Notice::TakenOver { wait_ms }), _) => *wait_ms = 60_000,
+            // His node does not know of that wait, and would end it.
+            Frame::Down(FromNode::Notice(Notice::RenewCursor), _) => return Verdict::Drop,
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let nodes = [0, 1].map(|nth| world.nodes_of(bob)[nth]);
+    world.kill_node(nodes[0]);
+    world.run_for(1_000);
+    world.start_node(nodes[0]);
+    (world, bob, nodes)
+}
+
+#[test]
+fn a_device_whose_home_returns_while_it_rests_goes_home_afterwards() {
+    let (mut world, bob, [home, standby]) = long_rest(0);
+    world.run_for(55_000);
+    assert_eq!(world.nodes_of(bob), [standby]);
+    world.run_for(15_000);
+    assert_eq!(world.nodes_of(bob)[0], home);
+}
+
+#[test]
+fn a_resting_device_leaves_a_node_that_freezes_as_soon_as_an_unguarded_one_would() {
+    for (fronts, within_ms) in [(2, 1_500), (0, 23_000)] {
+        let (mut world, bob, [_, standby]) = long_rest(fronts);
+        world.run_for(10_000);
+        world.set_frozen(standby, true);
+        world.let_fronts_miss(standby);
+        world.run_for(within_ms);
+        assert!(is_current(&mut world, bob), "{fronts} fronts");
+    }
+}
+
+#[test]
+fn sign_ins_that_wait_for_a_round_count_as_open_calls() {
+    let mut setup = Setup { nodes: 5, cores: 1, ..Setup::default() };
+    (setup.limits.round_questions_per_s, setup.limits.open_calls) = (0, 8);
+    let mut world = World::with(1, setup);
+    let all = Vec::from_iter((0..100).map(|nth| world.sign_up(&format!("user{nth}")).0));
+    all.iter().for_each(|who| world.set_online(*who, false));
+    world.run_for(1_000);
+    // Rounds wait for it until it counts as silent.
+    world.set_frozen(5, true);
+    all.iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(100);
+    let open = (1..=4).map(|id| world.node(id).map_or(0, |it| it.stats().open_calls)).max();
+    assert_eq!(open, Some(8));
+    world.run_for(15_000);
+    assert_eq!(all.iter().filter(|who| is_current(&mut world, **who)).count(), all.len());
+}
+
+#[test]
+fn a_device_whose_front_alone_has_lost_its_node_fetches_what_came_while_it_waited() {
+    let mut world = World::new(1, 3);
+    world.run_for(10_000);
+    let ada = world.sign_up("ada").0;
+    (0..2).for_each(|_| _ = world.start_front());
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Down(
+                FromNode::Answer { result: Ok(Answer::StandingBy { spread_ms }), .. },
+                _,
+            ) => *spread_ms = 80_000,
+            Frame::Down(FromNode::Notice(Notice::TakenOver { wait_ms }), _) => *wait_ms = 60_000,
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let bob = world.sign_up("bob").0;
+    world.say(ada, "@bob", "before");
+    world.run_for(15_000);
+    world.let_fronts_miss(world.nodes_of(bob)[0]);
+    world.run_for(1_000);
+    world.say(ada, "@bob", "meanwhile");
+    world.run_for(10_000);
+    assert_eq!(world.shown(bob), ["before", "meanwhile"]);
 }

@@ -58,7 +58,11 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
 
 /// It keeps no backlog in memory for long.
 fn one_node() -> World {
-    let mut setup = lanternpost_sim::Setup { nodes: 1, ..Default::default() };
+    one_node_with(Setup::default().cores)
+}
+
+fn one_node_with(cores: usize) -> World {
+    let mut setup = Setup { nodes: 1, cores, ..Default::default() };
     (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (500, 0);
     setup.limits.inbox_bytes = 0;
     World::with(1, setup)
@@ -129,7 +133,8 @@ fn a_device_that_the_inbox_can_answer_passes_a_line_of_those_that_need_shards() 
 
 #[test]
 fn a_device_whose_question_is_voided_in_line_does_not_line_up_again() {
-    let mut world = one_node();
+    // Each core has a line of its own, and a dozen devices need not fill ada's.
+    let mut world = one_node_with(1);
     let [writer, ada] = ["writer", "ada"].map(|name| world.sign_up(name).0);
     let crowd = crowd_away(&mut world, writer);
     world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });

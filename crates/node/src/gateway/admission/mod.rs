@@ -33,6 +33,8 @@ const FIRST_FLOOR: usize = 2_048;
 const LAST_FLOOR: usize = 256;
 /// Each class may always have the window, divided by this, open.
 const SHARES: usize = 32;
+/// A core asks for no role unprompted while it waits for so many.
+const MOST_RECHECKS: usize = 32;
 /// Work that has queued for this long is refused. A device drops its link after 30 s.
 const OVERDUE_MS: u64 = 10_000;
 /// The budget is enough to keep one device reading at full speed, and never so little as to stop it.
@@ -57,13 +59,22 @@ pub(crate) enum Class {
     Return,
     /// A send may be waiting for it.
     SignIn,
+    /// A role that is asked for again. These come in crowds.
+    Recheck,
     /// A page for a reader that has had little, and for any other.
     Read,
     Bulk,
 }
 
-const CLASSES: [Class; 6] =
-    [Class::Write, Class::Live, Class::Return, Class::SignIn, Class::Read, Class::Bulk];
+const CLASSES: [Class; 7] = [
+    Class::Write,
+    Class::Live,
+    Class::Return,
+    Class::SignIn,
+    Class::Recheck,
+    Class::Read,
+    Class::Bulk,
+];
 
 /// Open work, to be given back to [`Scheduler::ended`].
 #[derive(Clone, Copy, Debug)]
@@ -188,6 +199,12 @@ impl<T> Scheduler<T> {
         self.open_in_window() < self.window / 3
     }
 
+    /// How many further roles may be asked for that no call waits for.
+    pub fn room_for_rechecks(&self) -> usize {
+        let Queue { waiting, open, .. } = &self.queues[Class::Recheck as usize];
+        MOST_RECHECKS.saturating_sub(waiting.len() + open)
+    }
+
     /// Whether to take a new call that begins with work of this class.
     /// A refused call comes back, so a queue takes all that it has the memory for.
     pub fn admits(&self, class: Class) -> bool {
@@ -265,7 +282,7 @@ impl<T> Scheduler<T> {
     fn share(&self, class: Class) -> usize {
         let least = self.window.div_ceil(SHARES);
         match class {
-            Class::SignIn | Class::Read => {
+            Class::SignIn | Class::Recheck | Class::Read => {
                 (self.open_live() / 2).min(self.own_window() / 4).max(least)
             }
             _ => least,

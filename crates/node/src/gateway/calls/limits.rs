@@ -14,10 +14,11 @@ use crate::{
     },
 };
 
+/// `unrouted` calls are open too, though the router has no work of theirs yet.
 pub(super) fn within_limits(
     cx: &Context,
     sessions: &mut Sessions,
-    router: &Router<Waiter>,
+    (router, unrouted): (&Router<Waiter>, usize),
     conn: ConnId,
     call: &Checked,
 ) -> Result<(), Outage> {
@@ -36,7 +37,7 @@ pub(super) fn within_limits(
     let signed_in = user.as_ref().filter(|user| !user.is_shut_out());
     let Some(user) = signed_in else {
         let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
-        let room = scheduler.open() + scheduler.others.open < limits.open_calls
+        let room = scheduler.open() + unrouted + scheduler.others.open < limits.open_calls
             && scheduler.admits(Class::SignIn);
         return if !fits {
             Err(Outage::RateLimited)

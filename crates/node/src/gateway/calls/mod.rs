@@ -15,7 +15,7 @@ mod start;
 mod tests;
 
 use lanternpost_identity::AccountId;
-use lanternpost_store::Query;
+use lanternpost_store::{Placed, Query};
 use lanternpost_wire::{
     Answer, Checkpoint, Denial, Failure, FromNode, Outage, Request, Role, encode,
 };
@@ -32,7 +32,10 @@ use crate::{
     ConnId,
     errand::ErrandId,
     gateway::{
-        Checked, Context, Gateway, Leaders, admission::Turn, plan::is_in_inbox, sessions::Check,
+        Checked, Context, Gateway, Leaders,
+        admission::Turn,
+        plan::{is_cursor_in_inbox, is_in_inbox},
+        sessions::{Check, ShardSet},
     },
     outage::unavailable,
 };
@@ -151,7 +154,8 @@ impl Gateway {
             return self.notices.stand_by(cx, &mut self.sessions, conn, call.id, watched);
         }
         if let Ok(Request::TakeOver) = call.request {
-            // Nor is this, which spares a sign-in.
+            // Nor is this, which spares a sign-in. The list says whether it would have come unasked.
+            self.notices.advise(cx, &mut self.sessions, conn);
             self.pushes.takeovers.begin(cx, &mut self.sessions, &mut self.router, conn);
             cx.stats.calls += 1;
             return cx
@@ -162,7 +166,8 @@ impl Gateway {
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
         session.received.note_call(&call, cx.now_ms);
-        if let Err(why) = limits::within_limits(cx, &mut self.sessions, &self.router, conn, &call) {
+        let open = (&self.router, self.unrouted());
+        if let Err(why) = limits::within_limits(cx, &mut self.sessions, open, conn, &call) {
             let failure = match why {
                 Outage::Overloaded => Failure::Unavailable {
                     why,
@@ -173,6 +178,11 @@ impl Gateway {
             return self.answer(cx, Caller::of(conn, &call), Err(failure));
         }
         self.offer(cx, conn, call);
+    }
+
+    /// How many calls wait for a ReadIndex batch, or are about to.
+    pub(super) fn unrouted(&self) -> usize {
+        self.arrivals.len() + self.read_index_batches.waiting()
     }
 
     pub(crate) fn refuse_as_too_many(&mut self, cx: &mut Context, conn: ConnId, call: &Checked) {
@@ -203,9 +213,24 @@ impl Gateway {
             let may_pass = backlog.is_some()
                 && self.catch_up.is_worth_passing()
                 && sessions.would_be_pushed(conn)
-                && batch.zip(sessions.user(conn)).is_some_and(|((_, leaders), user)| {
-                    is_in_inbox((&user.account, cursor), leaders, &cx.common.follower())
-                });
+                && sessions.user(conn).zip(cx.cluster.shards().ok()).is_some_and(
+                    |(user, shards)| {
+                        let follower = cx.common.follower();
+                        match batch {
+                            Some((_, leaders)) => {
+                                is_in_inbox((&user.account, cursor), leaders, &follower)
+                            }
+                            None => {
+                                user.shards != ShardSet::ALL
+                                    && is_cursor_in_inbox(
+                                        user.account.shard(shards),
+                                        cursor,
+                                        &follower,
+                                    )
+                            }
+                        }
+                    },
+                );
             self.catch_up.enter(cx, sessions, (others, may_pass), conn, call)
         } else if ready {
             self.costly.enter(cx, (conn, sessions.user(conn).as_deref()), others.pieces, call)

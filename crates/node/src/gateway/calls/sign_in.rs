@@ -15,13 +15,13 @@ use crate::{
         notices::Addresses,
         plan::{Step, StepResult, unexpected},
         presence,
-        sessions::{SignInStage, Trust, User, Whose},
+        sessions::{ShardSet, SignInStage, Trust, User, Whose},
     },
     outage::unavailable,
 };
 
-/// The devices that lose their standbys with this core dial others at about this rate.
-const STANDBYS_PER_MS: usize = 1;
+/// The devices that lose their standbys with this node dial others within so long for each of its connections.
+const SPREAD_MS_EACH: usize = 1;
 /// An account's further devices stand by anywhere, so that they can spread out if it gets busy.
 const STANDBYS_AT_HOME: usize = 4;
 
@@ -92,7 +92,14 @@ impl Gateway {
         let is_welcome = welcome.is_ok();
         match welcome {
             Ok(welcome) => {
-                self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
+                if let Some(user) = self.sessions.user(conn) {
+                    // Its home may have come back while it rested, and then it has yet to be invited.
+                    let is_away = user.is_displaced && welcome.home != Some(cx.config.me);
+                    user.home = welcome.home.filter(|_| !is_away);
+                    if is_away {
+                        self.notices.cluster_changed(cx.now_ms);
+                    }
+                }
                 let answer = self.greeting(conn, welcome);
                 self.answer(cx, caller, answer);
                 if let Some(user) =
@@ -130,7 +137,7 @@ impl Gateway {
 
     /// A standby has no use for a welcome, which would be old by the time that it takes over.
     fn greeting(&mut self, conn: ConnId, welcome: Welcome) -> Result<Answer, Failure> {
-        let spread_ms = (self.sessions.all().len() / STANDBYS_PER_MS) as u32;
+        let spread_ms = (self.sessions.all().len() * self.place.1 * SPREAD_MS_EACH) as u32;
         match self.sessions.user(conn).is_some_and(|user| user.is_standing_by) {
             false => Ok(Answer::Welcome(welcome)),
             true if welcome.role == Role::Member => Ok(Answer::StandingBy { spread_ms }),
@@ -152,6 +159,9 @@ impl Gateway {
         (user.sign_in, user.voucher) = (SignInStage::Answered, session.index);
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
+        if current && session.has_all_shards == Some(true) && user.has_missed_nothing() {
+            user.shards = ShardSet::of(session.shards.iter().copied());
+        }
         user.quarantine = session.attendance.as_ref().and_then(|it| it.quarantine);
         user.owes_check_in = session.attendance.as_ref().is_some_and(|it| it.owes_account);
         let account = user.account;

@@ -4,12 +4,13 @@ use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{DeviceId, FactId};
 use lanternpost_replica::{Fate, MemoryDisk, NodeInfo};
 use lanternpost_store::{Claim, Query, SavedEntry};
-use lanternpost_wire::{Body, ChatId, Entry, Saved};
+use lanternpost_wire::{Body, ChatId, Entry, Notice, Saved};
 
 use super::*;
 use crate::{
     Config, Core, Host, Node, Output, Time,
     gateway::{
+        Event,
         plan::Step,
         router::{Freshness, Got},
         sessions::{SignInStage, Trust, User},
@@ -29,12 +30,16 @@ impl Serving {
 
 /// A cluster of one node, which leads its one shard.
 fn serving() -> Serving {
+    serving_shards(1)
+}
+
+fn serving_shards(shards: u16) -> Serving {
     let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
     let config = lanternpost_replica::Config {
         me,
         founders,
-        shards: 1,
+        shards,
         replicas: 1,
         seed: 1,
         version: lanternpost_wire::VERSION,
@@ -394,5 +399,55 @@ fn the_calls_in_line_are_bounded_in_bytes() {
         connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
         (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Proposals, 4 << 20)));
         assert_eq!(gateway.sessions.get(1).unwrap().open_calls, 8);
+    });
+}
+
+#[test]
+fn a_gap_costs_a_session_that_it_does_not_concern_nothing_until_its_next_push_which_waits() {
+    serving_shards(4).gateway(|gateway, cx| {
+        let on =
+            |shard| (0..).map(|it| AccountId([it; 32])).find(|it| it.shard(4) == shard).unwrap();
+        // The first has its account on the shard with the gap, and the second a conversation.
+        for (conn, own, used) in [(1, 0, 1), (2, 1, 0), (3, 2, 1)] {
+            let mut user = User::new(on(own), DeviceId::default().key());
+            (user.role, user.trust) = (Some(Role::Member), Trust::Watched);
+            (user.sign_in, user.shards) = (SignInStage::Answered, ShardSet::of([used]));
+            gateway.adopt(cx, conn, Default::default());
+            gateway.sessions.set_user(conn, Some(user), cx.links);
+        }
+        gateway.handle(cx, Event::Gap(0));
+        gateway.sessions.lose_track();
+        cx.outputs.clear();
+        gateway.sweep_sessions(cx);
+        let resync = encode(&FromNode::Notice(Notice::Resync));
+        let told = cx.outputs.drain(..).filter_map(|it| match it {
+            Output::ToDevice { conn, frame } if frame == resync => Some(conn),
+            _ => None,
+        });
+        assert_eq!((told.collect(), gateway.router.scheduler.open()), (vec![1, 2], 2));
+
+        let (entry, (at_ms, hash, seals, hints, bars)) = (entry().into(), Default::default());
+        let saved = SavedEntry {
+            seq: 1,
+            prev_seq: 0,
+            at_ms,
+            hash,
+            entry,
+            hints,
+            seals,
+            bars,
+            uptime: None,
+        };
+        gateway.deliver(
+            cx,
+            (0, 1),
+            &Delivery::Entry { saved, readers: vec![on(2)], answered: false },
+        );
+        assert_eq!((cx.outputs.len(), gateway.router.scheduler.open()), (0, 3));
+
+        // That gap may have hidden the first one's first conversation on any shard.
+        gateway.handle(cx, Event::Gap(3));
+        gateway.sessions.lose_track();
+        assert_eq!([1, 2].map(|conn| gateway.sessions.owes_resync(conn)), [true, false]);
     });
 }

@@ -1,6 +1,7 @@
 //! Hands changes to the devices that are connected here.
 
 mod leases;
+mod resting;
 mod signals;
 mod takeover;
 mod told;
@@ -20,7 +21,7 @@ use crate::{
         inbox::own_fields,
         rate::Bucket,
         router::Router,
-        sessions::{Check, Sessions, SignInStage, Trust, User},
+        sessions::{Check, Sessions, ShardSet, SignInStage, Trust, User},
     },
 };
 
@@ -232,6 +233,7 @@ pub(super) fn heed_registration(
 ) {
     sessions.note_missed_news(account);
     for conn in sessions.conns_of(account) {
+        sessions.user(conn).into_iter().for_each(|user| user.shards = ShardSet::ALL);
         if sessions.user(conn).is_some_and(|user| user.expects_pushes) {
             sessions.resync(conn);
         }

@@ -1,7 +1,7 @@
 //! Has standbys take over: each is pushed the last moments, and all that follows.
 //!
 //! That only shows messages sooner. It makes no device current, so it may miss any entry or repeat it.
-//! Each device still signs in and asks what has changed, but an idle one is told to wait for its time.
+//! Each device still signs in and asks what has changed, but an idle one [rests](super::resting) first.
 //!
 //! When a node is lost, each standby takes over with its next news, or else in its turn. Those that have
 //! just had news go first. So no message waits for idle devices.
@@ -10,12 +10,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
+use lanternpost_store::Placed;
 use lanternpost_wire::{Body, FromNode, NodeId, Notice, Stored, encode};
 
+use super::resting::{FEW, Resting};
 use crate::{
     ConnId,
     gateway::{
-        Context,
+        Context, presence,
         router::Router,
         sessions::{Check, Session, Sessions, Trust, User},
     },
@@ -28,14 +30,6 @@ const MOST_BYTES: usize = 8 << 20;
 /// What an entry counts for besides a message's ciphertext, and what any other entry does.
 const MESSAGE_BYTES: usize = 1 << 10;
 const OTHER_BYTES: usize = 8 << 10;
-/// Idle devices are told to sign in this far apart. With their new standbys, that takes about an eighth of a core.
-const GAP_MS: u64 = 8;
-/// So many are no crowd, and need not wait.
-const FEW: u64 = 32;
-/// A crowd also waits for the shards of the lost node to have new leaders.
-const SETTLE_MS: u64 = 500;
-/// A crowd that does not fit in this long is given the same times again.
-const LONGEST_WAIT_MS: u64 = 20_000;
 
 /// An entry that a standby of `reader` was not pushed.
 struct Moment {
@@ -46,6 +40,7 @@ struct Moment {
     stored: Stored,
     /// The number of the reader's moment before this one.
     previous: Option<u64>,
+    is_void: bool,
 }
 
 impl Moment {
@@ -66,8 +61,7 @@ pub(crate) struct Takeovers {
     bytes: usize,
     /// The nodes whose standbys here have taken over.
     lost: BTreeSet<NodeId>,
-    /// When the device that was last told to wait is to sign in.
-    last_turn_ms: u64,
+    pub resting: Resting,
 }
 
 impl Takeovers {
@@ -87,13 +81,14 @@ impl Takeovers {
         }
         let Some(local) = sessions.local_mut(&reader) else { return };
         let previous = local.last_moment.replace(self.first + self.moments.len() as u64);
-        let moment = Moment { at_ms: cx.now_ms, reader, at, stored, previous };
+        let moment = Moment { at_ms: cx.now_ms, reader, at, stored, previous, is_void: false };
         self.bytes += moment.bytes();
         self.moments.push_back(moment);
         self.sweep(cx.now_ms);
     }
 
     pub(super) fn sweep(&mut self, now_ms: u64) {
+        self.resting.sweep(now_ms);
         while let Some(old) = self
             .moments
             .pop_front_if(|it| self.bytes > MOST_BYTES || it.at_ms + MOMENTS_MS < now_ms)
@@ -103,10 +98,9 @@ impl Takeovers {
         }
     }
 
-    /// Some shard may have lost what is kept here.
-    pub fn forget(&mut self) {
-        self.first += self.moments.len() as u64;
-        (self.moments, self.bytes) = Default::default();
+    /// These shards may have lost what is kept here.
+    pub fn forget(&mut self, is_meant: impl Fn(ShardId) -> bool) {
+        self.moments.iter_mut().for_each(|it| it.is_void |= is_meant(it.at.0));
     }
 
     /// Takes the nodes that devices should avoid. A node that is among them can't tell who has failed.
@@ -125,8 +119,8 @@ impl Takeovers {
             return Vec::new();
         }
         let is_hit = |it: &Session| it.watches.is_some_and(|node| new.contains(&node));
-        if sessions.all().filter(|it| is_hit(it)).nth(FEW as usize).is_some() {
-            self.last_turn_ms = self.last_turn_ms.max(cx.now_ms + SETTLE_MS);
+        if sessions.watching(&new).nth(FEW).is_some() {
+            self.resting.expect_crowd(cx.now_ms);
         }
         let readers = self.moments.iter().flat_map(|it| sessions.of(&it.reader));
         readers.map(|(conn, _)| conn).filter(|it| sessions.get(*it).is_some_and(is_hit)).collect()
@@ -140,9 +134,13 @@ impl Takeovers {
         router: &mut Router<impl From<Check>>,
         conn: ConnId,
     ) {
-        if sessions.get(conn).and_then(|it| it.watches).is_some_and(|it| self.lost.contains(&it)) {
+        if self.watches_lost(sessions, conn) {
             self.begin(cx, sessions, router, conn);
         }
+    }
+
+    fn watches_lost(&self, sessions: &Sessions, conn: ConnId) -> bool {
+        sessions.get(conn).and_then(|it| it.watches).is_some_and(|it| self.lost.contains(&it))
     }
 
     /// Has `conn` take over, if it stands by for a member.
@@ -154,27 +152,25 @@ impl Takeovers {
         conn: ConnId,
     ) {
         let is_ready = |it: &&mut User| it.is_standing_by && it.is_member() && !it.is_signing_in();
+        let is_lost = self.watches_lost(sessions, conn);
+        let watched = sessions.get(conn).and_then(|it| it.watches);
         let Some(user) = sessions.user(conn).filter(is_ready) else { return };
-        let wait_ms = self.next_wait_ms(cx.now_ms);
-        (user.is_standing_by, user.turn_ms) = (false, (wait_ms > 0).then_some(cx.now_ms + wait_ms));
+        let shard = cx.cluster.shards().ok().map(|shards| user.account.shard(shards));
+        let home = shard.and_then(|shard| presence::first_choice(shard, cx.cluster));
+        (user.is_standing_by, user.is_displaced) = (false, is_lost || home != watched);
+        user.turn_ms = self.resting.join(cx.now_ms, conn);
+        let wait_ms = user.turn_ms.map_or(0, |turn_ms| turn_ms - cx.now_ms);
         let (account, may_read) = (user.account, user.quarantine.is_none());
         sessions.announce(&account, cx.links);
+        sessions.lose_track();
         cx.notify(conn, Notice::TakenOver { wait_ms: wait_ms as u32 });
         if may_read && !sessions.is_suspended(&account) {
             let moment = |number: u64| self.moments.get(number.checked_sub(self.first)? as usize);
             let last = sessions.local_mut(&account).and_then(|it| moment(it.last_moment?));
             let news = Vec::from_iter(std::iter::successors(last, |it| moment(it.previous?)));
-            news.into_iter().rev().for_each(|moment| push(cx, sessions, router, conn, moment));
+            let news = news.into_iter().rev().filter(|it| !it.is_void);
+            news.for_each(|moment| push(cx, sessions, router, conn, moment));
         }
-    }
-
-    fn next_wait_ms(&mut self, now_ms: u64) -> u64 {
-        let ahead_ms = match (self.last_turn_ms + GAP_MS).saturating_sub(now_ms) {
-            ahead_ms if ahead_ms > LONGEST_WAIT_MS => SETTLE_MS,
-            ahead_ms => ahead_ms,
-        };
-        self.last_turn_ms = now_ms + ahead_ms;
-        if ahead_ms > FEW * GAP_MS { ahead_ms } else { 0 }
     }
 }
 

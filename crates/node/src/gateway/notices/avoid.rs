@@ -13,10 +13,13 @@ use crate::{
 
 /// The list is repeated this often to those who should have left, and still have not.
 const REPEAT_MS: u64 = 10_000;
-/// News that is not urgent is spread over this many sweeps.
+/// News that is not urgent is spread over this many sweeps, or over more if it would come faster than this.
 const SWEEPS_TO_TELL: usize = 20;
-/// Urgent news goes to so many devices in the time of one's move, which leaves most of a core to messages.
+const MOST_PER_SWEEP: usize = 320;
+/// A node's urgent news goes to so many devices in the time of one's move. That takes a quarter of one core.
 const URGENT_PER_MOVE: u64 = 32;
+/// After those with news and so many more, it goes to a quarter as many. Such a crowd comes through fronts, which have it wait.
+const QUICKLY_TOLD: usize = 2_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Avoid {
@@ -33,11 +36,15 @@ pub(super) struct Avoid {
     /// Those who must move or need not after all, and when the next of them are told.
     urgent: Vec<ConnId>,
     urgent_at_us: u64,
+    /// How many more are told at the full pace.
+    quick: usize,
+    /// The node's, which share its paces.
+    cores: usize,
 }
 
 impl Avoid {
-    pub fn new() -> Self {
-        Self { notice: notice(&BTreeSet::new()), ..Self::default() }
+    pub fn new(cores: usize) -> Self {
+        Self { notice: notice(&BTreeSet::new()), cores, ..Self::default() }
     }
 
     /// Makes `conn` a standby for its device's connection to `watched`. That needs no sign-in: it
@@ -50,12 +57,18 @@ impl Avoid {
         call: u64,
         watched: NodeId,
     ) {
-        let Some(session) = sessions.get_mut(conn) else { return };
-        session.watches = Some(watched);
+        if sessions.get(conn).is_none() {
+            return;
+        }
+        sessions.set_watched(conn, Some(watched));
         cx.stats.calls += 1;
         self.advise(cx, sessions, conn);
         let frame = encode(&FromNode::Answer { id: call, result: Ok(Answer::Done) });
         cx.send(conn, frame);
+    }
+
+    pub fn names(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node)
     }
 
     /// Sends the list, unless the connection has it or there is nothing to say.
@@ -84,11 +97,12 @@ impl Avoid {
         let is_back = !self.told_to_all.is_subset(&nodes);
         self.notice = notice(&nodes);
         self.nodes = nodes;
-        self.version += 1;
+        (self.version, self.quick) = (self.version + 1, QUICKLY_TOLD / self.cores);
         self.repeat_at_ms = now_ms + REPEAT_MS;
-        let concerned = sessions.matching(|session| {
-            changed.contains(&me) || session.watches.is_some_and(|node| changed.contains(&node))
-        });
+        let concerned = match changed.contains(&me) {
+            true => sessions.matching(|_| true),
+            false => sessions.watching(&changed).collect(),
+        };
         // A node that all should leave has no better use for its time.
         if self.nodes.contains(&me) {
             concerned.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
@@ -100,12 +114,14 @@ impl Avoid {
         if concerns_all || is_back || repeats {
             self.told_to_all = self.nodes.clone();
             self.untold = sessions.matching(|session| is_back || session.watches.is_none());
-            self.told_per_sweep = self.untold.len().div_ceil(SWEEPS_TO_TELL);
+            let most = if repeats { usize::MAX } else { MOST_PER_SWEEP.div_ceil(self.cores) };
+            self.told_per_sweep = self.untold.len().div_ceil(SWEEPS_TO_TELL).min(most);
         }
     }
 
     /// Puts `conns` ahead of the others, with the last of them first.
     pub fn hurry(&mut self, conns: Vec<ConnId>) {
+        self.quick += conns.len();
         self.urgent.extend(conns);
     }
 
@@ -115,7 +131,10 @@ impl Avoid {
         while self.urgent.pop_if(|conn| is_done(*conn)).is_some() {}
         self.urgent_at_ms().filter(|at_ms| *at_ms <= cx.now_ms)?;
         let per_s = URGENT_PER_MOVE * u64::from(cx.config.limits.moves_per_s.max(1));
-        self.urgent_at_us = self.urgent_at_us.max(cx.now_ms * 1_000) + 1_000_000 / per_s;
+        let per_s = if self.quick > 0 { per_s } else { per_s / 4 };
+        self.quick = self.quick.saturating_sub(1);
+        let gap_us = self.cores as u64 * 1_000_000 / per_s;
+        self.urgent_at_us = self.urgent_at_us.max(cx.now_ms * 1_000) + gap_us;
         self.urgent.pop()
     }
 

@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternpost_replica::Liveness;
+use lanternpost_replica::{Liveness, ShardId};
 use lanternpost_store::Placed;
 use lanternpost_wire::{NodeId, Notice};
 
+use super::avoid::Avoid;
 use crate::gateway::{
     Context,
     sessions::{Sessions, User},
@@ -36,7 +37,9 @@ pub(super) struct Homes {
     watch_until_ms: u64,
     review_at_ms: u64,
     ways: BTreeMap<NodeId, Way>,
-    /// How many devices have a home that is up, and has yet to lead their shard again.
+    /// Each shard's home at the last look, and whether that led it.
+    homes: Vec<Option<(NodeId, bool)>>,
+    /// How many devices have a home that is up, but still rest, or wait for it to lead their shard again.
     early: usize,
     /// How many are at home here.
     residents: u64,
@@ -77,9 +80,9 @@ impl Homes {
     }
 
     /// Invites those whose turn has come, and returns whether any are still on their way.
-    pub fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions) -> bool {
+    pub fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions, avoid: &mut Avoid) -> bool {
         self.ways.retain(|home, way| {
-            way.invite(cx, sessions, *home, self.residents);
+            way.invite(cx, sessions, avoid, *home, self.residents);
             !way.uninvited.is_empty() || !way.invited.is_empty()
         });
         !self.ways.is_empty()
@@ -89,14 +92,31 @@ impl Homes {
         let (cluster, me) = (cx.cluster, cx.config.me);
         self.ways.values_mut().for_each(|way| way.uninvited.clear());
         self.early = 0;
-        let homes = sessions.all().filter_map(|it| home_of(it.user.as_ref()?, cluster));
-        self.residents = homes.filter(|(home, _)| *home == me).count() as u64;
-        let is_stirred = |user: &User| {
-            home_of(user, cluster).is_some_and(|(home, leads)| !leads || user.home != Some(home))
+        let Ok(shards) = cluster.shards() else { return };
+        let homes = Vec::from_iter((0..shards).map(|shard| home_of_shard(shard, cluster)));
+        let before = std::mem::replace(&mut self.homes, homes);
+        // Sessions are read only where there may be something to do, since they are many and far apart.
+        let may_move = |(shard, now): (usize, &Option<(NodeId, bool)>)| {
+            let is_elsewhere = |(home, _)| home != me && cluster.liveness(home) == Liveness::Up;
+            before.get(shard) != Some(now) || now.is_some_and(is_elsewhere)
         };
-        for conn in sessions.matching(|it| it.user.as_ref().is_some_and(is_stirred)) {
+        let may_move = Vec::from_iter(self.homes.iter().enumerate().map(may_move));
+        let (mut residents, mut conns) = (0, Vec::new());
+        for (account, own) in sessions.served() {
+            let shard = usize::from(account.shard(shards));
+            residents += self.homes[shard].filter(|it| it.0 == me).map_or(0, |_| own.len() as u64);
+            conns.extend(own.iter().filter(|_| may_move[shard]));
+        }
+        self.residents = residents;
+        conns.sort_unstable();
+        for conn in conns {
             let Some(user) = sessions.user(conn) else { continue };
             match home_of(user, cluster) {
+                // It signs in here first, where the inbox can answer it.
+                Some((home, true)) if user.turn_ms.is_some() => {
+                    self.early += usize::from(home != me)
+                }
+                Some((home, true)) if user.home == Some(home) => {}
                 Some((home, true)) if home == me => tell(cx, user, conn, home),
                 Some((home, true)) => self.ways.entry(home).or_default().uninvited.push_back(conn),
                 Some((home, false)) => {
@@ -122,15 +142,25 @@ impl Way {
         (1e6 / per_s).max(1.0) as u64
     }
 
-    fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions, home: NodeId, residents: u64) {
+    fn invite(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        avoid: &mut Avoid,
+        home: NodeId,
+        residents: u64,
+    ) {
         self.invited.retain(|(conn, at_ms)| cx.now_ms < *at_ms && sessions.get(*conn).is_some());
         let gap_us = self.gap_us(cx, residents);
         let window = (WINDOW_MS * 1_000 / gap_us).max(LEAST_WINDOW) as usize;
         self.next_us = self.next_us.max(cx.now_ms.saturating_sub(BURST_MS) * 1_000);
         while self.next_us < cx.now_ms * 1_000
+            && !avoid.names(home)
             && self.invited.len() < window
             && let Some(conn) = self.uninvited.pop_front()
         {
+            // It may not have heard yet that its home is no longer to be avoided.
+            avoid.advise(cx, sessions, conn);
             if let Some(user) = sessions.user(conn)
                 && home_of(user, cx.cluster) == Some((home, true))
             {
@@ -154,6 +184,10 @@ fn tell(cx: &mut Context, user: &mut User, conn: ConnId, home: NodeId) {
 /// A member's home, and whether that leads its shard. A leader that only stands in is no home.
 fn home_of(user: &User, cluster: ClusterView) -> Option<(NodeId, bool)> {
     let shard = user.account.shard(cluster.shards().ok()?);
+    home_of_shard(shard, cluster).filter(|_| user.takes_pushes())
+}
+
+fn home_of_shard(shard: ShardId, cluster: ClusterView) -> Option<(NodeId, bool)> {
     let first = *cluster.map()?.placement.get(usize::from(shard))?.first()?;
-    user.takes_pushes().then(|| (first, cluster.leading_node(shard) == Some(first)))
+    Some((first, cluster.leading_node(shard) == Some(first)))
 }

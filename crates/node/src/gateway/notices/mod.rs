@@ -35,10 +35,10 @@ pub(crate) struct Notices {
 }
 
 impl Notices {
-    pub fn new(cluster: ClusterView) -> Self {
+    pub fn new(cluster: ClusterView, cores: usize) -> Self {
         Self {
             addresses: Addresses::of(cluster.map(), cluster.retired()),
-            avoid: Avoid::new(),
+            avoid: Avoid::new(cores),
             homes: Homes::default(),
             leaving: Leaving::default(),
             silence: Silence::default(),
@@ -72,9 +72,14 @@ impl Notices {
         self.avoid.stand_by(cx, sessions, conn, call, watched);
     }
 
+    /// Tells a connection which nodes to avoid, ahead of its turn.
+    pub fn advise(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
+        self.avoid.advise(cx, sessions, conn);
+    }
+
     /// A connection that signs in is a standby no longer.
     pub fn end_standby(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
-        sessions.get_mut(conn).into_iter().for_each(|session| session.watches = None);
+        sessions.set_watched(conn, None);
         self.avoid.advise(cx, sessions, conn);
     }
 
@@ -94,7 +99,7 @@ impl Notices {
         self.addresses.update(cx, sessions);
     }
 
-    /// A node has come or gone, or a shard has another leader.
+    /// A node has come or gone, a shard has another leader, or a device has signed in far from home.
     pub fn cluster_changed(&mut self, now_ms: u64) {
         self.homes.stir(now_ms);
     }
@@ -133,7 +138,7 @@ impl Notices {
         }
         if self.moves_at_ms.take_if(|at_ms| *at_ms <= cx.now_ms).is_some() {
             let are_left = self.leaving.tell(cx, sessions)
-                | (!self.is_stopping && self.homes.invite(cx, sessions));
+                | (!self.is_stopping && self.homes.invite(cx, sessions, &mut self.avoid));
             self.moves_at_ms = are_left.then_some(cx.now_ms + MOVE_GAP_MS);
         }
     }

@@ -98,6 +98,15 @@ pub(crate) fn is_in_inbox(
         .is_some_and(|(parts, covered)| parts.len() == covered.len())
 }
 
+/// The same for a question that has no batch yet, by the shards that its cursor names. `home` is the account's.
+pub(crate) fn is_cursor_in_inbox(home: ShardId, cursor: &Bytes, follower: &Follower) -> bool {
+    let is_covered = |it: &Place| {
+        let periods = follower.periods(it.shard).zip(it.period);
+        periods.is_some_and(|(periods, period)| periods.first_lap_after(period, home).is_some())
+    };
+    parse(cursor).is_some_and(|places| !places.is_empty() && places.iter().all(is_covered))
+}
+
 fn parse(cursor: &Bytes) -> Option<Vec<Place>> {
     match postcard::from_bytes(cursor) {
         Ok((CURSOR_VERSION, places)) => Some(places),

@@ -21,7 +21,7 @@ pub(crate) use chat::{
 };
 pub(crate) use errands::errand;
 
-pub(crate) use changes::{Records, is_in_inbox, moved};
+pub(crate) use changes::{Records, is_cursor_in_inbox, is_in_inbox, moved};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, HistoryStep, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};

@@ -2,6 +2,7 @@
 
 mod received;
 mod roles;
+mod shard_set;
 mod withhold;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -12,6 +13,7 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_store::{Asker, Quota};
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
+pub(crate) use self::shard_set::ShardSet;
 use crate::gateway::Checked;
 use crate::gateway::allowance::Payer;
 use crate::gateway::rate::Bucket;
@@ -39,7 +41,7 @@ pub(crate) struct Session {
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
     pub received: received::Received,
-    /// The node that this standby connection watches.
+    /// The node that this standby connection watches. Only [`Sessions::set_watched`] changes it.
     pub watches: Option<NodeId>,
     /// Which list of nodes to avoid it was last sent, or 0.
     pub avoid_version: u64,
@@ -91,6 +93,8 @@ pub(crate) struct User {
     pub is_standing_by: bool,
     /// When it was told to sign in, if it has taken over and was told to wait.
     pub turn_ms: Option<u64>,
+    /// Whether it is here because its home was lost, or was no home just then.
+    pub is_displaced: bool,
     /// Whether the key was a member's when it began to sign in again, on its standby.
     was_member: bool,
     /// As the account's shard last said.
@@ -105,6 +109,8 @@ pub(crate) struct User {
     pub epochs: Vec<EpochId>,
     /// An append waits for the store to say whether the device is a member at its epoch.
     checking_epoch: bool,
+    /// Those that hold its account's conversations, or all if that is not known.
+    pub shards: ShardSet,
     /// Whether the device counts on pushes of entries since some answer.
     pub expects_pushes: bool,
     /// Whether it has been told to wait for its turn to catch up, by a node with no time to spare. That
@@ -133,6 +139,7 @@ impl User {
             trust: Trust::Asking,
             is_standing_by: false,
             turn_ms: None,
+            is_displaced: false,
             was_member: false,
             quarantine: None,
             owes_check_in: false,
@@ -140,6 +147,7 @@ impl User {
             has_missed_news: false,
             epochs: Vec::new(),
             checking_epoch: false,
+            shards: ShardSet::ALL,
             expects_pushes: false,
             is_in_line: false,
             is_foreground: false,
@@ -151,8 +159,9 @@ impl User {
 
     /// What follows a standby that signs in. Its pushes go on meanwhile, as far as their shards allow.
     pub fn signing_in_again(&self) -> Self {
-        let Self { account, key, voucher, quarantine, .. } = *self;
-        Self { was_member: self.is_member(), voucher, quarantine, ..Self::new(account, key) }
+        let Self { account, key, voucher, quarantine, is_displaced, .. } = *self;
+        let was_member = self.is_member();
+        Self { was_member, voucher, quarantine, is_displaced, ..Self::new(account, key) }
     }
 
     pub fn is_member(&self) -> bool {
@@ -226,25 +235,28 @@ pub(crate) struct Local {
     is_served: bool,
 }
 
-/// Hash maps are only iterated through [`Sessions::matching`], which sorts.
+/// Whoever iterates a hash map sorts what it finds, as [`Sessions::matching`] does.
 #[derive(Default)]
 pub(crate) struct Sessions {
     /// Boxed, since the table grows just when a crowd comes, and would hold up messages while it moved them.
     by_conn: HashMap<ConnId, Box<Session>>,
     by_account: HashMap<AccountId, Local>,
+    /// The standbys, by the node that each watches.
+    standbys: BTreeSet<(NodeId, ConnId)>,
     /// Connections whose devices are to be told to sync.
     resyncs: BTreeSet<ConnId>,
     /// Connections whose keys' roles are to be asked again, since no current answer has come.
     doubted: BTreeSet<ConnId>,
     withheld: withhold::Withheld,
-    /// Whether a gap has been heard that the sessions have yet to be doubted for.
-    lost_track: bool,
+    /// The shards with gaps that the sessions have yet to be doubted for, and how many shards there are.
+    gaps: Option<(ShardSet, u16)>,
     guests_checked_ms: u64,
     accounts_served: u64,
 }
 
 impl Sessions {
     pub fn insert(&mut self, conn: ConnId, session: Session) {
+        self.standbys.extend(session.watches.map(|node| (node, conn)));
         self.by_conn.insert(conn, Box::new(session));
     }
 
@@ -253,7 +265,28 @@ impl Sessions {
         self.set_user(conn, None, links);
         self.doubted.remove(&conn);
         self.withheld.forget(conn);
-        self.by_conn.remove(&conn).map(|session| *session)
+        let session = self.by_conn.remove(&conn)?;
+        session.watches.into_iter().for_each(|node| _ = self.standbys.remove(&(node, conn)));
+        Some(*session)
+    }
+
+    pub fn set_watched(&mut self, conn: ConnId, node: Option<NodeId>) {
+        let Some(session) = self.by_conn.get_mut(&conn) else { return };
+        let before = std::mem::replace(&mut session.watches, node);
+        before.into_iter().for_each(|node| _ = self.standbys.remove(&(node, conn)));
+        self.standbys.extend(node.map(|node| (node, conn)));
+    }
+
+    /// The standbys that watch any of these nodes.
+    pub fn watching(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ConnId> {
+        let of = |&node| self.standbys.range((node, 0)..=(node, ConnId::MAX));
+        nodes.iter().flat_map(of).map(|(_, conn)| *conn)
+    }
+
+    /// The accounts that do more than stand by here, with their connections, in no order. It reads no session.
+    pub fn served(&self) -> impl Iterator<Item = (&AccountId, &[ConnId])> {
+        let served = self.by_account.iter().filter(|(_, local)| local.present[0]);
+        served.map(|(account, local)| (account, &local.conns[..]))
     }
 
     pub fn get(&self, conn: ConnId) -> Option<&Session> {

@@ -2,15 +2,16 @@
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
-use lanternpost_replica::Liveness;
+use lanternpost_replica::{Liveness, ShardId};
 use lanternpost_store::{Placed, Query};
 use lanternpost_wire::{Notice, Role};
 
-use super::{Check, Sessions, Trust, User};
+use super::{Check, Sessions, ShardSet, Trust, User};
 use crate::{
     ConnId,
     gateway::{
         Context,
+        admission::Class,
         plan::Step,
         router::{Freshness, Router},
     },
@@ -18,8 +19,6 @@ use crate::{
 
 /// How many epochs a session remembers being a member at.
 const EPOCHS_KEPT: usize = 4;
-/// How many doubted roles are asked for on one sweep, so that the questions are spread out.
-const CHECKS_PER_SWEEP: usize = 500;
 /// How many devices are told to resync on one sweep, so that their questions are spread out.
 const RESYNCS_PER_SWEEP: usize = 2_000;
 
@@ -27,6 +26,14 @@ impl User {
     /// Whether it has been pushed all that has come since it began to sign in.
     pub fn has_missed_nothing(&self) -> bool {
         !(self.has_missed || self.has_missed_news)
+    }
+
+    fn distrust(&mut self) {
+        if self.trust == Trust::Asking {
+            self.has_missed = true;
+        } else {
+            self.trust = Trust::Lapsed;
+        }
     }
 
     fn heeds_changes(&self) -> bool {
@@ -46,9 +53,11 @@ impl User {
 }
 
 impl Sessions {
-    /// Some shard's changes may have been missed.
-    pub fn hear_gap(&mut self) {
-        self.lost_track = true;
+    /// Changes of `shard` may have been missed.
+    pub fn hear_gap(&mut self, cx: &Context, shard: ShardId) {
+        let known = cx.cluster.shards().ok();
+        let new = known.map_or(ShardSet::ALL, |_| ShardSet::of([shard]));
+        self.gaps = Some((self.gaps.map_or(new, |(old, _)| old.with(new)), known.unwrap_or(1)));
     }
 
     /// Whether any entry for its account could be pushed to the connection now, with no question to anyone.
@@ -117,22 +126,34 @@ impl Sessions {
         }
     }
 
-    /// Acts on any gap: some shard's changes may have been missed, among them perhaps a removal.
+    /// Acts on any gap. A shard passes on every account's device set, so no session is trusted any more.
+    ///
+    /// Most need nothing else until their next push or call, which waits for the role. Only one whose account is
+    /// on that shard may have missed word of its own removal, and only one with a conversation there an entry.
     pub fn lose_track(&mut self) {
-        if std::mem::take(&mut self.lost_track) {
-            let conns = self.matching(|session| session.user.is_some());
-            conns.into_iter().for_each(|conn| self.doubt(conn));
+        let Some((gaps, shards)) = self.gaps.take() else { return };
+        self.resyncs.extend(self.withheld.forget_all());
+        for (&conn, session) in &mut self.by_conn {
+            let Some(user) = &mut session.user else { continue };
+            user.distrust();
+            let is_own = gaps.meets(ShardSet::of([user.account.shard(shards)]));
+            if is_own {
+                // Word that the account uses a further shard comes in this feed too.
+                user.shards = ShardSet::ALL;
+            }
+            if is_own || user.takes_pushes() && gaps.meets(user.shards) {
+                self.resyncs.insert(conn);
+            } else if !user.watched_chats.is_empty() {
+                // Signals wait for no one.
+                self.doubted.insert(conn);
+            }
         }
     }
 
     /// Nothing that has been said of the session counts any more, and its device is to sync.
     pub fn doubt(&mut self, conn: ConnId) {
         let Some(user) = self.user(conn) else { return };
-        if user.trust == Trust::Asking {
-            user.has_missed = true;
-        } else {
-            user.trust = Trust::Lapsed;
-        }
+        user.distrust();
         self.withheld.forget(conn);
         self.resyncs.insert(conn);
     }
@@ -151,8 +172,10 @@ impl Sessions {
                     .for_each(|it| it.keeps_place |= it.calls_in_line > 0);
             }
             // A device that only listens is told of a bar or a removal too.
-            if is_lapsed {
+            if is_lapsed && router.scheduler.room_for_rechecks() > 0 {
                 self.check_role(cx, router, conn);
+            } else if is_lapsed {
+                self.ask_later(conn);
             }
         }
     }
@@ -182,7 +205,8 @@ impl Sessions {
                     .is_some_and(|it| cluster.of(shard).liveness(it) == Liveness::Up)
             })
         };
-        let due: Vec<_> = self.doubted.extract_if(.., is_due).take(CHECKS_PER_SWEEP).collect();
+        let room = router.scheduler.room_for_rechecks();
+        let due: Vec<_> = self.doubted.extract_if(.., is_due).take(room).collect();
         for conn in due {
             if self.user(conn).is_some_and(|user| user.trust == Trust::Lapsed) {
                 self.check_role(cx, router, conn);
@@ -205,7 +229,8 @@ impl Sessions {
         {
             let (account, key) = (user.account, user.key);
             let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
-            router.route(cx, step.task(shards), Check::Role { conn, whose: (account, key) });
+            let check = Check::Role { conn, whose: (account, key) };
+            router.route_as(cx, Class::Recheck, step.task(shards), check);
         }
     }
 

@@ -10,7 +10,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::Query;
 use lanternpost_wire::{Denial, Failure};
 
-use super::{Check, Sessions};
+use super::{Check, Sessions, Trust};
 use crate::{
     ConnId, Output,
     gateway::{
@@ -45,6 +45,13 @@ impl Withheld {
     pub fn forget(&mut self, conn: ConnId) {
         self.leaves.remove(&conn);
     }
+
+    /// The same for all sessions. Returns those whose pushes it has dropped.
+    pub fn forget_all(&mut self) -> impl Iterator<Item = ConnId> + use<> {
+        let waits = |it: &Leave| matches!(it, Leave::Asked(..));
+        let all = std::mem::take(&mut self.leaves).into_iter();
+        all.filter(move |(_, leaves)| leaves.values().any(waits)).map(|(conn, _)| conn)
+    }
 }
 
 impl Sessions {
@@ -61,6 +68,9 @@ impl Sessions {
             return;
         };
         let (account, asker) = (user.account, user.asker());
+        if user.trust == Trust::Lapsed {
+            self.ask_later(conn);
+        }
         let leaves = self.withheld.leaves.entry(conn).or_default();
         match leaves.get_mut(&shard) {
             Some(Leave::Given) => cx.send(conn, frame),
