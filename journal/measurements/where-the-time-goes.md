@@ -200,3 +200,8 @@ A profile of one node was flat: no function of the product's had 1% of the machi
 We did not pin the nodes to 48 vCPUs, since they used 70. Rolling restarts, fronts' faults and fronts on machines of their own were not run on this code.
 
 **The generators are no cheaper than they were.** A profile of one at a tenth of the peak was flat: a quarter in the kernel, about a sixth in the handshakes' key exchange, and no function above 4%. Most of it is the client's own connection, which the lab is there to run.
+
+## The question for a third run
+
+With 2 million accounts, a ledger, a backup and old history in a bucket, what do the open calls wait for after a death, why are live nodes called silent or slow, and what does a restart cost?
+One machine has neither 57,000 devices on each of 36 nodes, nor the links of 320 fronts, nor room for a backup of 90 GB. The run has only the faults that answer this: one death, and two restarts.
