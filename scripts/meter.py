@@ -125,7 +125,7 @@ def scrape(args: argparse.Namespace) -> Iterator[Table]:
     last: dict[str, float] = {}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
-        time.sleep(args.every * 2 - time.time() % (args.every * 2))
+        time.sleep(args.every - time.time() % args.every)
         values: dict[str, float] = defaultdict(float)
         with contextlib.suppress(OSError):
             for port in args.metrics:

@@ -106,6 +106,9 @@ pub struct RunArgs {
     /// Sets up and drains this many times as fast as suits the nodes of one machine.
     #[arg(long, value_name = "TIMES", default_value_t = 1.0, requires = "cluster")]
     pace: f64,
+    /// How many devices all generators bring online in a second during setup [default: 3,000 times the pace]
+    #[arg(long, value_name = "N", requires = "cluster", value_parser = clap::value_parser!(u32).range(1..))]
+    arrivals_per_s: Option<u32>,
     /// Begins the phases at this Unix time, rather than as soon as setup ends.
     #[arg(long, value_name = "SECS")]
     start_at: Option<u32>,
@@ -339,7 +342,11 @@ impl Run<'_> {
             Some((addr, index)) => Fleet::meet(addr, index, self.generators).await?,
             None => Fleet::solo(),
         };
-        fleet.pace = Pace::of(args.parts.map_or(self.generators, |it| it as usize), args.pace);
+        let generators = args.parts.map_or(self.generators, |it| it as usize);
+        fleet.pace = Pace::of(generators, args.pace);
+        if let Some(rate) = args.arrivals_per_s {
+            fleet.pace.arrival_gap = Duration::from_secs(generators as u64) / rate;
+        }
         let operator = args.operator.as_ref().filter(|_| fleet.is_first());
         let remote = operator.map(|dir| Remote::meter(&cluster, dir)).transpose()?;
         let servers = &mut remote.unwrap_or_default();

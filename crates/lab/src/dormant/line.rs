@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use lanternpost_client::Probe;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ClusterFile, ERA_SHIFT, Failure, Request};
+use lanternpost_wire::{Answer, ClusterFile, ERA_SHIFT, Failure, Request, StaleReason};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
@@ -47,6 +47,12 @@ impl Line {
             loop {
                 let tried = timeout(TRY_TIMEOUT, self.try_call(caller, request.clone())).await;
                 match tried.unwrap_or(Err(Failure::Unknown)) {
+                    // An earlier try of a group's first record still waits for the ledger.
+                    Ok(Answer::Stale(stale))
+                        if stale.reason == StaleReason::Heads && stale.generation == 0 =>
+                    {
+                        sleep(REDIAL_PAUSE).await;
+                    }
                     Ok(answer) => return Ok(answer),
                     Err(Failure::Denied(denial)) => bail!(denial),
                     Err(Failure::Unavailable { why, retry_ms }) => {
