@@ -123,12 +123,16 @@ impl Feed {
         let mut say = |news| cx.links.send(node, PeerMessage::Feed { shard, id, news });
         let Some((now, ahead)) = state else { return say(News::Ended) };
         let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(now));
-        // Only a replica that follows can be behind a cursor of its own history.
+        // A leader may apply later than another replica, but it knows of all that is saved.
         let is_known = |it: &Since| match it.index > now.commands {
             _ if it.index_jump != index_jump => false,
-            true => !leads,
+            true => !leads || it.index <= now.commands + cx.host.unapplied(shard),
             false => ahead.is_none() && (it.index >= feed.floor || broken(Rule::D11)),
         };
+        if let Some(Since { index: cursor, .. }) = since.filter(|it| !is_known(it)) {
+            let (kept_from, applied) = (feed.floor, now.commands);
+            tracing::info!(node, shard, cursor, kept_from, applied, leads, "a feed has a gap");
+        }
         let (since, online) = (since.filter(is_known), self.presence.read());
         match since {
             Some(since) => {

@@ -44,7 +44,7 @@ impl<M: Machine> Group<M> {
 
 impl Replica {
     /// The commands that are committed and yet to be applied. All of them are in memory.
-    pub(super) fn unapplied(&self) -> Option<Vec<Bytes>> {
+    pub(crate) fn unapplied(&self) -> Option<Vec<Bytes>> {
         let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
         let entries = log.slice(self.applied.at.index + 1, log.committed + 1, None, context);
         Some(commands_of(&entries.ok()?))

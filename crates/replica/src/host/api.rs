@@ -450,6 +450,11 @@ impl<M: Machine> Host<M> {
         self.rafts.leads(shard)
     }
 
+    /// How many commands the local replica knows to be saved, and has yet to apply.
+    pub fn unapplied(&self, shard: ShardId) -> u64 {
+        self.rafts.unapplied(shard)
+    }
+
     /// Where each replica stands for which [`Host::read`] would answer. `hash` is given a machine,
     /// and the committed commands that it has yet to apply.
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {

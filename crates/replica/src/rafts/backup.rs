@@ -33,6 +33,11 @@ impl<M: Machine> RaftHost<M> {
         self.groups.get(&shard).is_some_and(|group| group.replica.is_leader())
     }
 
+    pub fn unapplied(&self, shard: ShardId) -> u64 {
+        let commands = self.groups.get(&shard).and_then(|group| group.replica.unapplied());
+        commands.map_or(0, |it| it.len() as u64)
+    }
+
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {
         let groups = self.groups.range(..MAP_GROUP).map(|(_, group)| group);
         groups.filter(|group| group.may_answer()).map(|group| group.commit(&hash)).collect()

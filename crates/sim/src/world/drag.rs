@@ -1,5 +1,6 @@
 //! Nodes that are slow without having failed.
 
+use lanternpost_replica::{Job, JobQueue};
 use lanternpost_wire::NodeId;
 
 use super::World;
@@ -11,6 +12,8 @@ pub struct Drag {
     pub disk_ms: u64,
     /// Added to each read of its disk.
     pub read_ms: u64,
+    /// Added to each load of rows that a command waits for.
+    pub load_ms: u64,
     /// Added to all that it sends.
     pub delay_ms: u64,
     /// The chance that a packet that it sends is lost. It is sent again after 10 ms, and then
@@ -20,6 +23,17 @@ pub struct Drag {
     pub kbit_s: Option<u64>,
     /// It is frozen for the first of these times in each of the second.
     pub stutter_ms: Option<(u64, u64)>,
+}
+
+impl Drag {
+    /// How much later than usual this job begins.
+    pub(super) fn job_ms(&self, job: &Job) -> u64 {
+        match job.queue() {
+            _ if job.writes() => self.disk_ms,
+            JobQueue::Load => self.load_ms,
+            _ => 0,
+        }
+    }
 }
 
 /// A machine's drag, and what follows from it.

@@ -519,11 +519,9 @@ impl World {
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.send_to_peer((host_id(id, lane.1), to), channel, frame, priority)
                 }
-                Output::Job(job) => match self.slot(id).dragging.drag.disk_ms {
-                    ms if ms > 0 && job.writes() => {
-                        self.after(ms, move |world| world.start_job(lane, job))
-                    }
-                    _ => self.start_job(lane, job),
+                Output::Job(job) => match self.slot(id).dragging.drag.job_ms(&job) {
+                    0 => self.start_job(lane, job),
+                    ms => self.after(ms, move |world| world.start_job(lane, job)),
                 },
                 Output::Read(read) => {
                     let read =

@@ -11,6 +11,7 @@ mod crowd;
 mod cut_link;
 mod cut_link_leaders;
 mod edges;
+mod feed_gaps;
 mod file_holds;
 mod files;
 mod fronts;

@@ -10,8 +10,15 @@ use lanternpost_sim::{Drag, Frame, Setup, Verdict, Who, World};
 use lanternpost_wire::{FromNode, Notice};
 use rand::RngExt;
 
-const NONE: Drag =
-    Drag { disk_ms: 0, read_ms: 0, delay_ms: 0, loss: 0.0, kbit_s: None, stutter_ms: None };
+const NONE: Drag = Drag {
+    disk_ms: 0,
+    read_ms: 0,
+    load_ms: 0,
+    delay_ms: 0,
+    loss: 0.0,
+    kbit_s: None,
+    stutter_ms: None,
+};
 /// How long a fault may be felt in the p99.
 const ONSET_MS: u64 = 2_000;
 /// How long the calm p99 is measured for, before a fault.
