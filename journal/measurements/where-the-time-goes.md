@@ -205,3 +205,7 @@ We did not pin the nodes to 48 vCPUs, since they used 70. Rolling restarts, fron
 
 With 2 million accounts, a ledger, a backup and old history in a bucket, what do the open calls wait for after a death, why are live nodes called silent or slow, and what does a restart cost?
 One machine has neither 57,000 devices on each of 36 nodes, nor the links of 320 fronts, nor room for a backup of 90 GB. The run has only the faults that answer this: one death, and two restarts.
+
+## The question for a fourth run
+
+With the causes that the third run found removed, what does each of the target's faults cost at the full load, beside a ledger, a backup and old history? Is the backup whole afterwards?
