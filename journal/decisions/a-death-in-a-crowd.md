@@ -49,11 +49,34 @@ So every session is still distrusted, and the argument for removals is unchanged
 Only an account on that shard can have missed word of its own, and only one with a conversation there an entry. A sign-in already brings the account's shards, so a session keeps them in 32 bytes, and forgets them when the account registers at another, or a gap may have hidden that. We had missed the second case, and a model reader found it.
 Those devices are told as promptly as before. With 256 shards they are a few percent of a node's, or an eighth if the shard is one that the node leads.
 
+## On one machine
+
+Three nodes of one core had 13,500 devices each, which is the full size's density for a core. Six fronts had six cores, the generators five, and there were 207 sends a second, with the data in memory.
+Each figure is one run without link-time optimisation, on a machine whose other cores were full. None had a violation or a gap in a feed. Times are in ms.
+
+| | `5e351984` | With the paces for each node | And the slower paces (`ea7d5ec9`) |
+|---|---|---|---|
+| A death: p99 of the worst 10 s | 116 | 243 | 237 |
+| Its first half second: the slowest message; the generators' lag | 219; 104 | 403; 273 | 396; 300 |
+| From 1.5 to 4.5 s, in each half second: p90 | 37 to 59 | 8 to 9 | 9 to 15 |
+| The 15 s after it: p50 | 13.9 | 4.6 | 4.6 |
+| The node's return: p99 of the worst 10 s | 74 | 91 | 35 |
+| A freeze: the same | 356 | | 310 |
+| Until a moved device is current: p99 | 19,600 | 68,400 | 62,100 |
+
+**This size shows the crowd's load, and no collapse.** Before, the survivors' cores were full for 15 s. They are now at 75 to 99%, much of it handshakes at a low priority.
+
+**The first half second got worse, by a mistake of ours.** A front marked all of a failed link's tunnels for the notice, and the failure itself wakes them all. So 25,000 devices heard it at once and hung up together, which stalled the generators.
+We first blamed the pace of closing, and slowed that for no gain here. The notice now leaves with each tunnel's close. **That last change has a test, but has not been timed,** and nor have the changes for a gap or a stopping node, or the others one by one.
+
+What stands in the way is the CPU of a move: 2.3 ms at a front and over 1 ms at a node. A frozen node also costs the 300 ms in which it is not yet called silent.
+
 ## What it costs
 
 - **An idle device is not current for longer.** It shows its messages, and says that it rests. That lasts a minute with 6,600 to each worker, and up to five on a node with no headroom.
 - **A second failure finds more devices with no standby,** for up to two minutes in place of 25 s. They dial at once, as they did before.
 - **If only one front loses a node, no standby takes over unasked.** Its devices wait for up to 10 s on a node with 80,000 connections, and then ask and catch up. Fronts could tell the two cases apart by what the other nodes say, which we did not build.
+- **What a takeover has missed is fetched later too.** That is an entry which the failed node had owed for over 1.5 s, or one that a gap hid from the standby's node just then. It shows when the device is called in.
 - **After a gap, each device's next message takes one more round trip.**
 
 ## Not built

@@ -125,6 +125,7 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
             self.carried_bytes = self.carried_bytes.saturating_add(read.len() as u32);
             self.liveness.sent(self.entry.tunnels.now_s(), read.len());
             if read.is_empty() {
+                self.entry.last_notice().into_iter().for_each(|it| self.tell(it));
                 self.end();
             }
         }
@@ -196,8 +197,9 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use futures_util::{SinkExt, StreamExt};
+    use futures_util::{FutureExt, SinkExt, StreamExt};
     use lanternpost_edge::{Budget, Link};
+    use lanternpost_wire::TunnelTerms;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
     use tokio::time::{Instant, sleep, timeout};
     use tokio_tungstenite::WebSocketStream;
@@ -267,7 +269,8 @@ mod tests {
         let (opener, mut devices) = (link.opener(), Vec::new());
         for _ in 0..100 {
             let ((device, outer), stream) = (duplex(1024), opener.open([0; 4].into()).unwrap());
-            let entry = tunnels.enter(Some(opener.clone()), Default::default());
+            let terms = TunnelTerms { takes_notices: true, ..TunnelTerms::default() };
+            let entry = tunnels.enter(Some(opener.clone()), terms);
             tokio::spawn(Tunnel::new(outer, stream, entry));
             devices.push(WebSocketStream::from_raw_socket(device, Role::Client, None).await);
         }
@@ -278,12 +281,15 @@ mod tests {
         devices[99].send(vec![1].into()).await.unwrap();
         assert_eq!(open_after(1).await, 100);
         drop((link, far));
+        tunnels.close(&opener);
         assert_eq!(open_after(1).await, 99);
+        assert!(devices[0].next().now_or_never().is_none(), "it was told ahead of its turn");
         devices[98].send(vec![1].into()).await.unwrap();
         assert_eq!(open_after(1).await, 98);
-        tunnels.close(&opener);
         let rousing = tunnels.clone();
         tokio::spawn(async move { rousing.rouse_in_turn().await });
         assert_eq!([open_after(1).await, open_after(100).await], [95, 0]);
+        let why = Message::text(FrontNotice::NodeSilent.to_string());
+        assert_eq!(devices[0].next().await.unwrap().unwrap(), why);
     }
 }

@@ -85,11 +85,9 @@ impl Tunnels {
         carried.for_each(|(_, bell)| bell.is_node_silent.store(false, Relaxed));
     }
 
-    /// Closes the tunnels of a link that has failed. Their devices hear why, so that they don't all ask their standbys.
+    /// Closes the tunnels of a link that has failed.
     pub fn close(&self, link: &Opener) {
-        self.line_up(|bell| {
-            bell.is_on(link).then(|| self.tell(bell, &bell.is_node_silent)).is_some()
-        });
+        self.line_up(|bell| bell.is_on(link));
     }
 
     /// Its devices get no messages until they hear this, and all other fronts share the work.
@@ -184,6 +182,12 @@ impl Entry {
         let lost = terms.beside.filter(|_| take(is_beside_lost)).map(FrontNotice::Lost);
         lost.or_else(|| take(is_node_silent).then_some(FrontNotice::NodeSilent))
             .or_else(|| take(has_other_fronts).then_some(FrontNotice::TryAnother))
+    }
+
+    /// Why it closes, if that is its link's failure. Without it, all those devices would ask their standbys.
+    pub fn last_notice(&self) -> Option<FrontNotice> {
+        let is_due = self.bell.has_lost_link() && self.bell.terms.takes_notices;
+        is_due.then_some(FrontNotice::NodeSilent)
     }
 
     /// Whether its link has failed, and its turn to close is yet to come.
