@@ -594,3 +594,15 @@ The same model ran these with the same set-up and judge: five nodes with three l
 
 In the second, an account's devices were not all current for up to 79 s with no fault, and one new device took 113 s. During the rolling restart, a device that had been linked half a minute before had 55 sends refused after 10 s, since it had yet to find its earlier messages.
 [We traced these to how old history was read](../decisions/old-history.md#reads-that-always-get-further).
+
+The author of that fix then ran the second soak once more, with the same seed, script and judge, at a load average of 111 to 201. It saved 35,051 messages. P4 and O4 held, and the longest disagreement after a heal was 17 s. In all, 55 promises held, 9 were not exercised, and A1 broke.
+
+### A deletion that a barred member never gets
+
+This is open, and has nothing to do with old history. We read its cause from the record and the code, and have not reproduced it.
+
+1. An admin removed `ada` from a group while the ledger was down, so `ada` was barred, and kept its seat.
+2. A device of `gus` then deleted a message that `ada` had read. It was removed from its account 45 s later.
+3. `ada` was added again, and a later device of it exported that message with its text.
+
+While a barred member keeps its seat, only a device that writes an edit or a deletion learns of its absence. So no other member kept the deletion to pass it on. The store has a notice of it, but a removed device's notice does not count.

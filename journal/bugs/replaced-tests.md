@@ -777,7 +777,7 @@ A second model reader confirmed that. It found the first two as strict in their 
 It and its twin were then made to wait for the cluster first (`5e351984`). **A second model reader found that looser,** since `revive` had already waited, and suggested waiting for the last hand-over right after `revive`.
 
 We then traced it. For about 2 s after `revive`, leaders hand shards back to the wiped node. In three of six rebuilds, `status` called one shard unavailable for up to 0.1 s of that time, since the nodes report at different moments, or a new leader has yet to hear from its followers.
-So the command had failed on a mere hand-over, which is the product's fault. Commands now look again for up to 5 s. Both tests are as they were before that commit, with neither wait.
+So the command had failed on a mere hand-over, which is the product's fault. Commands now look again for up to 5 s. Both tests are as they were before that commit, with neither wait, and each then passed eight runs, two at a time.
 
 ## The test of a proof's pages
 

@@ -53,7 +53,7 @@ Both passed at the first try.
 
 **With two million accounts, listings took Garage's whole network.** It keeps a bucket's index on one server, and loads as many rows as a listing asks for, whatever the prefix. Small objects are stored in those rows.
 A leader lists its claims after every record, and the library asks for 1,000 names, so that server sent 130 to 260 MB/s while 256 shards copied their rows. The ledger counted as down for minutes, and `cluster history` gave up.
-A listing now asks for 16 names, then 128, and then 1,000. The command also counts that copy as progress.
+A listing now asks for 16 names, then 128, and then 1,000. The command also counts that copy as progress. Neither had run at that size when this was written.
 
 ## Healing
 
@@ -79,7 +79,7 @@ The load was 600 messages a second from 100 accounts, and each p99 is of 6 s at 
 | A node's peak memory | 624 MB | 834 MB | Within its budget: met. Ten times the data was not played. |
 | Messages that a loss of all nodes costs | 0.5 s | 0.7 s | 2 s: met |
 
-The ratios of p99 are from one short run each, so those near a fifth decide nothing. We did not trace what the backup's 3 ms are.
+The ratios of p99 are from one short run each, so those near a fifth decide nothing.
 
 ### Where the time goes
 
@@ -90,9 +90,25 @@ The ratios of p99 are from one short run each, so those near a fifth decide noth
 
 These are wall times of the phases, and rates. We did not profile them, so computing and waiting for the disk are not told apart, and three nodes on one machine show no tail.
 
+### Fetching while a restore stores
+
+A restored node used to fetch a batch and then store it. A thread now stays two batches ahead, and the next two shards begin early too. We ran the scenario up to its restore of all history, at a fifth of its size, on an idle machine with 32 vCPUs and without LTO. The two commits took turns.
+
+| 1 GB on each of three nodes | `0c4c8f55` | `402516f5` |
+|---|---|---|
+| Until all nodes had loaded, s | 11.9; 12.7; 12.1 | 8.7; 9.1; 8.6 |
+| The whole restore, MB/s | 76; 71; 75 | 98; 93; 100 |
+
+We did not run it at 10 GB again, and did not change a rebuild.
+
+### The first backup's cost is the disk's
+
+In those six runs, messages' p99 rose by 31 to 61% in the first backup, from about 6.3 ms. With the nodes' folders and the bucket in memory, on another machine, it rose by 5% at 0.5 GB and by 3% at 1 GB, in one run each.
+So computing and locks are a small part of it. The scenario's bucket writes to the nodes' own disk, which no real one does, and we did not tell those writes from the nodes' reads.
+
 ### What stands in the way
 
 - **3.1% of history stays on the disks,** which is 10 bytes a message. [The trail](old-history.md#what-stands-in-the-way) is four of them, and the index is under one. We take the rest for the key records, and did not count it.
   At the target that is about 200 GB a node, and facts and secrets are as much again. With the rest, a node copies 445 GB, so ten minutes would take 740 MB/s.
-- **The rates are those of two senders, and of one loading thread.** At the target 23 nodes send, so a rebuild would be bound by its receiver, which once took 209 MB/s. That would be 35 minutes. A restored node fetches a batch and then stores it, and does neither during the other.
+- **The rates are those of two senders, and of one loading thread.** At the target 23 nodes send, so a rebuild would be bound by its receiver, which once took 209 MB/s. That would be 35 minutes.
 - **The ledger is never trimmed,** and a restore still lists all of it. The calculated 90 minutes leave that out.

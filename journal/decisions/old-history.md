@@ -99,6 +99,9 @@ In the simulator, a new device needs a proof of 200 messages of 12 KB, and a hun
 | 3 s | Not played | 20 s |
 | 12 s | Not played | 57 s |
 
+On real processes with MinIO and no cache, a new device needed a proof of 1,000 messages among 12 MB. With 30 ms to the bucket it had taken 11 s, and now took 1 s and 17 requests. With 300 ms it took 5 s. Each is one run on a busy machine.
+These changes were measured only together.
+
 ## Measured
 
 One run of three nodes with one lane and 8 shards, 3 million messages and MinIO, all in memory, on a machine that other work kept at a load of about 50. The wait was 5 s. `lanternpost-lab scenario old-history` has the figures under load.
