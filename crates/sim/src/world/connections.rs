@@ -217,6 +217,19 @@ impl World {
         std::mem::take(&mut self.connection(conn).answers)
     }
 
+    /// Connects to `node`, makes each of these calls at its time, and never signs in. Returns how long
+    /// the node kept the connection, or `limit_ms`.
+    pub fn loiter(&mut self, node: NodeId, calls: Vec<(u64, Request)>, limit_ms: u64) -> u64 {
+        let (began_ms, (conn, _)) = (self.now_ms, self.open(None, node).expect("the node runs"));
+        for (id, (at_ms, request)) in (1..).zip(calls) {
+            self.after(at_ms, move |world| {
+                world.reach_node(conn, &encode(&Call::new(id, request)))
+            });
+        }
+        self.run_until(limit_ms, |world| world.connection(conn).node.is_none());
+        limit_ms.min(self.now_ms - began_ms)
+    }
+
     pub(super) fn dial(
         &mut self,
         (who, run, link): (Who, u64, LinkId),

@@ -1,4 +1,4 @@
-//! Guests have their rates for each connection, so one can't use up another's.
+//! Guests have their rates for each connection, so one can't use up another's. An idle one is closed.
 
 use lanternpost_client::{Command, Reply, SignUp};
 use lanternpost_identity::{AccountId, Change, HolderKeys, Journal, Keyring, MemoryKv};
@@ -64,4 +64,16 @@ fn join_amid_strangers(seed: u64) {
     assert!(matches!(amid(&mut world, &calls, laptop, Command::Joined), Reply::Joined(_)));
     let recover = Command::Recover { shares, label: String::new() };
     assert!(matches!(amid(&mut world, &calls, heir, recover), Reply::Recovered(_)));
+}
+
+#[test]
+fn a_caller_that_neither_signs_in_nor_stands_by_is_closed_soon_after_its_last_call() {
+    let mut world = World::new(1, 3);
+    world.sign_up("ada");
+    let find = |at_ms| (at_ms, Request::FindName("ada".into()));
+    let silent_ms = world.loiter(1, Vec::new(), 90_000);
+    assert!((20_000..=41_000).contains(&silent_ms), "{silent_ms}");
+    let asking_ms = world.loiter(1, vec![find(15_000), find(30_000)], 90_000);
+    assert!((50_000..=71_000).contains(&asking_ms), "{asking_ms}");
+    assert_eq!(world.loiter(1, vec![(0, Request::Standby(2))], 90_000), 90_000);
 }

@@ -22,7 +22,7 @@ use crate::{ConnId, Limits};
 
 /// A connection that is neither signed in nor a standby is closed after one to two such spells
 /// without a call.
-const GUEST_IDLE_MS: u64 = 300_000;
+const GUEST_IDLE_MS: u64 = 20_000;
 
 /// One connection.
 #[derive(Debug, Default)]
@@ -330,7 +330,8 @@ impl Sessions {
             return Vec::new();
         }
         let since_ms = std::mem::replace(&mut self.guests_checked_ms, now_ms);
-        self.matching(|it| it.user.is_none() && it.watches.is_none() && it.last_call_ms < since_ms)
+        let is_guest = |it: &Session| it.user.is_none() && it.watches.is_none();
+        self.matching(|it| is_guest(it) && it.open_calls == 0 && it.last_call_ms < since_ms)
     }
 
     /// The oldest connections of this one's key, past the `most` that it may have. Refusing the newest
