@@ -190,6 +190,11 @@ impl Device {
         self.dispatch();
     }
 
+    /// Whether no one waits for the `frame` of this [`Output::Send`], so that a front may hold it back.
+    pub fn is_unhurried(&self, link: crate::LinkId, frame: &lanternpost_wire::Call) -> bool {
+        self.cx.session.is_unhurried(link, frame)
+    }
+
     /// When to call [`tick`](Self::tick). Ask after `poll` has returned `None`.
     pub fn next_wake_ms(&self) -> Option<u64> {
         let parts = [

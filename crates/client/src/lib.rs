@@ -54,7 +54,7 @@ pub use lanternpost_wire::{ClusterFile, Subscription, Wakeup};
 pub use mention::{Mention, mentions, mentions_in};
 pub use pool::JournalPool;
 pub use runtime::{
-    ByteStream, Client, OnNotice, Opening, Options, Pending, StorageOptions, Transport,
+    Asides, ByteStream, Client, Opening, Options, Pending, StorageOptions, Transport,
 };
 #[cfg(feature = "testing")]
 pub use runtime::{Filter, Probe, Shaping, bare};

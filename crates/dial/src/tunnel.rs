@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
-use lanternpost_wire::{FrontFault, FrontNotice, MAX_TUNNEL_MESSAGE_BYTES, TunnelTerms};
+use lanternpost_wire::{Asides, FrontFault, MAX_TUNNEL_MESSAGE_BYTES, TunnelTerms};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
@@ -23,15 +23,14 @@ use crate::{Proxies, connect};
 
 /// Small, because a load generator holds tens of thousands of tunnels.
 const READ_BUFFER_BYTES: usize = 2048;
-
-/// Takes what a front says of a tunnel.
-pub type OnNotice = Arc<dyn Fn(FrontNotice) + Send + Sync>;
+/// What an empty message takes. It waits for the next, to share its packet.
+const WRITE_BUFFER_BYTES: usize = 6;
 
 /// The device's end. The front's notices and pings are heard while it is being read.
 pub struct Tunnel<S> {
     socket: WebSocketStream<S>,
     unread: Bytes,
-    on_notice: OnNotice,
+    asides: Asides,
 }
 
 /// The system's authorities, or those that `SSL_CERT_FILE` names.
@@ -64,13 +63,13 @@ pub fn provider() -> Arc<CryptoProvider> {
 pub async fn open(
     proxies: &Proxies,
     url: &str,
-    on_notice: OnNotice,
+    asides: Asides,
 ) -> io::Result<Tunnel<Either<TcpStream, Box<TlsStream<TcpStream>>>>> {
     let uri: http::Uri = url.parse().map_err(io::Error::other)?;
     let is_plain = uri.scheme_str() == Some("ws");
     let host = uri.host().unwrap_or_default();
     let addr = format!("{host}:{}", uri.port_u16().unwrap_or(if is_plain { 80 } else { 443 }));
-    let upgrade = |stream| upgrade(url, stream, on_notice.clone());
+    let upgrade = |stream| upgrade(url, stream, asides.clone());
     if is_plain {
         return connect(proxies, &addr, |tcp| upgrade(Either::Left(tcp))).await;
     }
@@ -107,15 +106,15 @@ fn name_refusal(error: tungstenite::Error) -> io::Error {
 pub async fn upgrade<S: AsyncRead + AsyncWrite + Unpin>(
     url: &str,
     stream: S,
-    on_notice: OnNotice,
+    asides: Asides,
 ) -> io::Result<Tunnel<S>> {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(0)
+        .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_TUNNEL_MESSAGE_BYTES))
         .max_message_size(Some(MAX_TUNNEL_MESSAGE_BYTES));
     let opened = client_async_with_config(TunnelTerms::NOTICES.added_to(url), stream, Some(config));
-    Ok(Tunnel { socket: opened.await.map_err(name_refusal)?.0, unread: Bytes::new(), on_notice })
+    Ok(Tunnel { socket: opened.await.map_err(name_refusal)?.0, unread: Bytes::new(), asides })
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Tunnel<S> {
@@ -127,9 +126,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Tunnel<S> {
         while self.unread.is_empty() {
             match ready!(self.socket.poll_next_unpin(cx)).transpose().map_err(io::Error::other)? {
                 Some(Message::Binary(bytes)) => self.unread = bytes,
-                Some(Message::Text(text)) => {
-                    FrontNotice::parse(&text).into_iter().for_each(&*self.on_notice);
-                }
+                Some(Message::Text(text)) => self.asides.hear(&text),
                 Some(Message::Close(_)) | None => break,
                 Some(_) => {}
             }
@@ -151,6 +148,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Tunnel<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(self.socket.poll_ready_unpin(cx)).map_err(io::Error::other)?;
+        if self.asides.is_unhurried() {
+            self.socket
+                .start_send_unpin(Message::Binary(Bytes::new()))
+                .map_err(io::Error::other)?;
+        }
         let bytes = &bytes[..bytes.len().min(MAX_TUNNEL_MESSAGE_BYTES)];
         let message = Message::Binary(Bytes::copy_from_slice(bytes));
         Poll::Ready(
@@ -178,7 +180,7 @@ mod tests {
         for (status, is_named) in [(426, true), (200, true), (429, false), (502, false)] {
             let (near, mut far) = duplex(1024);
             far.write_all(format!("HTTP/1.1 {status} No\r\n\r\n").as_bytes()).await.unwrap();
-            let error = upgrade("ws://front/", near, Arc::new(drop)).await.err().unwrap();
+            let error = upgrade("ws://front/", near, Asides::default()).await.err().unwrap();
             assert_eq!(error.get_ref().unwrap().is::<FrontFault>(), is_named, "{error}");
         }
     }

@@ -8,6 +8,8 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::rhythm::Traffic;
+
 /// What one turn may read. Until it ends, `h2` holds each frame at many times a small one's size.
 const TURN_BYTES: usize = 64 * 1024;
 /// With this much unsent, streams keep their bytes.
@@ -19,13 +21,14 @@ struct State<T> {
     socket: T,
     unsent: Vec<u8>,
     turn_bytes: usize,
-    has_heard: bool,
+    traffic: Traffic,
 }
 
 impl<T: AsyncRead + AsyncWrite + Unpin> Batched<T> {
     /// Two handles, of which only the link's task uses either.
     pub fn new(socket: T) -> [Self; 2] {
-        let state = State { socket, unsent: Vec::new(), turn_bytes: 0, has_heard: false };
+        let state =
+            State { socket, unsent: Vec::new(), turn_bytes: 0, traffic: Traffic::default() };
         let state = Arc::new(Mutex::new(state));
         [Self(state.clone()), Self(state)]
     }
@@ -35,9 +38,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Batched<T> {
         FULL_BYTES.saturating_sub(self.state().unsent.len())
     }
 
-    /// Whether any byte has come since the last call.
-    pub fn take_heard(&self) -> bool {
-        std::mem::take(&mut self.state().has_heard)
+    /// Whether any byte has come or gone since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        std::mem::take(&mut self.state().traffic)
     }
 
     pub fn end_turn(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -70,7 +73,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> AsyncRead for Batched<T> {
         }
         ready!(Pin::new(&mut state.socket).poll_read(cx, buffer))?;
         state.turn_bytes += buffer.filled().len() - before;
-        state.has_heard = true;
+        state.traffic.has_heard = true;
         Poll::Ready(Ok(()))
     }
 }
@@ -87,6 +90,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Batched<T> {
             return Poll::Ready(Err(io::Error::other("the other end takes nothing")));
         }
         state.unsent.extend_from_slice(bytes);
+        state.traffic.has_written = true;
         Poll::Ready(Ok(bytes.len()))
     }
 

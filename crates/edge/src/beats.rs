@@ -1,4 +1,4 @@
-//! What the two ends of a link tell each other up to ten times a second, as lines of JSON on its first stream.
+//! What the two ends of a link tell each other in their beats, as lines of JSON on its first stream.
 //! An empty line repeats the last, so a long list of lost fronts is sent only when it changes.
 
 use std::io;
@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use lanternpost_wire::FrontId;
+use lanternpost_wire::{FrontId, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -27,10 +27,25 @@ pub struct FrontBeat {
 /// What a node says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeBeat {
-    /// How many fronts it hears that are not stopping.
-    pub fronts: u32,
+    /// Which it is.
+    pub node: NodeId,
+    /// Its zone, or nothing.
+    pub zone: String,
+    /// The other nodes that it has a link to, and does not hear.
+    pub silent_nodes: Vec<NodeId>,
+    /// How the fronts stand.
+    pub fronts: OfFronts,
+}
+
+/// What a node says of all fronts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfFronts {
+    /// How many it hears that are not stopping.
+    pub serving: u32,
     /// Those that are silent, or whose links have just ended.
     pub lost: Vec<FrontId>,
+    /// The silent ones of those that it [watches over](crate::Attention::Mutual).
+    pub missed: Vec<FrontId>,
 }
 
 pub(crate) struct Beats {

@@ -15,10 +15,14 @@ use std::task::{Context, Poll, Wake, Waker};
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::rhythm::Attention;
+
 /// What a writer may be ahead of its link.
 const OUTBOX_BYTES: usize = 64 * 1024;
 /// A reader that has taken this much has its link tell the other end.
 const RELEASE_BYTES: usize = 32 * 1024;
+/// With so many streams held, a round is worth its packets, and a longer one would keep messages waiting.
+const MOST_HELD: usize = 64;
 
 /// What all of a process's streams may hold. Past it, those that have stalled are ended.
 pub struct Budget {
@@ -55,6 +59,8 @@ pub(crate) struct Desk {
     requests: Mutex<Requests>,
     /// It is set before any stream is cut for that.
     pub has_failed: AtomicBool,
+    /// The streams whose bytes wait for the link's next round. `None` while none is coming.
+    held: Mutex<Option<Vec<Arc<Pipe>>>>,
 }
 
 #[derive(Default)]
@@ -62,6 +68,8 @@ pub(crate) struct Requests {
     /// Each with its caller. The stream of beats has none.
     pub opening: Vec<(Option<IpAddr>, Arc<Pipe>)>,
     pub ready: Vec<Arc<Pipe>>,
+    pub attention: Option<Attention>,
+    pub is_round_full: bool,
     task: Option<Waker>,
     has_ended: bool,
 }
@@ -93,6 +101,8 @@ pub(crate) struct Ends {
     /// The user writes no more.
     pub is_shut: bool,
     pub is_dropped: bool,
+    /// No one waits for what the user writes.
+    is_unhurried: bool,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -101,7 +111,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Desk {
     pub fn new(budget: Arc<Budget>) -> Arc<Self> {
-        Arc::new(Self { budget, requests: Mutex::default(), has_failed: false.into() })
+        let (requests, has_failed, held) = Default::default();
+        Arc::new(Self { budget, requests, has_failed, held })
     }
 
     pub fn pipe(self: &Arc<Self>) -> (Carried, Arc<Pipe>) {
@@ -128,7 +139,32 @@ impl Desk {
         true
     }
 
+    /// Whether `pipe` will be served in the next round.
+    fn hold(&self, pipe: &Arc<Pipe>) -> bool {
+        let count = lock(&self.held).as_mut().map(|held| {
+            held.push(pipe.clone());
+            held.len()
+        });
+        if count == Some(MOST_HELD) {
+            self.ask(|requests| requests.is_round_full = true);
+        }
+        count.is_some()
+    }
+
+    pub fn start_holding(&self) {
+        lock(&self.held).get_or_insert_default();
+    }
+
+    /// Gives up the streams that were held, and holds no more unless it `goes_on`.
+    pub fn release(&self, goes_on: bool) -> Vec<Arc<Pipe>> {
+        std::mem::replace(&mut *lock(&self.held), goes_on.then(Vec::new)).unwrap_or_default()
+    }
+
     /// Until [`Self::rest`], a request wakes no one.
+    pub fn wake_up(&self) {
+        lock(&self.requests).task = None;
+    }
+
     pub fn take(&self, is_last: bool) -> Requests {
         let next = Requests { has_ended: is_last, ..Requests::default() };
         std::mem::replace(&mut lock(&self.requests), next)
@@ -136,7 +172,8 @@ impl Desk {
 
     pub fn rest(&self, task: &Waker) {
         let mut requests = lock(&self.requests);
-        match requests.opening.is_empty() && requests.ready.is_empty() {
+        let Requests { opening, ready, attention, is_round_full, .. } = &*requests;
+        match opening.is_empty() && ready.is_empty() && attention.is_none() && !is_round_full {
             true => requests.task = Some(task.clone()),
             false => task.wake_by_ref(),
         }
@@ -201,6 +238,11 @@ impl Opener {
         self.0.open(Some(caller))
     }
 
+    /// Only the front's end may choose.
+    pub fn attend(&self, attention: Attention) {
+        self.0.ask(|requests| requests.attention = Some(attention));
+    }
+
     /// Whether the whole link has ended, and not just some stream.
     pub fn has_failed(&self) -> bool {
         self.0.has_failed.load(Relaxed)
@@ -230,6 +272,12 @@ impl Carried {
     /// Whether nothing more will come than has come.
     pub fn is_drained(&self) -> bool {
         self.0.change(|ends| ends.is_drained)
+    }
+
+    /// Says whether what is written from now on may wait for the link's next round, which is at most
+    /// [a second](lanternpost_wire::LINK_ROUND_MS) away. It leaves sooner with any later bytes that may not.
+    pub fn set_unhurried(&self, is_unhurried: bool) {
+        self.0.change(|ends| ends.is_unhurried = is_unhurried);
     }
 
     /// Ends what is written.
@@ -296,8 +344,10 @@ impl AsyncWrite for Carried {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let mut may_wait = false;
         let written = self.0.change(|ends| {
             let before = ends.outbox.len();
+            may_wait = ends.is_unhurried && before == 0;
             if ends.is_broken || ends.is_shut {
                 return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
             } else if before >= OUTBOX_BYTES {
@@ -310,7 +360,7 @@ impl AsyncWrite for Carried {
             }
             Poll::Ready(Ok(ends.outbox.len() - before))
         });
-        if written.is_ready() {
+        if written.is_ready() && !(may_wait && self.0.desk.hold(&self.0)) {
             self.0.wake_by_ref();
         }
         written

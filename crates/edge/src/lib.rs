@@ -8,6 +8,7 @@ mod batched;
 mod beats;
 mod carried;
 mod link;
+mod rhythm;
 mod silence;
 pub mod tls;
 pub mod websocket;
@@ -18,9 +19,10 @@ use std::os::fd::RawFd;
 use rustix::io::fcntl_dupfd_cloexec;
 use tokio::net::TcpStream;
 
-pub use self::beats::{FrontBeat, NodeBeat};
+pub use self::beats::{FrontBeat, NodeBeat, OfFronts};
 pub use self::carried::{Budget, Carried, Opener};
-pub use self::link::Link;
+pub use self::link::{Heard, Link};
+pub use self::rhythm::Attention;
 pub use self::silence::is_credible;
 
 /// Has the present runtime watch `socket`, under a descriptor of `least` or above if one is free.

@@ -2,15 +2,18 @@
 
 mod entry;
 #[cfg(test)]
+mod idle_tests;
+#[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
-use std::pin::Pin;
-use std::sync::Arc;
+use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Wake};
 use std::time::Duration;
 
@@ -21,19 +24,15 @@ use serde::de::DeserializeOwned;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
 use self::entry::{Entry, Inbound, Served};
 use crate::batched::Batched;
 use crate::beats::Beats;
 use crate::carried::{Budget, Carried, Desk, Opener, Pipe};
-use crate::silence::Silence;
+use crate::rhythm::{Attention, Rhythm, Traffic};
+use crate::silence::TICK_MS;
 
-const BEAT_MS: u64 = 100;
-/// Any bytes show life, so a link that carries others leaves out all but one beat in so many.
-const BUSY_TICKS_PER_BEAT: u64 = 10;
-/// A link that has been silent for this long is given up, with its streams.
-const DEAD_MS: u64 = 10_000;
 /// What a stream may have on its way and unread. At a round trip of 80 ms, that is 3 MB a second.
 const WINDOW_BYTES: u32 = 256 * 1024;
 /// The most that HTTP/2 allows, so that stalled streams pass the [`Budget`] before they hold up others.
@@ -41,6 +40,24 @@ const LINK_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// A stream that holds less than this is not worth ending for its memory.
 const STALLED_BYTES: usize = 8 * 1024;
 const CALLER: &str = "caller";
+
+/// Where the clock of all links begins.
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+fn now_ms() -> u64 {
+    ORIGIN.elapsed().as_millis() as u64
+}
+
+/// A beat from the other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heard<B> {
+    /// What it says.
+    pub beat: B,
+    /// How many devices' streams the link has.
+    pub streams: usize,
+    /// Whether the node [watches over](Attention::Mutual) the front.
+    pub is_watched: bool,
+}
 
 /// One end of a link. Dropping it ends its streams.
 pub struct Link<T> {
@@ -51,8 +68,11 @@ pub struct Link<T> {
     /// The streams that have bytes for which the socket had no room.
     deferred: VecDeque<Arc<Pipe>>,
     beats: Option<Beats>,
-    /// Whether a device's bytes have left since the last tick.
+    rhythm: Rhythm,
+    /// Whether a device's bytes have left in this turn.
     has_carried: bool,
+    /// When it last looked for stalled streams.
+    looked_ms: u64,
 }
 
 enum Side<T> {
@@ -85,8 +105,14 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
     }
 
     fn new(side: Side<T>, socket: Batched<T>, budget: Arc<Budget>) -> Self {
+        static LINKS: AtomicU64 = AtomicU64::new(0);
         let (desk, entries, deferred) = (Desk::new(budget), Slab::new(), VecDeque::new());
-        Self { side, socket, desk, entries, deferred, beats: None, has_carried: false }
+        let rhythm = match side {
+            Side::Front(..) => Rhythm::of_front(now_ms(), LINKS.fetch_add(1, Relaxed)),
+            Side::Node(_) => Rhythm::of_node(now_ms()),
+        };
+        let (beats, has_carried, looked_ms) = Default::default();
+        Self { side, socket, desk, entries, deferred, beats, rhythm, has_carried, looked_ms }
     }
 
     /// What names it. Only the front's end can open streams.
@@ -96,61 +122,89 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
 
     /// Carries streams until the link fails, and gives those that the other end opens to `accept`.
     ///
-    /// It repeats what `own` holds as its beat. `hear` gets the other end's beats with the number of
-    /// streams, and `None` when that falls silent. Silence is counted in this end's own beats, so its
-    /// own pause accuses no one.
+    /// It repeats what `own` holds as its beat, and tells a change at once. `hear` gets the other end's
+    /// beats, and `None` when that falls silent.
     pub async fn run<B: DeserializeOwned>(
         mut self,
-        mut own: watch::Receiver<impl Serialize>,
-        mut hear: impl FnMut(Option<(B, usize)>),
+        own: watch::Receiver<impl Serialize>,
+        mut hear: impl FnMut(Option<Heard<B>>),
         mut accept: impl FnMut(IpAddr, Carried),
     ) -> io::Error {
-        let (mut clock, mut silence) =
-            (interval(Duration::from_millis(BEAT_MS)), Silence::default());
-        clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut ticks = 0u64;
+        let (mut changes, mut clock) = (own.clone(), pin!(sleep_until(Instant::now())));
         loop {
-            let turns = poll_fn(|cx| match self.turn(cx, &mut hear, &mut accept) {
-                Ok(()) => Poll::Pending,
-                Err(error) => Poll::Ready(error),
+            let turns = poll_fn(|cx| {
+                if let Err(error) = self.turn(cx, &own, &mut hear, &mut accept) {
+                    return Poll::Ready(error);
+                }
+                let due = *ORIGIN + Duration::from_millis(self.due_ms());
+                if due != clock.deadline() {
+                    clock.as_mut().reset(due);
+                }
+                if clock.as_mut().poll(cx).is_ready() {
+                    cx.waker().wake_by_ref();
+                }
+                Poll::Pending
             });
             // A turn can use up the task's share of the runtime, so it comes last.
-            let is_tick = tokio::select! {
+            tokio::select! {
                 biased;
-                _ = clock.tick() => true,
-                Ok(()) = own.changed() => false,
+                Ok(()) = changes.changed() => self.beats.iter_mut().for_each(|it| it.is_told = false),
                 error = turns => return error,
-            };
-            ticks += u64::from(is_tick);
-            let is_needless = is_tick
-                && std::mem::take(&mut self.has_carried)
-                && !ticks.is_multiple_of(BUSY_TICKS_PER_BEAT);
-            self.beats.iter_mut().for_each(|it| it.is_told &= is_tick);
-            let beats = self.beats.as_mut().filter(|it| !(is_needless && it.is_told));
-            if let Some(Err(error)) = beats.map(|it| it.say(&*own.borrow())) {
-                return error;
-            }
-            if is_tick {
-                if silence.tick(BEAT_MS, self.socket.take_heard()) == Some(true) {
-                    hear(None);
-                } else if silence.lasted_ms >= DEAD_MS {
-                    return io::ErrorKind::TimedOut.into();
-                }
-                self.keep_within_budget();
             }
         }
+    }
+
+    fn due_ms(&self) -> u64 {
+        let look_ms = self.desk.budget.is_passed().then_some(self.looked_ms + TICK_MS);
+        look_ms.into_iter().fold(self.rhythm.due_ms(), u64::min)
+    }
+
+    /// Does what the time calls for. Returns the streams that were held until now.
+    fn keep_time(
+        &mut self,
+        now_ms: u64,
+        own: &watch::Receiver<impl Serialize>,
+        on_silence: impl FnOnce(),
+    ) -> io::Result<Vec<Arc<Pipe>>> {
+        let due = self.rhythm.take_due(now_ms);
+        if due.is_dead {
+            return Err(io::ErrorKind::TimedOut.into());
+        } else if due.has_fallen_silent {
+            on_silence();
+        }
+        if let Some(beats) = self.beats.as_mut().filter(|it| due.beats || !it.is_told) {
+            beats.say(&(self.rhythm.attention() == Attention::Mutual, &*own.borrow()))?;
+        }
+        if self.desk.budget.is_passed() && now_ms >= self.looked_ms + TICK_MS {
+            self.looked_ms = now_ms;
+            self.keep_within_budget();
+        }
+        Ok(if due.is_round { self.desk.release(self.rhythm.is_gathering()) } else { Vec::new() })
     }
 
     fn turn<B: DeserializeOwned>(
         &mut self,
         cx: &mut Context<'_>,
-        hear: &mut impl FnMut(Option<(B, usize)>),
+        own: &watch::Receiver<impl Serialize>,
+        hear: &mut impl FnMut(Option<Heard<B>>),
         accept: &mut impl FnMut(IpAddr, Carried),
     ) -> io::Result<()> {
+        let now_ms = now_ms();
+        self.desk.wake_up();
+        let held = self.keep_time(now_ms, own, || hear(None))?;
+        // A core may answer a ping before the beat that came with it has been read.
+        self.desk.start_holding();
         // Streams get what came before a failure.
         let read =
             self.drive(cx, accept).inspect_err(|_| self.desk.has_failed.store(true, Relaxed));
         let requests = self.desk.take(false);
+        if let Some(attention) = requests.attention {
+            self.rhythm.attend(now_ms, attention);
+            self.beats.iter_mut().for_each(|it| it.is_told = false);
+        }
+        if requests.is_round_full {
+            self.rhythm.hasten(now_ms);
+        }
         let opened = requests.opening.into_iter().map(|(caller, pipe)| self.open(caller, pipe));
         let opened = opened.fold(Ok(()), Result::and);
         let mut room_bytes = self.socket.room();
@@ -159,6 +213,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
             pipe.is_ready.store(false, SeqCst);
             self.serve(pipe, &mut room_bytes, false);
         }
+        held.into_iter().for_each(|pipe| self.serve(pipe, &mut room_bytes, false));
         while room_bytes > 0
             && let Some(pipe) = self.deferred.pop_front()
         {
@@ -166,8 +221,21 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         }
         read.and(opened)?;
         self.drive(cx, accept)?;
-        while let Some(Poll::Ready(beat)) = self.beats.as_mut().map(|it| it.poll_next(cx)) {
-            hear(Some((beat?, self.entries.len() - 1)));
+        let mut has_heard_beat = false;
+        while let Some(Poll::Ready(line)) = self.beats.as_mut().map(|it| it.poll_next(cx)) {
+            let (is_watched, beat) = line?;
+            if let Side::Node(_) = self.side {
+                let attention = if is_watched { Attention::Mutual } else { Attention::Slight };
+                self.rhythm.attend(now_ms, attention);
+            }
+            hear(Some(Heard { beat, streams: self.entries.len() - 1, is_watched }));
+            has_heard_beat = true;
+        }
+        let has_carried = std::mem::take(&mut self.has_carried);
+        let traffic = Traffic { has_heard_beat, has_carried, ..self.socket.take_traffic() };
+        self.rhythm.note(now_ms, traffic);
+        if !self.rhythm.is_gathering() {
+            self.desk.release(false).iter().for_each(Pipe::wake_by_ref);
         }
         if self.socket.end_turn(cx)?.is_ready() && !self.deferred.is_empty() {
             cx.waker().wake_by_ref();
@@ -252,27 +320,26 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         }
     }
 
-    /// While too much is held, ends the streams that hold much and have not moved since the last look.
+    /// For as long as too much is held, ends the streams that hold much and have not moved since the last look.
     fn keep_within_budget(&mut self) {
         let budget = &self.desk.budget;
-        if budget.is_passed() {
-            self.entries.retain(|_, entry| {
-                let has_stalled = entry.pipe.change(|ends| {
-                    !std::mem::take(&mut ends.has_moved) && ends.held_bytes() >= STALLED_BYTES
-                });
-                let goes = has_stalled && budget.is_passed();
-                if goes {
-                    entry.pipe.change(|ends| ends.inbox = VecDeque::new());
-                }
-                !goes
+        self.entries.retain(|_, entry| {
+            let has_stalled = entry.pipe.change(|ends| {
+                !std::mem::take(&mut ends.has_moved) && ends.held_bytes() >= STALLED_BYTES
             });
-        }
+            let goes = has_stalled && budget.is_passed();
+            if goes {
+                entry.pipe.change(|ends| ends.inbox = VecDeque::new());
+            }
+            !goes
+        });
     }
 }
 
 impl<T> Drop for Link<T> {
     fn drop(&mut self) {
         self.desk.has_failed.store(true, Relaxed);
+        self.desk.release(false);
         self.desk.take(true).opening.into_iter().for_each(|(_, pipe)| pipe.cut());
     }
 }

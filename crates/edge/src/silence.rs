@@ -5,6 +5,8 @@
 
 use lanternpost_wire::LINK_SILENCE_MS;
 
+/// The steps in which silence is counted.
+pub(crate) const TICK_MS: u64 = 100;
 /// The most that a link's past can raise its limit to.
 const LONGEST_LIMIT_MS: u64 = 4_000;
 
@@ -17,22 +19,33 @@ pub fn is_credible(silent: usize, all: usize) -> bool {
 #[derive(Default)]
 pub(crate) struct Silence {
     pub lasted_ms: u64,
+    /// How much of that was taken on others' word, which says nothing of this link.
+    assumed_ms: u64,
     is_reported: bool,
     /// The longest that has ended, which fades by half in 70 ticks.
     worst_ms: u64,
 }
 
 impl Silence {
-    /// Ends a tick of this length. Returns whether the link is silent, if that is news.
-    pub fn tick(&mut self, tick_ms: u64, is_heard: bool) -> Option<bool> {
-        if is_heard {
-            self.worst_ms = (self.worst_ms * 99 / 100).max(std::mem::take(&mut self.lasted_ms));
-        } else {
-            self.lasted_ms += tick_ms;
-        }
-        let limit_ms = (2 * self.worst_ms + tick_ms).clamp(LINK_SILENCE_MS, LONGEST_LIMIT_MS);
-        let is_silent = self.lasted_ms >= limit_ms;
-        (std::mem::replace(&mut self.is_reported, is_silent) != is_silent).then_some(is_silent)
+    /// The other end has been heard, so many `ticks` after the last time.
+    pub fn end(&mut self, ticks: u64) {
+        let calm_ticks = ticks.saturating_sub(self.lasted_ms / TICK_MS);
+        let faded_ms = (0..calm_ticks).fold(self.worst_ms, |it, _| it * 99 / 100);
+        *self =
+            Self { worst_ms: faded_ms.max(self.lasted_ms - self.assumed_ms), ..Self::default() };
+    }
+
+    /// Others have not heard the other end for this long.
+    pub fn assume(&mut self, silent_ms: u64) {
+        let more_ms = silent_ms.saturating_sub(self.lasted_ms);
+        (self.lasted_ms, self.assumed_ms) = (self.lasted_ms + more_ms, self.assumed_ms + more_ms);
+    }
+
+    /// Adds a tick. Returns whether that has passed the limit.
+    pub fn grow(&mut self) -> bool {
+        self.lasted_ms += TICK_MS;
+        let limit_ms = (2 * self.worst_ms + TICK_MS).clamp(LINK_SILENCE_MS, LONGEST_LIMIT_MS);
+        self.lasted_ms >= limit_ms && !std::mem::replace(&mut self.is_reported, true)
     }
 }
 
@@ -44,8 +57,8 @@ mod tests {
     fn a_link_that_has_been_late_is_allowed_longer_for_a_while() {
         let mut silence = Silence::default();
         let mut is_reported = |calm_ticks, silent_ticks| {
-            (0..calm_ticks).for_each(|_| _ = silence.tick(100, true));
-            (0..silent_ticks).filter(|_| silence.tick(100, false) == Some(true)).count() == 1
+            (0..calm_ticks).for_each(|_| silence.end(1));
+            (0..silent_ticks).filter(|_| silence.grow()).count() == 1
         };
         let spells = [(1, 2), (1, 5), (10, 8), (10, 12), (300, 4), (100, 5)];
         let reports = spells.map(|(calm, silent)| is_reported(calm, silent));

@@ -6,6 +6,7 @@
 mod callers;
 mod certificate;
 mod command;
+mod hearsay;
 mod links;
 mod liveness;
 mod metrics;

@@ -6,13 +6,16 @@ use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat, Opener, is_credible, reopen};
+use lanternpost_edge::{
+    Attention, Budget, FrontBeat, Heard, Link, NodeBeat, Opener, is_credible, reopen,
+};
 use lanternpost_wire::FrontId;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_rustls::client::TlsStream;
 
+use crate::hearsay::Hearsay;
 use crate::tunnels::Tunnels;
 
 /// What tunnels may hold together for devices and nodes that are slow to read.
@@ -34,7 +37,7 @@ pub(crate) struct Links {
 #[derive(Default)]
 struct State {
     by_addr: BTreeMap<String, Slot>,
-    /// The fronts that most of the nodes call lost.
+    /// The fronts that the nodes call lost.
     lost: BTreeSet<FrontId>,
 }
 
@@ -44,6 +47,8 @@ struct Slot {
     turn: Arc<tokio::sync::Mutex<()>>,
     way: Option<Way>,
     said: Option<NodeBeat>,
+    /// What its link was last told to give it.
+    attention: Option<Attention>,
 }
 
 /// How a tunnel gets to a node.
@@ -84,12 +89,12 @@ impl Links {
 
     /// How many nodes speak on a link.
     pub fn heard(&self) -> usize {
-        self.state().beats().count()
+        self.state().hearsay().0.len()
     }
 
     /// How many fronts serve, as far as any node knows.
     pub fn fronts(&self) -> u32 {
-        self.state().fronts()
+        self.state().hearsay().fronts()
     }
 
     pub fn is_lost(&self, front: FrontId) -> bool {
@@ -141,8 +146,8 @@ impl Links {
 
     async fn carry(self: Arc<Self>, addr: String, link: Link<TlsStream<TcpStream>>) {
         let (opener, mut is_silent) = (link.opener(), false);
-        let hear = |heard: Option<(NodeBeat, usize)>| match heard {
-            Some((beat, _)) => {
+        let hear = |heard: Option<Heard<NodeBeat>>| match heard {
+            Some(Heard { beat, .. }) => {
                 self.note(&addr, Some(Way::Link(opener.clone())), Some(beat));
                 if std::mem::take(&mut is_silent) {
                     self.tunnels.end_silence(&opener);
@@ -164,15 +169,28 @@ impl Links {
 
     fn note(&self, addr: &str, way: Option<Way>, said: Option<NodeBeat>) {
         let mut state = self.state();
-        let was_alone = state.fronts() <= 1;
         let Some(slot) = state.by_addr.get_mut(addr) else { return };
         slot.way = way;
-        if std::mem::replace(&mut slot.said, said) != slot.said {
-            let lost = called_lost(state.beats());
-            let before = std::mem::replace(&mut state.lost, lost);
-            state.lost.difference(&before).for_each(|front| self.tunnels.tell_of_loss(*front));
-            if was_alone && state.fronts() > 1 {
-                self.tunnels.tell_of_others(self.own().front);
+        if slot.said == said {
+            return;
+        }
+        let was_alone = state.hearsay().fronts() <= 1;
+        state.by_addr.entry(addr.into()).and_modify(|it| {
+            it.attention.take_if(|_| said.is_none());
+            it.said = said;
+        });
+        let (own, hearsay) = (self.own().front, state.hearsay());
+        let (lost, attention) = (hearsay.lost_fronts(), hearsay.attention(own));
+        if was_alone && hearsay.fronts() > 1 {
+            self.tunnels.tell_of_others(own);
+        }
+        lost.difference(&state.lost).for_each(|front| self.tunnels.tell_of_loss(*front));
+        state.lost = lost;
+        for slot in state.by_addr.values_mut() {
+            let (Some(Way::Link(link)), Some(said)) = (&slot.way, &slot.said) else { continue };
+            let wanted = attention.get(&said.node).copied().unwrap_or(Attention::Slight);
+            if slot.attention.replace(wanted) != Some(wanted) {
+                link.attend(wanted);
             }
         }
     }
@@ -185,33 +203,10 @@ impl Links {
 impl State {
     fn is_silence_credible(&self) -> bool {
         let silent = self.by_addr.values().filter(|it| matches!(it.way, Some(Way::Silent))).count();
-        is_credible(silent, silent + self.beats().count())
+        is_credible(silent, silent + self.hearsay().0.len())
     }
 
-    fn fronts(&self) -> u32 {
-        self.beats().map(|it| it.fronts).max().unwrap_or(0)
-    }
-
-    fn beats(&self) -> impl Iterator<Item = &NodeBeat> + Clone {
-        self.by_addr.values().filter_map(|it| it.said.as_ref())
-    }
-}
-
-/// One node that can't hear a front must not move all of its devices.
-fn called_lost<'a>(beats: impl Iterator<Item = &'a NodeBeat> + Clone) -> BTreeSet<FrontId> {
-    let mut named = BTreeSet::from_iter(beats.clone().flat_map(|it| &it.lost).copied());
-    let nodes = beats.clone().count();
-    named.retain(|front| 2 * beats.clone().filter(|it| it.lost.contains(front)).count() > nodes);
-    named
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_front_is_lost_once_most_nodes_say_so() {
-        let beats = [vec![1, 2], vec![2], vec![]].map(|lost| NodeBeat { fronts: 1, lost });
-        assert_eq!(called_lost(beats.iter()), [2].into());
+    fn hearsay(&self) -> Hearsay<'_> {
+        Hearsay(self.by_addr.values().filter_map(|it| it.said.as_ref()).collect())
     }
 }

@@ -13,12 +13,11 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use lanternpost_edge::Opener;
 use lanternpost_wire::{FrontNotice, TUNNEL_PATH, TunnelTerms};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
 use crate::callers::Place;
 use crate::nodes::Reached;
-use crate::tunnel::Tunnel;
+use crate::tunnel::{NodeEnd, Tunnel};
 use crate::{STALL, Shared, tune};
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
@@ -95,7 +94,7 @@ async fn open_tunnel(
 fn carry(
     shared: &Shared,
     (upgrade, mut notices): (OnUpgrade, Vec<FrontNotice>),
-    (node, link): (impl AsyncRead + AsyncWrite + Unpin + Send + 'static, Option<Opener>),
+    (node, link): (impl NodeEnd + Send + 'static, Option<Opener>),
     terms: TunnelTerms,
     held: impl Send + 'static,
 ) {

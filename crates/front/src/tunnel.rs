@@ -5,10 +5,11 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use lanternpost_edge::Carried;
 use lanternpost_edge::websocket::{
     self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PING, PONG, TEXT,
 };
-use lanternpost_wire::{FrontNotice, MAX_TUNNEL_MESSAGE_BYTES};
+use lanternpost_wire::{FrontNotice, LINK_ROUND_MS, MAX_TUNNEL_MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::liveness::{Liveness, Verdict};
@@ -19,6 +20,24 @@ const READ_BYTES: usize = MAX_TUNNEL_MESSAGE_BYTES / 2;
 const SHORT_BYTES: usize = 4096;
 /// A tunnel that has carried this much, as for a file, sends longer ones. Each costs a browser a task.
 const BULK_AFTER_BYTES: u32 = 1 << 20;
+/// A ping fits in this. A device's word that more is unhurried is passed over.
+const UNHURRIED_BYTES: usize = 128;
+
+/// A tunnel's end at its node.
+pub(crate) trait NodeEnd: AsyncRead + AsyncWrite + Unpin {
+    /// See [`Carried::set_unhurried`]. Only a link has other devices' bytes to wait for.
+    fn set_unhurried(&self, _is_unhurried: bool) {}
+}
+
+impl NodeEnd for Carried {
+    fn set_unhurried(&self, is_unhurried: bool) {
+        Carried::set_unhurried(self, is_unhurried);
+    }
+}
+
+impl NodeEnd for tokio::net::TcpStream {}
+
+impl NodeEnd for tokio::io::Empty {}
 
 /// It ends when either side has.
 pub(crate) struct Tunnel<D, N> {
@@ -34,11 +53,15 @@ pub(crate) struct Tunnel<D, N> {
     carried_bytes: u32,
     /// The device has spoken last, and so may be waiting for its node.
     is_asking: bool,
+    /// Its last message was empty, which says that no one waits for the next.
+    is_next_unhurried: bool,
+    /// What the node's end was last told of that.
+    is_unhurried: bool,
     /// Nothing more is read, and what waits is still written.
     is_ending: bool,
 }
 
-impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunnel<D, N> {
+impl<D: AsyncRead + AsyncWrite + Unpin, N: NodeEnd> Tunnel<D, N> {
     pub fn new(device: D, node: N, entry: Entry) -> Self {
         Self {
             device,
@@ -51,6 +74,8 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
             to_device: Vec::new(),
             carried_bytes: 0,
             is_asking: false,
+            is_next_unhurried: false,
+            is_unhurried: false,
             is_ending: false,
         }
     }
@@ -89,10 +114,8 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
         {
             at += length;
             match message {
-                Message::Binary(bytes) => {
-                    self.to_node.extend_from_slice(&bytes);
-                    self.is_asking = true;
-                }
+                Message::Binary(bytes) if bytes.is_empty() => self.is_next_unhurried = true,
+                Message::Binary(bytes) => self.pass_up(&bytes),
                 Message::Ping(bytes) if self.to_device.len() < READ_BYTES => self.say(PONG, bytes),
                 Message::Close => self.end(),
                 Message::Ping(_) | Message::Nothing => {}
@@ -100,6 +123,22 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
         }
         self.partial = if at == 0 { input } else { input[at..].to_vec() };
         Ok(())
+    }
+
+    fn pass_up(&mut self, bytes: &[u8]) {
+        let is_unhurried = std::mem::take(&mut self.is_next_unhurried)
+            && self.to_node.is_empty()
+            && bytes.len() <= UNHURRIED_BYTES;
+        if std::mem::replace(&mut self.is_unhurried, is_unhurried) != is_unhurried {
+            self.node.set_unhurried(is_unhurried);
+        }
+        if is_unhurried {
+            // Its answer is no news, although it comes that much later.
+            let held_s = LINK_ROUND_MS.div_ceil(1_000) as u32;
+            self.liveness = Liveness::heard(self.entry.tunnels.now_s() + held_s);
+        }
+        self.is_asking |= !is_unhurried;
+        self.to_node.extend_from_slice(bytes);
     }
 
     /// It is ready once the tunnel is ending, and the device has all.
@@ -147,7 +186,7 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: AsyncRead + AsyncWrite + Unpin> Tunne
 impl<D, N> Future for Tunnel<D, N>
 where
     D: AsyncRead + AsyncWrite + Unpin,
-    N: AsyncRead + AsyncWrite + Unpin,
+    N: NodeEnd,
 {
     type Output = io::Result<()>;
 
@@ -209,6 +248,8 @@ mod tests {
     use super::*;
     use crate::tunnels::Tunnels;
 
+    impl NodeEnd for DuplexStream {}
+
     /// The device's and the node's ends, each of which buffers this much.
     async fn tunnel(bytes: usize) -> (WebSocketStream<DuplexStream>, DuplexStream) {
         let ((device, outer), (node, inner)) = (duplex(bytes), duplex(bytes));
@@ -260,6 +301,30 @@ mod tests {
         let pushed = Instant::now();
         assert_eq!(node.read_to_end(&mut Vec::new()).await.unwrap(), 1);
         assert!(pushed.elapsed() <= Duration::from_secs(31));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_short_message_behind_an_empty_one_waits_for_the_links_round() {
+        let ((near, far), budget) = (duplex(1 << 20), Budget::new(usize::MAX));
+        let link = Link::to_node(near, budget.clone()).await.unwrap();
+        let ((device, outer), stream) = (duplex(1024), link.opener().open([0; 4].into()).unwrap());
+        let (accept, mut accepted) = tokio::sync::mpsc::unbounded_channel();
+        let beat = || tokio::sync::watch::channel(0).1;
+        tokio::spawn(link.run::<u8>(beat(), drop, |_, _| {}));
+        let link = Link::to_front(far, budget).await.unwrap();
+        tokio::spawn(link.run::<u8>(beat(), drop, move |_, it| drop(accept.send(it))));
+        let entry = Arc::<Tunnels>::default().enter(None, Default::default());
+        tokio::spawn(Tunnel::new(outer, stream, entry));
+        let mut device = WebSocketStream::from_raw_socket(device, Role::Client, None).await;
+        let mut node = accepted.recv().await.unwrap();
+        for (lengths, waits) in [(&[0, 40][..], true), (&[40], false), (&[0, 200], false)] {
+            let began = Instant::now();
+            for length in lengths {
+                device.send(vec![1; *length].into()).await.unwrap();
+            }
+            node.read_exact(&mut vec![0; lengths.iter().sum()]).await.unwrap();
+            assert_eq!(!began.elapsed().is_zero(), waits, "{lengths:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

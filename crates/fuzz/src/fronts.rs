@@ -1,6 +1,6 @@
 //! What a front says on its link to a node: HTTP/2, with its callers' addresses and its beats.
 
-use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat};
+use lanternpost_edge::{Budget, FrontBeat, Heard, Link, NodeBeat};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::sync::watch;
 
@@ -13,7 +13,7 @@ pub fn check(input: &[u8]) -> bool {
     play(async {
         near.write_all(input).await.expect("there is room");
         let Ok(link) = Link::to_front(far, Budget::new(1 << 20)).await else { return };
-        let hear = |beat: Option<(FrontBeat, _)>| has_heard |= beat.is_some();
+        let hear = |beat: Option<Heard<FrontBeat>>| has_heard |= beat.is_some();
         let echo = |_, stream| {
             let (mut up, mut down) = tokio::io::split(stream);
             tokio::spawn(async move { tokio::io::copy(&mut up, &mut down).await });

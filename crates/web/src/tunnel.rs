@@ -1,13 +1,12 @@
 //! A WebSocket to a front, in place of TCP. The device's own TLS runs inside it.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::time::Duration;
 
 use js_sys::{Function, Uint8Array};
-use lanternpost_client::{ByteStream, OnNotice, Opening, Transport};
+use lanternpost_client::{Asides, ByteStream, Opening, Transport};
 use lanternpost_platform::{sleep, spawn};
-use lanternpost_wire::{FrontNotice, TunnelTerms};
+use lanternpost_wire::TunnelTerms;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::{mpsc, oneshot};
 use wasm_bindgen::prelude::*;
@@ -29,11 +28,11 @@ pub(crate) struct Tunnels;
 
 impl Transport for Tunnels {
     fn open(&self, addr: &str) -> Opening {
-        self.open_with_notices(addr, Arc::new(drop))
+        self.open_with_asides(addr, Asides::default())
     }
 
-    fn open_with_notices(&self, addr: &str, on_notice: OnNotice) -> Opening {
-        let socket = Socket::open(&TunnelTerms::NOTICES.added_to(addr), on_notice);
+    fn open_with_asides(&self, addr: &str, asides: Asides) -> Opening {
+        let socket = Socket::open(&TunnelTerms::NOTICES.added_to(addr), asides);
         let (mut opened, opening) = oneshot::channel();
         spawn(async move {
             let Some(mut socket) = socket else { return };
@@ -59,22 +58,23 @@ struct Socket {
     socket: WebSocket,
     /// An empty message once it is open, and then what arrives. It ends with the connection.
     received: mpsc::Receiver<Vec<u8>>,
+    asides: Asides,
     _handler: Closure<dyn FnMut(MessageEvent)>,
 }
 
 impl Socket {
     /// `None` unless `url` is a tunnel's. A browser would take a node's `host:port` for a relative one.
-    fn open(url: &str, on_notice: OnNotice) -> Option<Self> {
+    fn open(url: &str, asides: Asides) -> Option<Self> {
         url.split_once("://").filter(|(scheme, _)| ["ws", "wss"].contains(scheme))?;
         let socket = WebSocket::new(url).ok()?;
         socket.set_binary_type(BinaryType::Arraybuffer);
         let (sender, received) = mpsc::channel(MAX_UNREAD_MESSAGES);
-        let mut sender = Some(sender);
+        let (mut sender, notices) = (Some(sender), asides.clone());
         let handler = Closure::<dyn FnMut(_)>::new(move |event: MessageEvent| {
             let bytes = match &*event.type_() {
                 "open" => Some(Vec::new()),
                 "message" if let Some(text) = event.data().as_string() => {
-                    return FrontNotice::parse(&text).into_iter().for_each(&*on_notice);
+                    return notices.hear(&text);
                 }
                 "message" => event
                     .data()
@@ -86,7 +86,7 @@ impl Socket {
             sender.take_if(|sender| bytes.is_none_or(|bytes| sender.try_send(bytes).is_err()));
         });
         listen(&socket, Some(handler.as_ref().unchecked_ref()));
-        Some(Self { socket, received, _handler: handler })
+        Some(Self { socket, received, asides, _handler: handler })
     }
 
     /// Passes bytes both ways until either end closes.
@@ -100,6 +100,7 @@ impl Socket {
         let send = async {
             let mut buffer = vec![0; MESSAGE_BYTES];
             while let Ok(length @ 1..) = reader.read(&mut buffer).await
+                && (!self.asides.is_unhurried() || self.socket.send_with_u8_array(&[]).is_ok())
                 && self.socket.send_with_u8_array(&buffer[..length]).is_ok()
             {
                 while self.socket.buffered_amount() > MAX_UNSENT_BYTES {

@@ -67,7 +67,7 @@ pub use request::*;
 pub use roll_call::{Attendance, CheckIn, Quarantine};
 pub use shards::*;
 pub use signal::*;
-pub use tunnel::{FrontId, FrontNotice, LINK_SILENCE_MS, TunnelTerms};
+pub use tunnel::{Asides, FrontId, FrontNotice, LINK_ROUND_MS, LINK_SILENCE_MS, TunnelTerms};
 pub use uptime::Uptime;
 pub use version::*;
 pub use wakeup::*;

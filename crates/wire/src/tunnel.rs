@@ -3,12 +3,55 @@
 //! None of it is trusted with more than a front can do anyway, which is to close a connection.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A front's process draws one when it starts.
 pub type FrontId = u64;
 
 /// A front or a node that has said nothing on a link between them for this long is reported.
 pub const LINK_SILENCE_MS: u64 = 500;
+/// A front passes on its devices' [unhurried](Asides::is_unhurried) messages at least this often.
+pub const LINK_ROUND_MS: u64 = 1_000;
+
+/// What passes between a device and one tunnel's front, beside the bytes for its node.
+#[derive(Clone)]
+pub struct Asides(Arc<SharedAsides<dyn Fn(FrontNotice) + Send + Sync>>);
+
+struct SharedAsides<F: ?Sized> {
+    is_unhurried: AtomicBool,
+    on_notice: F,
+}
+
+impl Asides {
+    /// With what takes the front's notices.
+    pub fn new(on_notice: impl Fn(FrontNotice) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(SharedAsides { is_unhurried: false.into(), on_notice }))
+    }
+
+    /// Takes a text message from the front.
+    pub fn hear(&self, text: &str) {
+        FrontNotice::parse(text).into_iter().for_each(&self.0.on_notice);
+    }
+
+    /// Whether no one waits for the bytes that are being written. A transport says so with an empty
+    /// binary message before them.
+    pub fn is_unhurried(&self) -> bool {
+        self.0.is_unhurried.load(Relaxed)
+    }
+
+    /// The device says so before each write.
+    pub fn set_unhurried(&self, is_unhurried: bool) {
+        self.0.is_unhurried.store(is_unhurried, Relaxed);
+    }
+}
+
+/// Passes over all notices.
+impl Default for Asides {
+    fn default() -> Self {
+        Self::new(drop)
+    }
+}
 
 /// What a device asks for, in the query of a tunnel's address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -7,7 +7,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Answer, Failure, NodeId, NodeList, Notice, Request, SignIn, encode};
@@ -56,7 +55,7 @@ pub struct Connection<'a, T> {
     dialler: &'a Dialler,
     session: Session<T>,
     shaper: Shaper,
-    links: BTreeMap<LinkId, (mpsc::UnboundedSender<Bytes>, AbortHandle)>,
+    links: BTreeMap<LinkId, (mpsc::UnboundedSender<link::Outbound>, AbortHandle)>,
     tasks: JoinSet<()>,
     inbound: mpsc::Sender<Box<Input>>,
     inputs: mpsc::Receiver<Box<Input>>,
@@ -245,7 +244,9 @@ impl<T> Connection<'_, T> {
         match traffic {
             Traffic::In(input) => self.session.handle(self.dialler.now_ms(), *input),
             Traffic::Out(link, call) => {
-                self.links.get(&link).and_then(|(frames, _)| frames.send(encode(&*call)).ok());
+                let is_unhurried = self.session.is_unhurried(link, &call);
+                let outbound = link::Outbound { frame: encode(&*call), is_unhurried };
+                self.links.get(&link).and_then(|(frames, _)| frames.send(outbound).ok());
             }
         }
     }

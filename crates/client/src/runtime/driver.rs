@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lanternpost_platform::{AbortHandle, Instant, cooperate, sleep, spawn, unix_time};
 use lanternpost_wire::{Call, FromNode, Notice};
 use tokio::sync::{mpsc, oneshot};
@@ -79,7 +78,7 @@ struct Driver {
 
 /// A connection's task, which ends when this is dropped.
 struct Link {
-    frames: mpsc::UnboundedSender<Bytes>,
+    frames: mpsc::UnboundedSender<link::Outbound>,
     task: AbortHandle,
 }
 
@@ -299,9 +298,12 @@ impl Driver {
     }
 
     fn write(&self, link: LinkId, frame: &Call) {
+        let is_unhurried = self.device.is_unhurried(link, frame);
         if let Some(link) = self.links.get(&link) {
             // If the task has ended, its report of that is already on the way to the device.
-            link.frames.send(frame.frame(self.version)).ok();
+            link.frames
+                .send(link::Outbound { frame: frame.frame(self.version), is_unhurried })
+                .ok();
         }
     }
 

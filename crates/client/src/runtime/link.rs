@@ -12,8 +12,8 @@ use lanternpost_pin::current_node;
 use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    BINDING_LABEL, BUSY_PROTOCOL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault, Retired,
-    STANDBY_PROTOCOL, TLS_SERVER_NAME,
+    Asides, BINDING_LABEL, BUSY_PROTOCOL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault,
+    Retired, STANDBY_PROTOCOL, TLS_SERVER_NAME,
 };
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
@@ -42,6 +42,13 @@ const WRITE_BUFFER_BYTES: usize = 16 * 1024;
 /// Arriving bytes are reported once there have been this many, and at most this often.
 const PROGRESS_BYTES: usize = 4096;
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+
+/// A frame on its way to a link's task.
+pub(super) struct Outbound {
+    pub frame: Bytes,
+    /// Whether a front may hold it back.
+    pub is_unhurried: bool,
+}
 
 /// A reason for failed connections that waiting will not cure, if there is one.
 #[derive(Clone, Default)]
@@ -156,13 +163,14 @@ pub(super) async fn run(
     route: Route,
     tls: Option<Arc<ClientConfig>>,
     retired: Retired,
-    outbound: UnboundedReceiver<Bytes>,
+    outbound: UnboundedReceiver<Outbound>,
     inbound: Sender<Box<Input>>,
     obstacle: Obstacle,
 ) {
     // A tunnel's terms differ from one dial to the next.
     let addr = route.addr.split('?').next().unwrap_or_default().to_owned();
     obstacle.dialling(&addr);
+    let asides = route.asides.clone();
     let carry = async {
         let tls = tls.ok_or("no certificate to trust")?;
         let greet = |tcp| async {
@@ -182,7 +190,7 @@ pub(super) async fn run(
         let binding =
             socket.get_ref().get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
         inbound.send(Box::new(Input::Connected(link, binding))).await?;
-        exchange(link, socket, outbound, &inbound).await
+        exchange(link, (socket, &asides), outbound, &inbound).await
     };
     if let Err(cause) = carry.await {
         obstacle.note(&addr, &cause);
@@ -218,15 +226,18 @@ async fn frame(stream: Tls) -> Result<Socket, Failure> {
 
 async fn exchange(
     link: LinkId,
-    socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>,
-    mut outbound: UnboundedReceiver<Bytes>,
+    (socket, asides): (WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>, &Asides),
+    mut outbound: UnboundedReceiver<Outbound>,
     inbound: &Sender<Box<Input>>,
 ) -> Result<(), Failure> {
     let (mut sink, mut stream) = socket.split();
     let write = async {
-        while let Some(frame) = outbound.recv().await {
+        let mut is_flushed = true;
+        while let Some(Outbound { frame, is_unhurried }) = outbound.recv().await {
+            asides.set_unhurried(is_unhurried && is_flushed);
             sink.feed(Message::Binary(frame)).await?;
-            if outbound.is_empty() {
+            is_flushed = outbound.is_empty();
+            if is_flushed {
                 sink.flush().await?;
             }
         }
@@ -266,7 +277,7 @@ mod tests {
         drop(node);
         let (_open, outbound) = tokio::sync::mpsc::unbounded_channel();
         let (inbound, mut heard) = tokio::sync::mpsc::channel(8);
-        exchange(LinkId(7), socket, outbound, &inbound).await.ok();
+        exchange(LinkId(7), (socket, &Asides::default()), outbound, &inbound).await.ok();
         assert!(matches!(heard.try_recv().as_deref(), Ok(Input::Progress(LinkId(7)))));
     }
 

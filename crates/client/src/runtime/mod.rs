@@ -22,6 +22,7 @@ mod transport;
 mod witness;
 
 pub use handle::{Client, Pending};
+pub use lanternpost_wire::Asides;
 pub use options::{Options, StorageOptions};
 #[cfg(feature = "testing")]
 pub use probe::Probe;
@@ -29,4 +30,4 @@ pub use probe::Probe;
 pub use shaper::Filter;
 #[cfg(feature = "testing")]
 pub use shaping::Shaping;
-pub use transport::{ByteStream, OnNotice, Opening, Transport};
+pub use transport::{ByteStream, Opening, Transport};

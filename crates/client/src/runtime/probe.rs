@@ -1,6 +1,5 @@
 //! A bare connection, for tests and tools that speak the protocol themselves.
 
-use bytes::Bytes;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
@@ -14,7 +13,7 @@ use crate::{Error, Input, LinkId};
 /// One connection to one node. It makes one call at a time, ignores notices, and retries nothing.
 #[derive(Debug)]
 pub struct Probe {
-    outbound: mpsc::UnboundedSender<Bytes>,
+    outbound: mpsc::UnboundedSender<link::Outbound>,
     inbound: mpsc::Receiver<Box<Input>>,
     binding: Binding,
     calls: u64,
@@ -54,8 +53,9 @@ impl Probe {
     /// Asks, and waits for the answer. A connection that closes first gives [`Failure::Unknown`].
     pub async fn call(&mut self, request: Request) -> Result<Answer, Failure> {
         self.calls += 1;
+        let frame = encode(&Call::new(self.calls, request));
         self.outbound
-            .send(encode(&Call::new(self.calls, request)))
+            .send(link::Outbound { frame, is_unhurried: false })
             .map_err(|_| Failure::Unknown)?;
         loop {
             match *self.inbound.recv().await.ok_or(Failure::Unknown)? {

@@ -2,10 +2,9 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use lanternpost_wire::FrontNotice;
+use lanternpost_wire::Asides;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc::Sender;
 
@@ -19,17 +18,14 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 /// A stream that is being opened.
 pub type Opening = BoxFuture<'static, io::Result<Box<dyn ByteStream>>>;
 
-/// Takes what a front says of a tunnel.
-pub type OnNotice = Arc<dyn Fn(FrontNotice) + Send + Sync>;
-
 /// A way to the nodes in place of TCP, such as a browser's WebSocket.
 pub trait Transport: Debug + Send + Sync {
     /// Begins to connect to the node at `addr`. Dropping the result gives that up.
     fn open(&self, addr: &str) -> Opening;
 
-    /// As [`open`](Self::open), for a transport that asks fronts for their notices and passes them on.
-    /// Without them, a device takes seconds to notice that a front has frozen.
-    fn open_with_notices(&self, addr: &str, _on_notice: OnNotice) -> Opening {
+    /// As [`open`](Self::open), for a transport that asks fronts for their notices, and passes on the
+    /// `asides`. Without them, a device takes seconds to notice that a front has frozen.
+    fn open_with_asides(&self, addr: &str, _asides: Asides) -> Opening {
         self.open(addr)
     }
 }
@@ -39,13 +35,12 @@ pub(super) struct Route {
     pub addr: String,
     /// What replaces TCP.
     opening: Option<Opening>,
-    #[cfg_attr(target_family = "wasm", expect(dead_code, reason = "a browser has a transport"))]
-    on_notice: OnNotice,
+    pub asides: Asides,
 }
 
 impl From<String> for Route {
     fn from(addr: String) -> Self {
-        Self { addr, opening: None, on_notice: Arc::new(drop) }
+        Self { addr, opening: None, asides: Asides::default() }
     }
 }
 
@@ -58,10 +53,10 @@ impl Route {
         inbound: Sender<Box<Input>>,
     ) -> Self {
         // A device whose queue is full is hearing from a node.
-        let on_notice: OnNotice =
-            Arc::new(move |notice| drop(inbound.try_send(Box::new(Input::Front(link, notice)))));
-        let opening = transport.map(|it| it.open_with_notices(&addr, on_notice.clone()));
-        Self { addr, opening, on_notice }
+        let asides =
+            Asides::new(move |notice| drop(inbound.try_send(Box::new(Input::Front(link, notice)))));
+        let opening = transport.map(|it| it.open_with_asides(&addr, asides.clone()));
+        Self { addr, opening, asides }
     }
 
     /// Connects, and returns what `handshake` makes of the first stream on which it succeeds.
@@ -75,8 +70,7 @@ impl Route {
             None => {
                 let proxies = lanternpost_dial::Proxies::from_env();
                 if self.addr.contains(lanternpost_wire::TUNNEL_PATH) {
-                    let tunnel =
-                        lanternpost_dial::tunnel::open(proxies, &self.addr, self.on_notice);
+                    let tunnel = lanternpost_dial::tunnel::open(proxies, &self.addr, self.asides);
                     return handshake(Box::new(tunnel.await?)).await;
                 }
                 lanternpost_dial::connect(proxies, &self.addr, |tcp| handshake(Box::new(tcp))).await

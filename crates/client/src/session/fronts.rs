@@ -1,7 +1,9 @@
 //! What fronts say. A standby passes through another front than the active link, and that one tells
 //! of the first one's loss, so no device has to ping for it.
 
-use lanternpost_wire::{FrontId, FrontNotice, NodeAddress, NodeId, TunnelTerms};
+use lanternpost_wire::{
+    Call, FrontId, FrontNotice, LINK_ROUND_MS, NodeAddress, NodeId, Request, TunnelTerms,
+};
 
 use super::{DOUBT_MS, Link, Session};
 use crate::{LinkId, Output};
@@ -13,6 +15,9 @@ const TRIES_FOR_ANOTHER: u32 = 8;
 /// doubles each time, up to half an hour, since the balancer may always choose the same.
 const SHARING_MS: u64 = 8_000;
 const MOST_DOUBLINGS: u32 = 8;
+/// How long before an idle link's ping is due that an unhurried one leaves: the most that a front holds
+/// it, and time for its answer.
+const EARLY_PING_MS: u64 = LINK_ROUND_MS + 500;
 
 /// How the device has fared in keeping its two links on different fronts.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub(super) struct Passage {
     pub(super) failed_node: Option<(NodeId, u64)>,
     /// When it is to be replaced, as a standby that shares the active link's front.
     part_ms: Option<u64>,
+    /// The last unhurried ping's id, and when the ping was due that it is to spare.
+    early_ping: Option<(u64, u64)>,
 }
 
 impl Passage {
@@ -56,6 +63,29 @@ impl<T> Session<T> {
         let takes_any = beside.is_some() && self.parting.refusals >= TRIES_FOR_ANOTHER;
         let terms = TunnelTerms { beside, takes_any, ..TunnelTerms::default() };
         NodeAddress { id: node.id, addr: terms.added_to(&node.addr) }
+    }
+
+    /// Sends an unhurried ping shortly before an idle link's is `due_ms`, if it has a front to pass that on
+    /// with others. Its answer spares the other, and nothing follows from the lack of one. Says whether it has.
+    pub(super) fn ping_early(&mut self, now_ms: u64, id: LinkId, due_ms: u64) -> bool {
+        let is_ahead = |it: &Passage| it.early_ping.is_none_or(|(_, for_ms)| for_ms != due_ms);
+        let is_wanted = self.passage(id).is_some_and(|it| it.is_watched() && is_ahead(it));
+        let is_due = is_wanted && now_ms < due_ms && self.due(now_ms, due_ms - EARLY_PING_MS);
+        if is_due {
+            let frame = self.calls.untracked(Request::Ping);
+            let links = self.active.iter_mut().chain(&mut self.spares).filter(|it| it.id == id);
+            links.for_each(|it| it.passage.early_ping = Some((frame.id, due_ms)));
+            self.outputs.push_back(Output::Send { link: id, frame });
+        }
+        is_due
+    }
+
+    pub(crate) fn is_unhurried(&self, link: LinkId, frame: &Call) -> bool {
+        self.passage(link).and_then(|it| it.early_ping).is_some_and(|(id, _)| id == frame.id)
+    }
+
+    fn passage(&self, id: LinkId) -> Option<&Passage> {
+        self.active.iter().chain(&self.spares).find(|it| it.id == id).map(|it| &it.passage)
     }
 
     pub(super) fn hear_front(&mut self, now_ms: u64, id: LinkId, notice: FrontNotice) {

@@ -511,7 +511,10 @@ impl<T> Session<T> {
                 .first_ping_ms
                 .min(heard_ms + self.idle_ping_ms)
                 .max(heard_ms + self.unguarded_ping_ms(now_ms, heard_ms)),
-            None => heard_ms + self.idle_ping_ms,
+            None => {
+                self.ping_early(now_ms, id, heard_ms + self.idle_ping_ms);
+                heard_ms + self.idle_ping_ms
+            }
         };
         let pinged_ms =
             pinged_ms.or_else(|| self.due(now_ms, ping_ms).then(|| self.ping(id, now_ms)));
@@ -541,13 +544,16 @@ impl<T> Session<T> {
             // Whatever silenced the active link may have silenced this one too.
             let unproven = self.active.as_ref().and_then(|link| link.pinged_ms) > Some(heard_ms);
             let unproven = unproven && self.unanswered(now_ms) && !self.is_leaving();
-            if asked_ms.is_none() && (unproven || self.due(now_ms, heard_ms + gap_ms)) {
+            let ping_ms = heard_ms + gap_ms;
+            let pings = asked_ms.is_none() && (unproven || self.due(now_ms, ping_ms));
+            if pings {
                 asked_ms = Some(self.ping(id, now_ms));
-                let spare = &mut self.spares[at];
-                spare.pinged_ms = asked_ms;
-                if spare.cover == Cover::Refused {
-                    spare.cover = Cover::None;
-                }
+                self.spares[at].pinged_ms = asked_ms;
+            }
+            if (pings || asked_ms.is_none() && self.ping_early(now_ms, id, ping_ms))
+                && self.spares[at].cover == Cover::Refused
+            {
+                self.spares[at].cover = Cover::None;
             }
             if asked_ms.is_some_and(|asked_ms| self.due(now_ms, asked_ms + DEAD_MS)) {
                 self.fail_spare(now_ms, at);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Busy, ChatId, Failure, FromNode, NodeAddress, NodeId, Outage, Request, SignIn,
-    WebAddress,
+    Answer, Busy, ChatId, Failure, FromNode, FrontNotice, NodeAddress, NodeId, Outage, Request,
+    SignIn, WebAddress,
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -50,6 +50,8 @@ struct Bench {
     most_links: usize,
     ups: usize,
     pings: usize,
+    /// When each ping left, and whether it was unhurried.
+    all_pings: Vec<(u64, bool)>,
 }
 
 impl Bench {
@@ -70,6 +72,7 @@ impl Bench {
             most_links: 0,
             ups,
             pings: 0,
+            all_pings: Vec::new(),
         }
     }
 
@@ -114,6 +117,11 @@ impl Bench {
         let happenings = self.session.happenings.drain(..);
         self.ups += happenings.filter(|it| matches!(it, Happening::Up)).count();
         while let Some(output) = self.session.outputs.pop_front() {
+            if let Output::Send { link, frame } = &output
+                && frame.request == Request::Ping
+            {
+                self.all_pings.push((self.now_ms, self.session.is_unhurried(*link, frame)));
+            }
             match output {
                 Output::Dial { link, node, .. } => {
                     self.dials += 1;
@@ -248,6 +256,26 @@ fn a_waiting_command_is_not_held_up_by_two_dials_that_meet_a_frozen_front() {
         bench.run_until_up(3_000);
         assert_eq!((bench.ups, bench.dials, bench.most_links), (1, 4, 2), "{nodes} nodes");
     }
+}
+
+#[test]
+fn an_idle_ping_through_a_front_is_unhurried_and_a_dead_line_is_found_no_later() {
+    let pings = |has_front: bool, behind| {
+        let mut bench = Bench::new(1, vec![Behind::Node]);
+        bench.run_until_up(1_000);
+        let link = bench.session.active.as_ref().unwrap().id;
+        if has_front {
+            bench.after(0, Input::Front(link, FrontNotice::Through(7)));
+        }
+        bench.behind[0] = behind;
+        bench.run_until_up(50_000);
+        (bench.all_pings, bench.now_ms)
+    };
+    let (answered, _) = pings(true, Behind::Node);
+    assert!(answered.len() >= 3 && answered.iter().all(|(_, is_unhurried)| *is_unhurried));
+    let (direct, fronted) = (pings(false, Behind::Mute), pings(true, Behind::Mute));
+    let [(usual_ms, false)] = direct.0[..] else { panic!("{direct:?}") };
+    assert_eq!(fronted, (vec![(usual_ms - 1_500, true), (usual_ms, false)], direct.1));
 }
 
 #[test]

@@ -115,7 +115,9 @@ async fn an_end_that_freezes_is_reported_at_once_and_given_up_later() {
     let ((near, far), budget) = (duplex(1 << 20), Budget::new(usize::MAX));
     let (heard, began) = (Arc::new(Mutex::new(Vec::new())), Instant::now());
     let (front, noted) = (Link::to_node(near, budget.clone()).await.unwrap(), heard.clone());
-    let hear = move |beat: Option<(u8, usize)>| noted.lock().unwrap().push((beat, began.elapsed()));
+    let hear = move |heard: Option<Heard<u8>>| {
+        noted.lock().unwrap().push((heard.map(|it| (it.beat, it.streams)), began.elapsed()))
+    };
     let front = tokio::spawn(front.run(watch::channel(1).1, hear, |_, _| {}));
     let node = Link::to_front(far, budget).await.unwrap();
     let mut node = std::pin::pin!(node.run::<u8>(watch::channel(2).1, drop, |_, _| {}));
@@ -135,7 +137,7 @@ async fn a_link_that_carries_bytes_leaves_out_most_beats_and_is_never_silent() {
     tokio::spawn(front.run::<u8>(watch::channel(1).1, drop, |_, _| {}));
     let (mut heard, mut accepted) = (Vec::new(), Vec::new());
     let node = Link::to_front(far, budget).await.unwrap();
-    let hear = |beat: Option<(u8, usize)>| heard.push(beat.is_some());
+    let hear = |beat: Option<Heard<u8>>| heard.push(beat.is_some());
     let talk = async {
         for _ in 0..100 {
             stream.write_u8(1).await.unwrap();

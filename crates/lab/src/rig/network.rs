@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use lanternpost_client::{ByteStream, OnNotice, Opening, Options, Transport};
+use lanternpost_client::{Asides, ByteStream, Opening, Options, Transport};
 use lanternpost_dial::tunnel;
 use lanternpost_wire::{TUNNEL_PATH, WebAddress};
 use rand::seq::SliceRandom;
@@ -73,12 +73,12 @@ impl Network {
 
 impl Transport for Sockets {
     fn open(&self, addr: &str) -> Opening {
-        self.open_with_notices(addr, Arc::new(drop))
+        self.open_with_asides(addr, Asides::default())
     }
 
-    fn open_with_notices(&self, addr: &str, on_notice: OnNotice) -> Opening {
+    fn open_with_asides(&self, addr: &str, asides: Asides) -> Opening {
         if addr.contains(TUNNEL_PATH) {
-            return Box::pin(self.clone().tunnel(addr.to_owned(), on_notice));
+            return Box::pin(self.clone().tunnel(addr.to_owned(), asides));
         }
         let addr = resolve(addr).map_err(io::Error::other);
         Box::pin(async move { Ok(Box::new(connect(addr?).await?) as _) })
@@ -86,11 +86,11 @@ impl Transport for Sockets {
 }
 
 impl Sockets {
-    async fn tunnel(self, url: String, on_notice: OnNotice) -> io::Result<Box<dyn ByteStream>> {
+    async fn tunnel(self, url: String, asides: Asides) -> io::Result<Box<dyn ByteStream>> {
         let name = ServerName::try_from(FRONT_NAME).map_err(io::Error::other)?;
         let socket = self.any_front().await?;
         let secured = TlsConnector::from(self.tls).connect(name, socket).await?;
-        Ok(Box::new(tunnel::upgrade(&url, secured, on_notice).await?))
+        Ok(Box::new(tunnel::upgrade(&url, secured, asides).await?))
     }
 
     /// As a balancer with no health check does, it passes over a dead front but not over a frozen one.

@@ -164,7 +164,7 @@ impl Device {
                     }
                     if call.is_ping() && self.pings.skips_core(now_ms, hub_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
-                        self.stream.push(BINARY, encode(&pong));
+                        self.stream.push_unhurried(BINARY, encode(&pong));
                     } else if let Some(failure) = visit.refusal(&call) {
                         refuse(&mut self.stream, &call, failure);
                         batch.shed += 1;

@@ -10,7 +10,9 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternpost_edge::{Budget, FrontBeat, Link, NodeBeat};
+use lanternpost_edge::{Budget, FrontBeat, Heard, Link, NodeBeat, OfFronts};
+use lanternpost_node::Node;
+use lanternpost_replica::Liveness;
 use lanternpost_wire::OnBehalf;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -19,7 +21,7 @@ use self::fronts::{Fronts, Standing};
 use super::gates::Arrival;
 use super::socket::{Accepted, Socket};
 use super::{Shared, devices};
-use crate::settings::Limits;
+use crate::settings::Settings;
 
 /// How many streams may wait for a handshake or a seat, as sockets would in the kernel.
 const BACKLOG: usize = 16_384;
@@ -40,7 +42,8 @@ pub(super) struct Edges {
 
 impl Edges {
     /// Also gives the links' threads, and the devices that come by them.
-    pub fn new(limits: &Limits, threads: usize) -> io::Result<(Self, Runtime, Arrivals)> {
+    pub fn new(settings: &Settings, threads: usize) -> io::Result<(Self, Runtime, Arrivals)> {
+        let Settings { limits, node, .. } = settings;
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(threads).thread_name("edge").enable_all().build()?;
         let streams = limits.connections.saturating_add(limits.handshakes).saturating_add(BACKLOG);
@@ -51,14 +54,30 @@ impl Edges {
             streams: Arc::new(Semaphore::new(streams.min(Semaphore::MAX_PERMITS))),
             arrivals,
             fronts: Mutex::default(),
-            beat: watch::Sender::default(),
+            beat: watch::Sender::new(NodeBeat {
+                node: node.id,
+                zone: node.zone.clone(),
+                ..NodeBeat::default()
+            }),
         };
         Ok((edges, runtime, arrived))
     }
 
-    fn change(&self, change: impl FnOnce(&mut Fronts) -> Option<NodeBeat>) {
+    /// Tells the fronts which peers have fallen silent, so that they need not keep asking every node.
+    pub fn tell_of_peers(&self, node: &Node) {
+        let host = node.host();
+        let nodes = host.map().into_iter().flat_map(|map| map.nodes.keys().copied());
+        let silent = Vec::from_iter(nodes.filter(|it| host.liveness(*it) == Liveness::Silent));
+        self.beat.send_if_modified(|it| {
+            std::mem::replace(&mut it.silent_nodes, silent) != it.silent_nodes
+        });
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Fronts) -> Option<OfFronts>) {
         let mut fronts = self.fronts.lock().unwrap_or_else(PoisonError::into_inner);
-        change(&mut fronts).into_iter().for_each(|beat| drop(self.beat.send_replace(beat)));
+        if let Some(said) = change(&mut fronts) {
+            self.beat.send_if_modified(|it| std::mem::replace(&mut it.fronts, said) != it.fronts);
+        }
     }
 }
 
@@ -78,11 +97,13 @@ async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
     let patience = Duration::from_millis(settings.limits.handshake_timeout_ms);
     let link = tokio::time::timeout(patience, opening).await??;
     let (opener, number, mut ask_at) = (link.opener(), rand::random(), Instant::now());
-    let hear = |heard: Option<(FrontBeat, usize)>| {
+    let mut when_silent = Standing::Silent;
+    let hear = |heard: Option<Heard<FrontBeat>>| {
         let now = Instant::now();
-        let Some((FrontBeat { front, leaving }, streams)) = heard else {
-            return edges.change(|fronts| fronts.mark(number, Standing::Silent, now));
+        let Some(Heard { beat: FrontBeat { front, leaving }, streams, is_watched }) = heard else {
+            return edges.change(|fronts| fronts.mark(number, when_silent, now));
         };
+        when_silent = if is_watched { Standing::Missed } else { Standing::Silent };
         let standing = if leaving.is_some() { Standing::Stopping } else { Standing::Serving };
         edges.change(|fronts| fronts.hear(number, front, standing, now));
         if let Some(tunnels) = leaving.filter(|_| now >= ask_at) {

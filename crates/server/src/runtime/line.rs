@@ -33,6 +33,13 @@ impl Line {
         }
     }
 
+    /// See [`Carried::set_unhurried`].
+    pub fn set_unhurried(&self, is_unhurried: bool) {
+        if let Self::Carried(stream, _) = self {
+            stream.set_unhurried(is_unhurried);
+        }
+    }
+
     /// Ends what is written.
     pub fn finish(&self) {
         match self {

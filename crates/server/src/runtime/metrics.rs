@@ -71,7 +71,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("connections", "Connected devices.", stats.connections),
         ("connections_free", "How many more devices may connect.", shared.room.free(true) as u64),
         ("connections_free_through_fronts", "How many more may through fronts, which takes no file.", shared.room.free(false) as u64),
-        ("fronts", "Fronts that are heard, and not stopping.", shared.edges.beat.borrow().fronts.into()),
+        ("fronts", "Fronts that are heard, and not stopping.", shared.edges.beat.borrow().fronts.serving.into()),
         ("accounts_online", "Accounts with a session here.", stats.accounts_online),
         ("open_calls", "Calls being worked on.", stats.open_calls),
         ("devices_in_line", "Returning devices that wait for their turn to catch up.", stats.in_line),

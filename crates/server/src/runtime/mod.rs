@@ -213,7 +213,7 @@ fn serve(dir: &Path) -> Result<()> {
     let (crew, polls) = crew::Crew::new(cores.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let room = room::Room::new(settings.limits.connections, seats);
-    let (edges, edge, arrivals) = edges::Edges::new(&settings.limits, front_threads)?;
+    let (edges, edge, arrivals) = edges::Edges::new(&settings, front_threads)?;
     let shared = Arc::new(Shared {
         settings,
         started: Instant::now(),

@@ -53,6 +53,7 @@ impl Steward {
         if stuck_ms <= LATE_MS || shared.lanes.len() == 1 {
             shared.hub_seen_ms.store((now - shared.started).as_millis() as u64, Relaxed);
         }
+        shared.edges.tell_of_peers(node);
         let mut worked = shared.crew.take_work();
         let needed = self.staffing.hands(&worked, now);
         let is_forced = shared.faults.borrow().forces_gateway_threads;

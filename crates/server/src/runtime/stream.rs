@@ -57,6 +57,8 @@ pub(super) struct Stream {
     writable: bool,
     /// The other end has closed, so reading must go on until it shows.
     closing: bool,
+    /// No one waits for what was last queued, or for anything before it.
+    is_unhurried: bool,
 }
 
 impl Stream {
@@ -94,6 +96,7 @@ impl Stream {
             readable: true,
             writable: true,
             closing: false,
+            is_unhurried: false,
         })
     }
 
@@ -181,6 +184,17 @@ impl Stream {
     pub fn push(&mut self, kind: u8, frame: Bytes) {
         self.queued_bytes += cost(&frame);
         self.queue.push_back((kind, frame));
+        if std::mem::take(&mut self.is_unhurried) {
+            self.line.set_unhurried(false);
+        }
+    }
+
+    /// The same for a frame that may wait some milliseconds, to share a packet with other devices'.
+    pub fn push_unhurried(&mut self, kind: u8, frame: Bytes) {
+        let is_alone = self.unsent_bytes() == 0;
+        self.push(kind, frame);
+        self.is_unhurried = is_alone;
+        self.line.set_unhurried(is_alone);
     }
 
     /// Lets `edit` change the frames that have yet to be encrypted.

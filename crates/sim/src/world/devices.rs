@@ -252,17 +252,19 @@ impl World {
         process.wake_ms = u64::MAX;
         process.device.tick(unix_ms);
         let outputs: Vec<_> = std::iter::from_fn(|| process.device.poll()).collect();
+        let may_wait = |output: &Output| matches!(output, Output::Send { link, frame } if process.device.is_unhurried(*link, frame));
+        let may_wait = Vec::from_iter(outputs.iter().map(may_wait));
         let run = process.run;
         if let Some(wake_ms) = process.device.next_wake_ms() {
             self.wake_device(who, now_ms + wake_ms.saturating_sub(unix_ms).clamp(1, 3_600_000));
         }
-        for output in outputs {
+        for (output, may_wait) in outputs.into_iter().zip(may_wait) {
             self.check_output(who, &output);
             match output {
                 Output::Dial { link, node, is_standby } => {
                     self.dial_by_any_way((who, run, link), &node, is_standby)
                 }
-                Output::Send { link, frame } => self.send_up(who, link, frame),
+                Output::Send { link, frame } => self.send_by_any_way(who, link, frame, may_wait),
                 Output::Close(link) => self.close_from_device(who, link),
                 Output::Reply(id, reply) => self.answer(who, Ticket(id.0), reply),
                 Output::Event(event) => {

@@ -1,12 +1,15 @@
 //! Fronts behind a balancer that picks one at random, and passes over the dead but not the frozen.
 //!
-//! A front reads nothing, so only its faults and its notices are played.
+//! A front reads nothing, so only its faults, its notices and its holding of unhurried pings are played.
 
 use std::collections::BTreeMap;
 
 use lanternpost_client::{Input, LinkId};
 use lanternpost_node::ConnId;
-use lanternpost_wire::{FrontId, FrontNotice, LINK_SILENCE_MS, NodeAddress, NodeId, TunnelTerms};
+use lanternpost_wire::{
+    Call, FrontId, FrontNotice, LINK_ROUND_MS, LINK_SILENCE_MS, NodeAddress, NodeId, TunnelTerms,
+};
+use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::connections::DOWN;
@@ -20,6 +23,8 @@ pub(super) struct Fronts {
     /// Those that run, each with what waits for it if it is frozen.
     all: BTreeMap<FrontId, Option<Vec<Step>>>,
     tunnels: BTreeMap<ConnId, Tunnel>,
+    /// The unhurried calls that wait for a link's round.
+    unhurried: BTreeMap<(Who, LinkId), Call>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +94,26 @@ impl World {
     /// Fronts say why they close the tunnels of a node that has died.
     pub(super) fn let_fronts_lose(&mut self, node: NodeId) {
         self.tell_tunnels(FrontNotice::NodeSilent, |it| it.node == node)
+    }
+
+    /// Sends a call, behind any unhurried one that its front still holds.
+    pub(super) fn send_by_any_way(&mut self, who: Who, link: LinkId, call: Call, may_wait: bool) {
+        if let Some(held) = self.connections.fronts.unhurried.remove(&(who, link)) {
+            self.send_up(who, link, held);
+        }
+        if !may_wait {
+            return self.send_up(who, link, call);
+        }
+        let (wait_ms, id) = (self.rng.random_range(0..=LINK_ROUND_MS), call.id);
+        let conn = self.connections.by_link.get(&(who, link)).copied();
+        self.connections.fronts.unhurried.insert((who, link), call);
+        self.after(wait_ms, move |world| {
+            let all = &mut world.connections.fronts.unhurried;
+            let held = all.extract_if((who, link)..=(who, link), |_, it| it.id == id).next();
+            if world.connections.by_link.get(&(who, link)).copied() == conn {
+                held.into_iter().for_each(|(_, call)| world.send_up(who, link, call));
+            }
+        });
     }
 
     pub(super) fn dial_by_any_way(

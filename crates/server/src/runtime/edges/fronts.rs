@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use lanternpost_edge::{NodeBeat, is_credible};
+use lanternpost_edge::{OfFronts, is_credible};
 use lanternpost_wire::FrontId;
 
 /// How long a front is called lost after its link has ended.
@@ -15,6 +15,8 @@ pub(super) enum Standing {
     Serving,
     Stopping,
     Silent,
+    /// Silent, while this node is one of the few that watch over it.
+    Missed,
     Gone,
 }
 
@@ -33,7 +35,7 @@ impl Fronts {
         front: FrontId,
         standing: Standing,
         now: Instant,
-    ) -> Option<NodeBeat> {
+    ) -> Option<OfFronts> {
         let mut has_changed =
             self.by_link.insert(link, (front, standing)) != Some((front, standing));
         self.ended.extend((standing == Standing::Gone).then_some((now + REMEMBERED, link)));
@@ -44,23 +46,24 @@ impl Fronts {
     }
 
     /// For a link that says nothing, and so may never have named its front.
-    pub fn mark(&mut self, link: u64, standing: Standing, now: Instant) -> Option<NodeBeat> {
+    pub fn mark(&mut self, link: u64, standing: Standing, now: Instant) -> Option<OfFronts> {
         self.hear(link, self.by_link.get(&link)?.0, standing, now)
     }
 
-    fn beat(&self) -> NodeBeat {
+    fn beat(&self) -> OfFronts {
         let those = |wanted: &[Standing]| {
             let all = self.by_link.values().filter(|(_, standing)| wanted.contains(standing));
             BTreeSet::from_iter(all.map(|(front, _)| *front))
         };
         let heard = those(&[Standing::Serving, Standing::Stopping]);
-        let mut silent = &those(&[Standing::Silent]) - &heard;
+        let mut silent = &those(&[Standing::Silent, Standing::Missed]) - &heard;
         if !is_credible(silent.len(), silent.len() + heard.len()) {
             silent.clear();
         }
-        NodeBeat {
-            fronts: those(&[Standing::Serving]).len() as u32,
+        OfFronts {
+            serving: those(&[Standing::Serving]).len() as u32,
             lost: Vec::from_iter(&(&those(&[Standing::Gone]) - &heard) | &silent),
+            missed: Vec::from_iter(&those(&[Standing::Missed]) - &heard),
         }
     }
 }
@@ -73,7 +76,9 @@ mod tests {
     #[test]
     fn a_front_is_lost_until_it_speaks_on_any_link_or_is_forgotten() {
         let (mut all, now) = (Fronts::default(), Instant::now());
-        let beat = |fronts, lost: &[FrontId]| Some(NodeBeat { fronts, lost: lost.into() });
+        let beat = |serving, lost: &[FrontId]| {
+            Some(OfFronts { serving, lost: lost.into(), missed: vec![] })
+        };
         assert_eq!(all.mark(1, Silent, now), None);
         assert_eq!(all.hear(1, 10, Serving, now), beat(1, &[]));
         assert_eq!(all.hear(2, 20, Serving, now), beat(2, &[]));
