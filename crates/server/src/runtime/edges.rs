@@ -7,6 +7,7 @@ mod fronts;
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use lanternpost_edge::{Budget, FrontBeat, Heard, Link, NodeBeat, OfFronts};
 use lanternpost_node::Node;
 use lanternpost_replica::Liveness;
 use lanternpost_wire::OnBehalf;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use self::fronts::{Fronts, Standing};
@@ -31,7 +32,10 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 pub(super) type Arrivals = mpsc::UnboundedReceiver<(Arrival, IpAddr)>;
 
 pub(super) struct Edges {
-    threads: tokio::runtime::Handle,
+    /// Each has a runtime of its own. A shared one wakes a second thread for most pushes, to look for work.
+    threads: Vec<Handle>,
+    /// How many links have been dealt to them.
+    dealt: AtomicUsize,
     pub budget: Arc<Budget>,
     /// A permit for each stream that may yet be taken.
     streams: Arc<Semaphore>,
@@ -42,14 +46,16 @@ pub(super) struct Edges {
 
 impl Edges {
     /// Also gives the links' threads, and the devices that come by them.
-    pub fn new(settings: &Settings, threads: usize) -> io::Result<(Self, Runtime, Arrivals)> {
+    pub fn new(settings: &Settings, threads: usize) -> io::Result<(Self, Vec<Runtime>, Arrivals)> {
         let Settings { limits, node, .. } = settings;
-        let mut runtime = Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(threads).thread_name("edge").enable_all().build()?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("edge").enable_all();
+        let runtimes = (0..threads).map(|_| builder.build()).collect::<io::Result<Vec<_>>>()?;
         let streams = limits.connections.saturating_add(limits.handshakes).saturating_add(BACKLOG);
         let (arrivals, arrived) = mpsc::unbounded_channel();
         let edges = Self {
-            threads: runtime.handle().clone(),
+            threads: runtimes.iter().map(|it| it.handle().clone()).collect(),
+            dealt: AtomicUsize::new(0),
             budget: Budget::new(limits.socket_bytes()),
             streams: Arc::new(Semaphore::new(streams.min(Semaphore::MAX_PERMITS))),
             arrivals,
@@ -60,7 +66,7 @@ impl Edges {
                 ..NodeBeat::default()
             }),
         };
-        Ok((edges, runtime, arrived))
+        Ok((edges, runtimes, arrived))
     }
 
     /// Tells the fronts which peers have fallen silent, so that they need not keep asking every node.
@@ -83,8 +89,8 @@ impl Edges {
 
 /// Takes over a link whose front has proved that it has the key.
 pub(super) fn adopt(shared: &Arc<Shared>, tls: Accepted, file: OwnedSemaphorePermit) {
-    let own = shared.clone();
-    shared.edges.threads.spawn(async move {
+    let (own, Edges { threads, dealt, .. }) = (shared.clone(), &shared.edges);
+    threads[dealt.fetch_add(1, Relaxed) % threads.len()].spawn(async move {
         let (_file, Ok(why) | Err(why)) = (file, carry(&own, tls).await);
         tracing::debug!("a front's link has ended: {why}");
     });

@@ -284,6 +284,6 @@ fn serve(dir: &Path) -> Result<()> {
     let result = first_end.recv()?;
     drop(_entered);
     front.shutdown_background();
-    edge.shutdown_background();
+    edge.into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     shared.peer_check.bar_if_outdated(dir).and(result)
 }
