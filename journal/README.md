@@ -162,6 +162,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 
 - [The front, the link, and the page on a phone](decisions/front.md). Browsers reach nodes through a tunnel that can read nothing.
 - [The front as an edge](decisions/edge.md). A front carries all its devices on one link to each node.
+- [Idle links](decisions/idle-links.md). Idle pings and beats share one exchange a second, and three nodes watch over each front.
 - [Connections that give way](decisions/connections-that-give-way.md). Idle and hostile connections can't keep devices out.
 - [A crowd waits in line for its handshakes](decisions/storms-wait-in-line.md). A node tells a crowd when to come back.
 - [Crowds that feed themselves](decisions/crowds-that-feed-themselves.md). Three places in which retries kept a crowd stuck.
