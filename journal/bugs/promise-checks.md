@@ -606,3 +606,32 @@ This is open, and has nothing to do with old history. We read its cause from the
 3. `ada` was added again, and a later device of it exported that message with its text.
 
 While a barred member keeps its seat, only a device that writes an edit or a deletion learns of its absence. So no other member kept the deletion to pass it on. The store has a notice of it, but a removed device's notice does not count.
+
+## The last checks of 0.6.0
+
+A model that had written none of the product ran these. It first gave the soak several fronts behind a balancer, settings for the nodes, a bucket, and seven stories. They judge eleven more promises:
+takeovers, a lost front, a silent line, the ledger's outage, a restore from a bucket, old history that is out of reach, the backup's wholeness, revocations and the audit log. [The list](../../check/promises.md) now has 129 rows. The soak judges 86 of them, at least in part, and nothing here checks 19.
+
+### Trials of the extended soak
+
+These ran `5e351984`, built without LTO, on three nodes. The load average was 60 to 190 on 32 cores.
+
+| Seed | Set-up and faults | Saved | Broken | Planted faults that were caught |
+|---|---|---|---|---|
+| 1 | `bucket` and `revoke_operator`, with two lanes and no load | 52 | None | K1 to K5, O11, O12 |
+| 1 | `idle` and `revoke_operator`, with three fronts and no load | 84 | None | R5, R6, W6, O11, O12 |
+| 1 | `staged`, as in CI | 29 | None | CI's eight |
+| 3 | Churn, two lanes, two fronts and a bucket, with two restores, `ledger_down` and `revoke_operator` | 22,651 | P5, C5, A1, P4, C8 | None were planted. |
+
+In the last, two new devices were not current for 30 and 31 s, at a load average of 190 (P4). One `send` gave up because its home's owner had not answered (C8). We did not trace those.
+
+### A new device could not open its account's past
+
+P5, C5 and A1 were one bug. A device that had just been linked listed all 192 earlier entries of its account's own chat as `unreadable`, and said that it was current. Its account's other devices read them.
+We opened its cache with the run's key. Of 36 epochs it had opened only the latest seven. The oldest of those was open, but its links had never come.
+
+A new device fetches its account's secrets in waves of pages, and a page that is cut short leaves a hole. The page after the hole opens the hole's last epoch by a link. If the next wave was cut just before that epoch, the device took it for fetched, since it was open, and never asked again.
+An epoch now counts as fetched only once its own links have come, or if the cluster lacks it. The bug came with the waves, so 0.5.0 does not have it.
+
+It needs no fault, only secrets of several pages and of uneven sizes. It seldom showed, because a rotation gives every active chat a new key, which links to the earlier ones. Our first test passed for that reason, and failed once its chat had been idle for 15 days.
+The two placeholders of the earlier run fit this cause, but that run's homes are gone.

@@ -670,8 +670,14 @@ impl Own {
         let view = View::new(&mut cx.db, &mut self.recovery);
         let journal_len = journal.len() as u64;
         let came = |id: &EpochId| secrets.iter().any(|(epoch, _)| epoch == id);
-        let settled =
-            asked.iter().take_while(|id| came(id) || keyring.secret(&view, **id).is_some());
+        // An epoch can be open by a link while its own links were cut from a page. Only the first is
+        // never cut, so if that did not come, the cluster lacks it.
+        let is_settled = |(at, id): &(usize, &EpochId)| {
+            came(id)
+                || keyring.has_received(&view, **id)
+                || *at == 0 && keyring.secret(&view, **id).is_some()
+        };
+        let settled = asked.iter().enumerate().take_while(is_settled);
         asked.truncate(settled.count());
         self.take_secrets(cx, account, secrets);
         if asked.is_empty() {

@@ -168,3 +168,40 @@ fn a_new_device_fetches_the_secrets_of_a_long_journal_many_pages_at_once() {
     let round_trips = (world.now_ms() - began_ms) / ROUND_TRIP_MS;
     assert!(pages.get() >= 8 && round_trips <= 5, "{pages:?} pages in {round_trips} round trips");
 }
+
+/// A later page opens the epoch before it by a link, though that epoch's own links have yet to come.
+#[test]
+fn a_new_device_reads_its_oldest_notes_wherever_pages_of_secrets_are_cut() {
+    for cut in 9..16 {
+        let (mut world, [ada]) = people(4);
+        world.say(ada, "@ada", "a note");
+        // A chat that is still active would get a new key, which links to its earlier ones.
+        world.skip(15 * 24 * 60 * 60 * 1000);
+        for _ in 0..18 {
+            world.skip(2_000);
+            world.change(&[ada], Command::Rotate);
+        }
+        let (new, code) = world.offer("ada");
+        world.stop(new);
+        world.change(&[ada], Command::Approve { code });
+        let mut epochs = Vec::new();
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Answer { result: Ok(Answer::Secrets(page)), .. }, _) =
+                frame
+                && who == new
+            {
+                if epochs.is_empty() {
+                    epochs.extend(page.iter().map(|(epoch, _)| *epoch));
+                }
+                // A page has room for its first epoch, and ends after a large one.
+                let large = [7, cut, cut + 1].map(|at| epochs[at]);
+                let last = page.iter().position(|(epoch, _)| large.contains(epoch));
+                page.truncate(last.map_or(usize::MAX, |at| at + 1));
+            }
+            Verdict::Pass
+        });
+        world.restart(new);
+        world.call(new, Command::Joined).expect("it is in");
+        assert_eq!(world.texts(new, "@ada"), ["a note"], "cut after epoch {cut}");
+    }
+}
