@@ -193,6 +193,21 @@ fn a_home_that_is_slow_to_take_devices_is_sent_few_at_a_time() {
 }
 
 #[test]
+fn a_device_that_could_not_reach_its_home_is_invited_again() {
+    let mut world = World::new(1, 4);
+    let ada = world.sign_up("ada").0;
+    world.run_for(10_000);
+    let home = world.nodes_of(ada)[0];
+    world.kill_node(home);
+    world.run_for(5_000);
+    world.set_reachable(home, false);
+    world.start_node(home);
+    world.run_for(11_000);
+    world.set_reachable(home, true);
+    assert!(world.run_until(15_000, |world| accounts_on(world, home) == 1));
+}
+
+#[test]
 fn a_storm_costs_each_device_as_much_whatever_its_size() {
     let mut crowd = Crowd::new(2, 3, 2_000);
     let [small, large] = [200, 1_960].map(|count| {

@@ -27,6 +27,8 @@ const WINDOW_MS: u64 = 300;
 const LEAST_WINDOW: u64 = 4;
 /// A device that is still here after this long is busy, or can't reach its home.
 const LAPSE_MS: u64 = 2_000;
+/// It is invited again this much later, since it may have given up.
+const AGAIN_MS: u64 = 10_000;
 /// A node with few devices of its own can't tell its share, and takes no more than this.
 const MOST_SHARE: f64 = 0.5;
 /// Invitations that were not sent for longer than this are not made up for.
@@ -37,6 +39,8 @@ pub(super) struct Homes {
     watch_until_ms: u64,
     review_at_ms: u64,
     ways: BTreeMap<NodeId, Way>,
+    /// The invitations that have lapsed, each with when it may be repeated.
+    lapsed: VecDeque<(ConnId, u64)>,
     /// Each shard's home at the last look, and whether that led it.
     homes: Vec<Option<(NodeId, bool)>>,
     /// How many devices have a home that is up, but still rest, or wait for it to lead their shard again.
@@ -71,7 +75,7 @@ impl Homes {
     /// Looks for devices that are away, if that is due. Returns whether any are to be invited.
     pub fn sweep(&mut self, cx: &mut Context, sessions: &mut Sessions) -> bool {
         if cx.now_ms >= self.watch_until_ms {
-            self.early = 0;
+            (self.early, self.lapsed) = Default::default();
         } else if cx.now_ms >= self.review_at_ms {
             self.review_at_ms = cx.now_ms + REVIEW_MS;
             self.review(cx, sessions);
@@ -82,6 +86,9 @@ impl Homes {
     /// Invites those whose turn has come, and returns whether any are still on their way.
     pub fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions, avoid: &mut Avoid) -> bool {
         self.ways.retain(|home, way| {
+            way.invited.retain(|(conn, _)| sessions.get(*conn).is_some());
+            let lapsed = way.invited.extract_if(.., |(_, at_ms)| *at_ms <= cx.now_ms);
+            self.lapsed.extend(lapsed.map(|(conn, _)| (conn, cx.now_ms + AGAIN_MS)));
             way.invite(cx, sessions, avoid, *home, self.residents);
             !way.uninvited.is_empty() || !way.invited.is_empty()
         });
@@ -92,6 +99,9 @@ impl Homes {
         let (cluster, me) = (cx.cluster, cx.config.me);
         self.ways.values_mut().for_each(|way| way.uninvited.clear());
         self.early = 0;
+        while let Some((conn, _)) = self.lapsed.pop_front_if(|(_, at_ms)| *at_ms <= cx.now_ms) {
+            sessions.user(conn).into_iter().for_each(|user| user.home = None);
+        }
         let Ok(shards) = cluster.shards() else { return };
         let homes = Vec::from_iter((0..shards).map(|shard| home_of_shard(shard, cluster)));
         let before = std::mem::replace(&mut self.homes, homes);
@@ -150,7 +160,6 @@ impl Way {
         home: NodeId,
         residents: u64,
     ) {
-        self.invited.retain(|(conn, at_ms)| cx.now_ms < *at_ms && sessions.get(*conn).is_some());
         let gap_us = self.gap_us(cx, residents);
         let window = (WINDOW_MS * 1_000 / gap_us).max(LEAST_WINDOW) as usize;
         self.next_us = self.next_us.max(cx.now_ms.saturating_sub(BURST_MS) * 1_000);
