@@ -92,6 +92,6 @@ pub use moved::{Fetched, MOVED_KEYS, ObjectId, Run, RunRecords};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
 pub use rafts::{Confirmed, LeadChange, Terms};
-pub use speed::{Cause, Slow};
+pub use speed::{Cause, Slow, Stage};
 pub use status::{ReadCounts, Role, ShardStatus, Status};
 pub use stored::Position;

@@ -75,13 +75,17 @@ impl NodeControl {
             _ => None,
         };
         let ballots: Vec<_> = members.clone().filter_map(ballot).collect();
-        for node in self.speeds.count(&ballots, members.count()) {
+        let stages = self.speeds.stages.clone();
+        let changed = self.speeds.count(&ballots, members.count());
+        if !changed.is_empty() || stages != self.speeds.stages {
+            cx.shared.events.push_back(Event::Verdict);
+        }
+        for node in changed {
             match self.slow_nodes().find(|slow| slow.node == node) {
                 Some(slow) => tracing::warn!(node, "most of its peers find a node slow; {slow}"),
                 None => tracing::info!(node, "a node no longer counts as slow"),
             }
             cx.shared.news = true;
-            cx.shared.events.push_back(Event::Verdict);
         }
     }
 }

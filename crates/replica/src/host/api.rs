@@ -319,6 +319,11 @@ impl<M: Machine> Host<M> {
         self.control.slow_nodes()
     }
 
+    /// How each of those is doing now. A verdict stands for long after the trouble.
+    pub fn slow_stages(&self) -> &std::collections::BTreeMap<NodeId, crate::Stage> {
+        &self.control.speeds.stages
+    }
+
     /// Whether this node is demoted since its replicas fell behind, and they still are.
     pub fn is_lagging(&self) -> bool {
         let me = self.control.me();

@@ -8,6 +8,9 @@ pub(super) const LEAST_DELAY_MS: u64 = 50;
 /// The stream must last this long, and have at least this many frames in each round trip.
 const STREAM_MS: u64 = 20;
 const FRAMES_PER_TRIP: u64 = 3;
+/// Where every link queues now and then, it must outlast the usual stall so many times, up to a limit.
+const TAILS_PER_STREAM: u64 = 4;
+const LONGEST_STREAM_MS: u64 = 1_000;
 
 /// A link's latest round trips.
 #[derive(Clone, Copy, Default)]
@@ -29,8 +32,9 @@ impl Delay {
     }
 
     /// Whether the frame that came at `now_ms` was part of a stream that proves a delay.
-    pub(super) fn is_proven(&self, now_ms: u64) -> bool {
-        self.at_ms == now_ms && self.late_since_ms.is_some_and(|it| now_ms >= it + STREAM_MS)
+    pub(super) fn is_proven(&self, now_ms: u64, usual_tail_ms: u64) -> bool {
+        let stream_ms = (TAILS_PER_STREAM * usual_tail_ms).clamp(STREAM_MS, LONGEST_STREAM_MS);
+        self.at_ms == now_ms && self.late_since_ms.is_some_and(|it| now_ms >= it + stream_ms)
     }
 
     /// Whether this link, whose best trip is `best_ms`, has been quick while `other` was delayed.

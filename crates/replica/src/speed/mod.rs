@@ -5,6 +5,7 @@
 //! where devices should connect. A slow node stores, acknowledges and votes like any other.
 
 mod delay;
+mod noise;
 mod suspicion;
 #[cfg(test)]
 mod tests;
@@ -18,9 +19,11 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use self::delay::LEAST_DELAY_MS;
+use self::noise::Noise;
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
 pub(crate) use self::timing::Stamp;
 use self::timing::{LinkTiming, OwnTiming, Trips, Vitals};
+pub use self::votes::Stage;
 pub(crate) use self::votes::Vote;
 use crate::{NodeId, ShardId};
 
@@ -100,6 +103,9 @@ impl fmt::Display for Slow {
 struct Watched {
     timing: LinkTiming,
     suspicion: Suspicion,
+    noise: Noise,
+    /// The tail of the usual other link, within which nothing is held against this one.
+    usual_tail_ms: u64,
     /// The shortest round trip ever.
     best_ms: Option<u64>,
     /// The shortest since the last window in which neither node kept frames waiting.
@@ -126,6 +132,8 @@ pub(crate) struct Speeds {
     window_ends_ms: u64,
     /// Each verdict in force, and since when.
     verdicts: BTreeMap<NodeId, (Slow, u64)>,
+    /// How each of those nodes is doing now.
+    pub(crate) stages: BTreeMap<NodeId, Stage>,
     /// From when each node last got its shards back, and over how long.
     returns: BTreeMap<NodeId, (u64, u64)>,
     /// The driver's time, which unlike the host's goes on during a stall.
@@ -139,6 +147,7 @@ struct Heard<'a> {
     trips: Trips,
     of_late: Trips,
     best_ms: u64,
+    tail_ms: u64,
     write_ms: Option<u64>,
 }
 
@@ -242,7 +251,7 @@ impl Speeds {
     ) -> bool {
         let stands_out = |(&node, peer): (&NodeId, &Watched)| {
             let LinkTiming { delay, vitals, .. } = &peer.timing;
-            if !delay.is_proven(self.now_ms)
+            if !delay.is_proven(self.now_ms, peer.usual_tail_ms)
                 || vitals.is_busy
                 || peer.busy_windows != 0
                 || !is_settled(node)
@@ -297,8 +306,9 @@ impl Speeds {
             let kept_ms =
                 peer.distance_ms.filter(|_| [self.vitals, peer.timing.vitals].iter().any(is_late));
             peer.distance_ms = Some(kept_ms.unwrap_or(u64::MAX).min(trips.least_ms));
-            let write_ms = peer.write_ms;
-            heard.push(Heard { node, zone: zone(node), trips, of_late, best_ms, write_ms });
+            peer.noise.note(trips);
+            let (zone, tail_ms, write_ms) = (zone(node), peer.noise.tail_ms, peer.write_ms);
+            heard.push(Heard { node, zone, trips, of_late, best_ms, tail_ms, write_ms });
         }
         // If most links lose packets, the fault is this node's, or everyone's.
         let lossy = self.peers.values().filter(|peer| peer.suspicion.has_lost_packets()).count();
@@ -308,6 +318,8 @@ impl Speeds {
             let others = heard.iter().filter(|it| it.node != node);
             let vitals = peer.timing.vitals;
             let stall_ms = median(others.clone().map(|it| it.of_late.most_ms - it.best_ms));
+            let tail_ms = median(others.clone().map(|it| it.tail_ms)).unwrap_or(0);
+            peer.usual_tail_ms = tail_ms;
             let is_calm = stall_ms.is_some_and(|ms| ms < OVERLOAD_MS);
             // A peer that said nothing is silent, which is for failover to deal with.
             peer.busy_windows = peer.busy_windows << 1 | u8::from(vitals.is_busy);
@@ -322,7 +334,7 @@ impl Speeds {
                 };
                 let usual = usual(beside.map(|other| other.of_late))
                     .or_else(|| usual(others.clone().map(as_far)));
-                late_trip_ms(own.trips, usual?)
+                late_trip_ms(own.trips, usual?, tail_ms)
             });
             let usual_write_ms =
                 median(others.filter_map(|other| other.write_ms).chain(self.write_ms));
@@ -358,7 +370,9 @@ impl Speeds {
     pub(crate) fn count(&mut self, ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<NodeId> {
         let mut before = std::mem::take(&mut self.verdicts);
         let mut changed = Vec::new();
-        for slow in votes::tally(ballots, members) {
+        self.stages.clear();
+        for (slow, stage) in votes::tally(ballots, members) {
+            self.stages.insert(slow.node, stage);
             let old = before.remove(&slow.node);
             if old.is_none() {
                 self.peers.entry(slow.node).and_modify(|it| it.suspicion.hold(slow, self.now_ms));

@@ -81,10 +81,10 @@ fn count(windows: u64, latest: u32) -> u32 {
 }
 
 /// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
-/// let pass, and a little more.
-pub(super) fn late_trip_ms(trips: Trips, usual: Trips) -> Option<u64> {
+/// let pass, or twice the `tail_ms` that the usual link has, and a little more.
+pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64) -> Option<u64> {
     let is_late = trips.least_ms > usual.least_ms + usual.most_ms + DELAY_MS
-        || trips.most_ms > 2 * usual.most_ms + STALL_MS;
+        || trips.most_ms > 2 * usual.most_ms.max(tail_ms) + STALL_MS;
     is_late.then_some(trips.most_ms)
 }
 

@@ -1,4 +1,3 @@
-use super::votes::Stage;
 use super::*;
 
 fn vote(node: NodeId) -> Vote {
@@ -85,6 +84,25 @@ fn the_others_lucky_windows_set_no_standard() {
         window(&mut speeds, [25, usual_ms, usual_ms]);
         assert_eq!(speeds.votes(), []);
     }
+}
+
+#[test]
+fn stalls_that_the_others_have_had_lately_make_no_suspect_but_a_steady_delay_does() {
+    let after_noise = |least_ms, most_ms| {
+        let mut speeds = Speeds::default();
+        for usual_ms in [[70; 1].as_slice(), &[2; 11]].concat().repeat(4) {
+            window(&mut speeds, [2, usual_ms, usual_ms]);
+        }
+        for _ in 0..6 {
+            speeds.advance(speeds.now_ms + WINDOW_MS, 0);
+            for (peer, trips) in speeds.peers.values_mut().zip([(least_ms, most_ms), (1, 2), (1, 2)]) {
+                peer.timing.trips = Some(Trips { least_ms: trips.0, most_ms: trips.1 });
+            }
+            speeds.close_window(|_| "");
+        }
+        !speeds.votes().is_empty()
+    };
+    assert_eq!([after_noise(1, 120), after_noise(1, 200), after_noise(30, 31)], [false, true, true]);
 }
 
 #[test]

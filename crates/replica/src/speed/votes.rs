@@ -25,10 +25,11 @@ pub(crate) struct Vote {
 
 /// How a suspect is doing now, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub(crate) enum Stage {
+pub enum Stage {
     /// It is slow, and has been for longer than a passing spell.
     #[n(0)]
     Lasting,
+    /// It is slow, or was a moment ago.
     #[n(1)]
     Slow,
     /// It looks well, but that may be a lull.
@@ -50,7 +51,7 @@ enum Rank {
 }
 
 /// The nodes to demote, by the `ballots` of the members that are up, of `members` in all.
-pub(super) fn tally(ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<Slow> {
+pub(super) fn tally(ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<(Slow, Stage)> {
     let verdict = |&(node, _): &(NodeId, _)| {
         let others = ballots.iter().filter(|(voter, _)| *voter != node);
         let votes = others.filter_map(|(_, votes)| votes.iter().find(|vote| vote.node == node));
@@ -66,11 +67,12 @@ pub(super) fn tally(ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<Slow> 
             (false, Stage::Lull | Stage::Recovering) => return None,
         };
         let took_ms = median(votes.filter(|vote| vote.cause == cause).map(|vote| vote.took_ms))?;
-        Some((rank, Slow { node, cause, took_ms, is_recovering: stage == Stage::Recovering }))
+        let is_recovering = stage == Stage::Recovering;
+        Some((rank, (Slow { node, cause, took_ms, is_recovering }, stage)))
     };
     let mut found: Vec<_> = ballots.iter().filter_map(verdict).collect();
-    found.sort_by_key(|(rank, slow)| (*rank, slow.node));
+    found.sort_by_key(|(rank, (slow, _))| (*rank, slow.node));
     // The rest must be most of those that are up, and able to carry the load.
     let places = (ballots.len().saturating_sub(1) / 2).min((ballots.len() / 6).max(2));
-    found.into_iter().take(places).map(|(_, slow)| slow).collect()
+    found.into_iter().take(places).map(|(_, verdict)| verdict).collect()
 }
