@@ -338,7 +338,8 @@ impl Speeds {
             });
             let usual_write_ms =
                 median(others.filter_map(|other| other.write_ms).chain(self.write_ms));
-            let is_late = |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual));
+            let is_late =
+                |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual, tail_ms));
             let suspicion = &mut peer.suspicion;
             suspicion.link.push(trip_ms);
             let theirs_ms = std::mem::take(&mut peer.timing.usual_trip_ms);

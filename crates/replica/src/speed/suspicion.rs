@@ -83,13 +83,15 @@ fn count(windows: u64, latest: u32) -> u32 {
 /// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
 /// let pass, or twice the `tail_ms` that the usual link has, and a little more.
 pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64) -> Option<u64> {
-    let is_late = trips.least_ms > usual.least_ms + usual.most_ms + DELAY_MS
-        || trips.most_ms > 2 * usual.most_ms.max(tail_ms) + STALL_MS;
+    let most_ms = usual.most_ms.max(tail_ms);
+    let is_late = trips.least_ms > usual.least_ms + most_ms + DELAY_MS
+        || trips.most_ms > 2 * most_ms + STALL_MS;
     is_late.then_some(trips.most_ms)
 }
 
-pub(super) fn is_late_write(write_ms: u64, usual_ms: u64) -> bool {
-    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS)
+/// A stall of the process holds up its writes too.
+pub(super) fn is_late_write(write_ms: u64, usual_ms: u64, tail_ms: u64) -> bool {
+    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS + tail_ms)
 }
 
 #[derive(Clone, Default)]

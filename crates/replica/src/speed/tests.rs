@@ -90,19 +90,24 @@ fn the_others_lucky_windows_set_no_standard() {
 fn stalls_that_the_others_have_had_lately_make_no_suspect_but_a_steady_delay_does() {
     let after_noise = |least_ms, most_ms| {
         let mut speeds = Speeds::default();
-        for usual_ms in [[70; 1].as_slice(), &[2; 11]].concat().repeat(4) {
+        for usual_ms in (0..48).map(|nth| if nth % 12 == 0 { 70 } else { 2 }) {
             window(&mut speeds, [2, usual_ms, usual_ms]);
         }
         for _ in 0..6 {
             speeds.advance(speeds.now_ms + WINDOW_MS, 0);
-            for (peer, trips) in speeds.peers.values_mut().zip([(least_ms, most_ms), (1, 2), (1, 2)]) {
+            for (peer, trips) in
+                speeds.peers.values_mut().zip([(least_ms, most_ms), (1, 2), (1, 2)])
+            {
                 peer.timing.trips = Some(Trips { least_ms: trips.0, most_ms: trips.1 });
             }
             speeds.close_window(|_| "");
         }
         !speeds.votes().is_empty()
     };
-    assert_eq!([after_noise(1, 120), after_noise(1, 200), after_noise(30, 31)], [false, true, true]);
+    assert_eq!(
+        [after_noise(1, 120), after_noise(1, 200), after_noise(90, 91)],
+        [false, true, true]
+    );
 }
 
 #[test]
