@@ -2,6 +2,7 @@
 
 use lanternpost_replica::{Job, JobQueue};
 use lanternpost_wire::NodeId;
+use rand::RngExt;
 
 use super::World;
 
@@ -23,6 +24,9 @@ pub struct Drag {
     pub kbit_s: Option<u64>,
     /// It is frozen for the first of these times in each of the second.
     pub stutter_ms: Option<(u64, u64)>,
+    /// About five times a second, it is frozen or its frames queue for at least this long. One such
+    /// stall in eight is twice as long, one in 64 four times, and so on.
+    pub noise_ms: u64,
 }
 
 impl Drag {
@@ -45,6 +49,8 @@ pub(super) struct Dragging {
     /// When its link has sent all that it was given but for bulk frames, and when those too.
     free_at_us: u64,
     bulk_free_at_us: u64,
+    /// What noise adds to all that it sends.
+    queue_ms: u64,
 }
 
 impl World {
@@ -59,6 +65,33 @@ impl World {
             self.drain_links_of(id);
         }
         self.stutter(id, spell);
+        if drag.noise_ms > 0 {
+            self.make_noise(id, spell);
+        }
+    }
+
+    fn make_noise(&mut self, id: NodeId, spell: u64) {
+        let (gap_ms, luck) = (self.rng.random_range(0..340), self.rng.random_range(1e-4..1.0_f64));
+        self.after(gap_ms, move |world| {
+            let is_freeze = world.chance(0.5);
+            let dragging = &mut world.slot(id).dragging;
+            if dragging.spell != spell {
+                return;
+            }
+            let ms = (dragging.drag.noise_ms as f64 / luck.cbrt()) as u64;
+            if is_freeze {
+                world.set_frozen(id, true);
+            } else {
+                dragging.queue_ms = ms;
+            }
+            world.after(ms, move |world| {
+                world.slot(id).dragging.queue_ms = 0;
+                if is_freeze {
+                    world.set_frozen(id, false);
+                }
+                world.make_noise(id, spell);
+            });
+        });
     }
 
     fn stutter(&mut self, id: NodeId, spell: u64) {
@@ -90,7 +123,8 @@ impl World {
     }
 
     fn flight_ms(&mut self, from: NodeId) -> u64 {
-        let Drag { delay_ms, loss, .. } = self.slot(from).dragging.drag;
+        let Dragging { drag, queue_ms, .. } = self.slot(from).dragging;
+        let (delay_ms, loss) = (drag.delay_ms + queue_ms, drag.loss);
         let losses = (0..8_u32).take_while(|_| self.chance(loss));
         delay_ms + losses.map(|nth| nth.checked_sub(1).map_or(10, |nth| 200 << nth)).sum::<u64>()
     }

@@ -25,6 +25,7 @@ mod lending;
 mod limits;
 mod link_order;
 mod moves;
+mod noise;
 mod old_history;
 mod overload;
 mod peak;

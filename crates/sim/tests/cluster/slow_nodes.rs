@@ -18,6 +18,7 @@ const NONE: Drag = Drag {
     loss: 0.0,
     kbit_s: None,
     stutter_ms: None,
+    noise_ms: 0,
 };
 /// How long a fault may be felt in the p99.
 const ONSET_MS: u64 = 2_000;
@@ -25,8 +26,8 @@ const ONSET_MS: u64 = 2_000;
 const CALM_MS: u64 = 2_000;
 
 /// People who each write to the next.
-struct Town {
-    world: World,
+pub struct Town {
+    pub world: World,
     people: Vec<Who>,
     gap_ms: u64,
     /// How often someone connects anew, if ever.
@@ -44,7 +45,7 @@ impl Town {
         Self::with(Setup { nodes, shards: 4 * nodes, ..Setup::default() }, people, gap_ms)
     }
 
-    fn with(setup: Setup, people: usize, gap_ms: u64) -> Self {
+    pub fn with(setup: Setup, people: usize, gap_ms: u64) -> Self {
         let nodes = setup.nodes;
         let mut world = World::with(1, setup);
         let people: Vec<_> = (0..people).map(|at| world.sign_up(&format!("user{at}")).0).collect();
@@ -77,7 +78,7 @@ impl Town {
     }
 
     /// Keeps sending for `ms`, and returns that span of time.
-    fn chat(&mut self, ms: u64) -> (u64, u64) {
+    pub fn chat(&mut self, ms: u64) -> (u64, u64) {
         let from_ms = self.world.now_ms();
         for step in 0..ms {
             if step.is_multiple_of(self.gap_ms) {
@@ -114,7 +115,7 @@ impl Town {
     }
 
     /// The p99 and the longest wait of the messages that were sent in a span.
-    fn waits_ms(&self, (from_ms, to_ms): (u64, u64)) -> (u64, u64) {
+    pub fn waits_ms(&self, (from_ms, to_ms): (u64, u64)) -> (u64, u64) {
         let took =
             self.took_ms.range(from_ms..to_ms).map(|(_, took_ms)| took_ms.unwrap_or(u64::MAX));
         let mut took: Vec<_> = took.collect();

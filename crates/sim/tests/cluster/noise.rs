@@ -1,0 +1,167 @@
+//! On noisy machines, the cluster's reactions cost less than what they react to.
+//!
+//! A hundred connections stand for a node's hundred thousand, since nodes may move only one device a second.
+//! `cargo test -p lanternpost-sim --test cluster noise -- --ignored --nocapture` prints what each level of noise costs.
+
+use std::collections::BTreeSet;
+
+use lanternpost_sim::{Drag, Setup, Who, World};
+use lanternpost_wire::NodeId;
+
+use crate::slow_nodes::Town;
+
+const TALKERS: usize = 48;
+const IDLE: usize = 240;
+/// A bare round trip then takes about 22 ms at p90 and 75 at p99, as it did on crowded virtual machines.
+const NOISE_MS: u64 = 20;
+
+struct City {
+    town: Town,
+    /// Those who neither write nor are written to, each with the nodes that it was connected to.
+    idle: Vec<(Who, Vec<NodeId>)>,
+}
+
+impl City {
+    fn new(nodes: u16, gap_ms: u64) -> Self {
+        let mut setup = Setup { nodes, zones: 3, shards: 4 * nodes, ..Setup::default() };
+        setup.limits.moves_per_s = 1;
+        let mut town = Town::with(setup, TALKERS, gap_ms);
+        let world = &mut town.world;
+        let idle = Vec::from_iter((0..IDLE).map(|at| world.sign_up(&format!("idle{at}")).0));
+        world.run_for(15_000);
+        Self { idle: idle.into_iter().map(|who| (who, world.nodes_of(who))).collect(), town }
+    }
+
+    /// Some machines are noisier than others.
+    fn make_noise(&mut self, noise_ms: u64) {
+        for id in self.town.world.node_ids() {
+            let noise_ms = noise_ms * [4, 5, 3, 6, 4][usize::from(id) % 5] / 4;
+            self.town.world.set_drag(id, Drag { noise_ms, ..Drag::default() });
+        }
+    }
+
+    /// How many idle devices no longer have the same two nodes.
+    fn moved(&self) -> usize {
+        self.idle.iter().filter(|(who, nodes)| self.town.world.nodes_of(*who) != *nodes).count()
+    }
+
+    /// How many idle devices have either connection at `node`.
+    fn at(&self, node: NodeId) -> usize {
+        self.idle.iter().filter(|it| self.town.world.nodes_of(it.0).contains(&node)).count()
+    }
+
+    /// Chats for `secs`. Returns how many demotions began, and the p99.
+    fn watch(&mut self, secs: u64) -> (usize, u64) {
+        let (from_ms, mut before, mut demotions) = (self.town.world.now_ms(), BTreeSet::new(), 0);
+        for _ in 0..10 * secs {
+            self.town.chat(100);
+            let lanes = self.town.world.lanes(1);
+            let now = BTreeSet::from_iter(lanes[0].host().slow_nodes().map(|it| it.node));
+            demotions += now.difference(&before).count();
+            before = now;
+        }
+        let to_ms = self.town.world.now_ms();
+        self.town.chat(2_000);
+        (demotions, self.town.waits_ms((from_ms, to_ms)).0)
+    }
+
+    /// The longest wait of the messages that are sent while `fault` holds for `ms`.
+    fn longest_ms(&mut self, ms: u64, fault: impl Fn(&mut World, bool)) -> u64 {
+        fault(&mut self.town.world, true);
+        let span = self.town.chat(ms);
+        fault(&mut self.town.world, false);
+        self.town.chat(1_000);
+        self.town.waits_ms(span).1
+    }
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn sweep() {
+    std::thread::scope(|scope| {
+        for noise_ms in [NOISE_MS / 2, NOISE_MS, 3 * NOISE_MS / 2] {
+            scope.spawn(move || {
+                let mut city = City::new(12, 4);
+                city.make_noise(noise_ms);
+                city.town.chat(10_000);
+                let dials = city.town.world.dials();
+                let (demotions, p99) = city.watch(60);
+                let (dials, moved) = (city.town.world.dials() - dials, city.moved());
+                city.town.world.set_drag(2, Drag { delay_ms: 150, noise_ms, ..Drag::default() });
+                let (_, late_p99) = city.watch(10);
+                println!(
+                    "noise {noise_ms}: {demotions} demotions, p99 {p99}, {dials} dials, {moved} idle devices \
+                     moved; with a late node, p99 {late_p99} and {} moved",
+                    city.moved()
+                );
+            });
+        }
+    });
+}
+
+#[test]
+fn noise_that_all_nodes_share_demotes_few_and_moves_no_idle_device() {
+    let mut city = City::new(9, 10);
+    city.make_noise(NOISE_MS);
+    city.town.chat(10_000);
+    let (demotions, _) = city.watch(30);
+    assert!(demotions <= 1 && city.moved() == 0, "{demotions} and {}", city.moved());
+}
+
+#[test]
+fn a_node_that_stalls_once_keeps_its_idle_devices_and_holds_up_no_message() {
+    let mut city = City::new(6, 10);
+    for (node, ms) in [(1, 400), (2, 1_200)] {
+        let longest_ms = city.longest_ms(ms, |world, is_on| world.set_frozen(node, is_on));
+        city.town.chat(3_000);
+        assert!(longest_ms <= 400 && city.moved() == 0, "{longest_ms} ms, {} moved", city.moved());
+    }
+}
+
+#[test]
+fn a_node_that_stays_silent_loses_its_idle_devices_too() {
+    let mut city = City::new(6, 10);
+    city.town.world.set_frozen(1, true);
+    let span = city.town.chat(6_000);
+    assert_eq!(city.at(1), 0);
+    city.town.chat(1_000);
+    assert!(city.town.waits_ms(span).1 <= 400);
+}
+
+#[test]
+fn an_idle_device_leaves_a_late_node_once_it_has_news_or_something_to_say() {
+    let mut city = City::new(6, 10);
+    let mut on_it = city.idle.iter().enumerate().filter(|(_, it)| it.1[0] == 2);
+    let [(nth, reader), (_, writer)] =
+        [(); 2].map(|()| on_it.next().map(|(nth, it)| (nth, it.0)).expect("an idle device"));
+    let (name, friend) = (format!("@idle{nth}"), city.town.world.sign_up("friend").0);
+    let world = &mut city.town.world;
+    world.say(friend, &name, "before");
+    world.say(writer, "@friend", "before");
+    world.run_for(5_000);
+    world.set_drag(2, Drag { delay_ms: 150, ..Drag::default() });
+    city.town.chat(1_000);
+    let span = city.town.chat(3_000);
+    assert_eq!(city.moved(), 0);
+    let world = &mut city.town.world;
+    for (from, to, reader) in [(friend, &name[..], reader), (writer, "@friend", friend)] {
+        world.start_send(from, to, to);
+        assert!(world.run_until(50, |world| world.shown(reader).contains(&to.into())), "{to}");
+    }
+    city.town.chat(1_000);
+    assert!(city.town.waits_ms(span).1 <= 50, "{:?}", city.town.waits_ms(span));
+    // The node stays demoted for long after its trouble.
+    city.town.world.set_drag(2, Drag::default());
+    city.town.world.run_for(28_000);
+    assert!(city.moved() <= 2, "{} moved", city.moved());
+}
+
+#[test]
+fn a_node_that_stays_late_is_emptied_at_the_pace_of_a_planned_move() {
+    let mut city = City::new(6, 20);
+    let before = city.at(2);
+    city.town.world.set_drag(2, Drag { delay_ms: 150, ..Drag::default() });
+    city.town.chat(35_000);
+    let left = before - city.at(2);
+    assert!((5..=20).contains(&left), "{left} of {before}");
+}
