@@ -818,8 +818,9 @@ impl Node {
             self.mark_removals();
         }
         let now_ms = self.now_ms();
-        self.relay.fitness.connections = self.stats().connections;
-        let is_filling = self.influx.is_on(now_ms, self.relay.fitness.connections);
+        let connections = self.stats().connections;
+        self.relay.fitness.connections = connections;
+        let is_filling = self.influx.is_on(now_ms, connections);
         self.host.set_filling(is_filling);
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         let unix_ms = self.time.unix_ms();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternpost_replica::{
-    ClusterMap, HostId, Lane, Liveness, ShardId, Slow, lane_of, node_of_host,
+    ClusterMap, HostId, Lane, Liveness, ShardId, Slow, Stage, lane_of, node_of_host,
 };
 use lanternpost_store::Times;
 use lanternpost_wire::{Failure, NodeId, Outage, Retired, Version};
@@ -23,6 +23,7 @@ pub(crate) struct Snapshot {
     leaders: Vec<Option<NodeId>>,
     liveness: BTreeMap<NodeId, Liveness>,
     slow_nodes: Vec<Slow>,
+    slow_stages: BTreeMap<NodeId, Stage>,
     distance_ms: u64,
     patience: u64,
     era: u64,
@@ -51,6 +52,7 @@ impl Snapshot {
             leaders: (0..shards).map(|shard| host.leader(shard)).collect(),
             liveness: nodes.map(|node| (node, host.liveness(node))).collect(),
             slow_nodes: host.slow_nodes().collect(),
+            slow_stages: host.slow_stages().clone(),
             distance_ms: host.distance_ms(),
             patience: host.patience(),
             era: host.era(),
@@ -134,6 +136,10 @@ impl<'a> ClusterView<'a> {
 
     pub fn slow_nodes(self) -> impl Iterator<Item = Slow> {
         self.snapshot.slow_nodes.iter().copied()
+    }
+
+    pub fn slow_stage(self, node: NodeId) -> Option<Stage> {
+        self.snapshot.slow_stages.get(&node).copied()
     }
 
     pub fn distance_ms(self) -> u64 {

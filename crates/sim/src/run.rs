@@ -183,6 +183,10 @@ impl Run {
         }
         if mode == Mode::Slow {
             (setup.zones, setup.shards) = (3, setup.shards + nodes);
+            // A few devices are then a crowd, whose node is doubted before it is left.
+            if seed % 2 == 1 {
+                setup.limits.moves_per_s = 1;
+            }
         }
         if rng.random() {
             setup.store.cache_bytes = 0;

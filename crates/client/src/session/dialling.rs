@@ -22,6 +22,8 @@ use crate::{LinkId, Output};
 
 /// A dial that has not finished by now is raced by another.
 const HEDGE_DIAL_MS: u64 = 300;
+/// The same while someone waits, if nothing at all has answered it.
+const HURRIED_HEDGE_MS: u64 = 200;
 /// The same for a tunnel that has opened. Its front is well, and would have refused a silent node.
 const HEDGE_TUNNEL_MS: u64 = 2_000;
 /// While a command waits, the second of two tunnels that have yet to open gives way after this long.
@@ -129,7 +131,8 @@ impl<T> Session<T> {
         let count = reached.clone().count();
         let hedge_ms = HEDGE_DIAL_MS * self.nodes.caution() * count.pow(2) as u64
             + self.rest_ms().min(CROWDED_MS);
-        let gap_ms = HEDGE_DIAL_MS >> self.nodes.swept().saturating_sub(1).min(8);
+        let first_gap_ms = if self.hurried { HURRIED_HEDGE_MS } else { HEDGE_DIAL_MS };
+        let gap_ms = first_gap_ms >> self.nodes.swept().saturating_sub(1).min(8);
         let after = |link: &Link| match link.is_reached() {
             true if link.is_tunnel && link.progress_ms.is_some() && link.binding.is_none() => {
                 link.dialled_ms + hedge_ms.max(HEDGE_TUNNEL_MS)

@@ -397,12 +397,7 @@ impl<T> Session<T> {
                 (link.binding, link.handshake_ms) = (Some(binding), now_ms - link.dialled_ms)
             }
             Input::Frame(_, FromNode::Notice(Notice::Avoid(nodes))) => {
-                self.nodes.hear(now_ms, link.node.id, &nodes);
-                link.avoided = nodes;
-                // With no other link, even a node that is cut off can say that a send is refused.
-                if link.is_unfit() && self.active.is_some() {
-                    self.fail_spare(now_ms, at);
-                }
+                self.hear_spare_avoid(now_ms, at, nodes)
             }
             Input::Frame(_, FromNode::Answer { id, result: Ok(_) })
                 if link.watch == Watch::Asked(id) =>
@@ -434,7 +429,9 @@ impl<T> Session<T> {
             return self.hang_up();
         }
         self.review_patience(now_ms);
-        if let Some(link) = &mut self.active {
+        // A call that makes the device move is better made on its next link.
+        let is_moving = self.accusers().any(Link::is_sound_standby);
+        if let Some(link) = self.active.as_mut().filter(|_| !is_moving) {
             let mut has_room = link.line.room();
             let mut frames =
                 Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms, &mut has_room)));

@@ -2,6 +2,7 @@
 
 use lanternpost_wire::{NodeId, Request};
 
+use super::takeover::Cover;
 use super::{Link, Session};
 use crate::{Failover, Output};
 
@@ -87,14 +88,46 @@ impl<T> Session<T> {
     /// Whether the active link's node has asked devices to leave, or the standby's or a front says to.
     pub(super) fn is_leaving(&self) -> bool {
         self.active.as_ref().is_some_and(|active| {
-            let accuses = |spare: &Link| {
-                (spare.avoids(active.node.id) || spare.is_pushing()) && !spare.is_unfit()
-            };
+            let is_pushing = |spare: &Link| spare.is_pushing() && !spare.is_unfit();
+            let is_accused = active.passage.is_blocked || self.accusers().next().is_some();
             self.sent_away
                 || active.is_unfit()
-                || active.passage.is_blocked
-                || self.spares.iter().any(accuses)
+                || self.spares.iter().any(is_pushing)
+                || is_accused && !self.bides()
         })
+    }
+
+    /// The spares that say to avoid the active link's node, and have nothing against their own.
+    pub(super) fn accusers(&self) -> impl Iterator<Item = &Link> {
+        let node = self.active.as_ref().map(|link| link.node.id);
+        self.spares
+            .iter()
+            .filter(move |it| node.is_some_and(|node| it.avoids(node)) && !it.is_unfit())
+    }
+
+    /// Whether the device stays with a node that is accused, since that may pass. It has nothing to do,
+    /// and the standby takes over as soon as there is news, or the node is lost for good.
+    pub(super) fn bides(&self) -> bool {
+        self.is_idle() && self.accusers().any(|spare| matches!(spare.cover, Cover::Ready { .. }))
+    }
+
+    /// Takes the list of the spare at `at`.
+    pub(super) fn hear_spare_avoid(&mut self, now_ms: u64, at: usize, nodes: Vec<NodeId>) {
+        let bided = self.bides();
+        let spare = &mut self.spares[at];
+        self.nodes.hear(now_ms, spare.node.id, &nodes);
+        spare.avoided = nodes;
+        let Some(active) = &mut self.active else { return };
+        // With no other link, even a node that is cut off can say that a send is refused.
+        if spare.is_unfit() {
+            self.fail_spare(now_ms, at);
+        } else if bided && !spare.avoids(active.node.id) && active.passage.is_blocked {
+            // A front does not take its word back, so the node has to show that it is well.
+            let id = active.id;
+            active.passage.is_blocked = false;
+            active.pinged_ms.get_or_insert(now_ms);
+            self.ping(id, now_ms);
+        }
     }
 
     /// Takes the active link's list of nodes to avoid.

@@ -138,9 +138,13 @@ impl<T> Session<T> {
         }
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.calls.is_idle() && !(self.is_needed || self.hurried || self.has_work)
+    }
+
     /// Says whether the device rests on its standby, and begins that if it should.
     pub(super) fn rests(&mut self, now_ms: u64) -> bool {
-        let is_idle = self.calls.is_idle() && !(self.is_needed || self.hurried || self.has_work);
+        let is_idle = self.is_idle();
         let Some(at) = self.spares.iter().position(Link::is_sound_standby).filter(|_| is_idle)
         else {
             return false;
@@ -148,7 +152,10 @@ impl<T> Session<T> {
         let cover = self.spares[at].cover;
         let is_in_vain = self.sent_away || self.spares[at].passage.is_beside_lost;
         let is_lost = self.sent_away
-            || self.active.as_ref().is_none_or(|link| link.passage.is_blocked || link.is_unfit());
+            || self
+                .active
+                .as_ref()
+                .is_none_or(|link| link.passage.is_blocked && !self.bides() || link.is_unfit());
         let rests = match cover {
             Cover::Pushing { until_ms } | Cover::Asked { until_ms }
                 if !self.due(now_ms, until_ms) =>

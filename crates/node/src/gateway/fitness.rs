@@ -1,30 +1,65 @@
 //! Judges which nodes are unfit for devices: those that are silent or slow, and this one while it is cut off.
+//!
+//! Moving a large crowd costs more than a short fault does, and makes other nodes late. So a node with a
+//! crowd is first only doubted, which moves no idle device, and costs next to nothing to take back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Cause, Liveness, NodeState, Slow, lane_of_host};
+use lanternpost_replica::{Cause, Liveness, NodeState, Stage, lane_of_host};
 use lanternpost_wire::NodeId;
 
-use crate::view::ClusterView;
+use crate::{Limits, view::ClusterView};
 
 /// A node speaks of others only while it has heard from half the cluster within this long. One that is
 /// cut off finds its peers silent one by one, and would otherwise blame the first.
 const LATELY_MS: u64 = 90;
 /// How long a node is isolated before it says so.
 const ISOLATED_MS: u64 = 50;
-/// For each thousand connections of a node, a demotion has to last this long before devices leave for it.
-const DEMOTED_MS_PER_THOUSAND: u64 = 500;
-/// It need not last if the node delays every frame, and no other has begun for so many times as long.
-const CALM_TIMES: u64 = 5;
+/// Devices that can all be moved in less than this are no crowd.
+const CROWD_MS: u64 = 1_000;
+/// How long a silent node with a crowd is only doubted. Its idle devices have no second link meanwhile.
+const SILENT_MS: u64 = 2_000;
+/// A slow node is doubted at once if no other has turned slow for this long, and else once its trouble lasts.
+const CALM_MS: u64 = 30_000;
+
+/// The nodes that devices should leave.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Unfit {
+    /// All their devices should, and standbys too.
+    pub lost: BTreeSet<NodeId>,
+    /// Only devices that have news, or something to do.
+    pub doubted: BTreeSet<NodeId>,
+}
+
+impl Unfit {
+    /// The nodes whose devices may move to `me`. A node that is among them can't tell who has failed.
+    pub fn blamed_by(&self, me: NodeId) -> BTreeSet<NodeId> {
+        match (self.lost.contains(&me), self.doubted.contains(&me)) {
+            (true, _) => BTreeSet::new(),
+            (false, true) => self.lost.clone(),
+            (false, false) => &self.lost | &self.doubted,
+        }
+    }
+}
+
+/// How a node has fared since its demotion.
+#[derive(Clone, Copy, Debug)]
+enum Doubt {
+    NotYet,
+    First,
+    Lifted,
+    /// Each change is news for all its devices' standbys, so this one outlasts lulls.
+    Again,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Fitness {
     heard_ms: BTreeMap<NodeId, u64>,
     isolated_since_ms: Option<u64>,
-    /// Since when each node has been demoted, or `None` once its devices are to leave.
-    demoted_ms: BTreeMap<NodeId, Option<u64>>,
-    /// When the last two demotions began, with the later one first.
-    began_ms: [Option<u64>; 2],
+    silent_since_ms: BTreeMap<NodeId, u64>,
+    demoted: BTreeMap<NodeId, Doubt>,
+    calm_from_ms: u64,
+    limits: Limits,
     /// This node's, which stand for any other's.
     pub connections: u64,
     /// Whether the last judgement may be out of date.
@@ -32,18 +67,17 @@ pub(crate) struct Fitness {
 }
 
 impl Fitness {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
     /// Some frame has come from `peer`.
     pub fn hear(&mut self, peer: NodeId, now_ms: u64) {
         self.heard_ms.insert(peer, now_ms);
     }
 
     /// `None` while this node can't tell whether the trouble is its own.
-    pub fn unfit_nodes(
-        &mut self,
-        me: NodeId,
-        now_ms: u64,
-        cluster: ClusterView,
-    ) -> Option<BTreeSet<NodeId>> {
+    pub fn unfit_nodes(&mut self, me: NodeId, now_ms: u64, cluster: ClusterView) -> Option<Unfit> {
         let members = cluster.map().into_iter().flat_map(|map| map.nodes.values());
         let serving =
             members.filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining));
@@ -51,55 +85,78 @@ impl Fitness {
             .map(|node| node.info.id)
             .partition(|node| *node == me || cluster.liveness(*node) == Liveness::Up);
         let all = reached.len() + silent.len();
+        let has_crowd = self.limits.leaving_ms(self.connections) >= CROWD_MS;
+        let has_lasted = |since_ms: u64| !has_crowd || now_ms >= since_ms + SILENT_MS;
+        self.silent_since_ms.retain(|node, _| silent.contains(node));
+        // What it found while it could tell still holds. Taking that back would be news for every device.
+        let lasted = self.silent_since_ms.iter().filter(|it| has_crowd && has_lasted(*it.1));
+        let still_lost = BTreeSet::from_iter(lasted.map(|(node, _)| *node));
         if all == 0 || 2 * reached.len() < all {
             let since_ms = *self.isolated_since_ms.get_or_insert(now_ms);
             // Whatever it still reaches is cut off with it.
-            return (now_ms >= since_ms + ISOLATED_MS).then(|| &reached | &[me].into());
+            let cut_off = &reached | &[me].into();
+            return (now_ms >= since_ms + ISOLATED_MS).then(|| match has_lasted(since_ms) {
+                true => Unfit { lost: cut_off, ..Unfit::default() },
+                false => Unfit { lost: still_lost, doubted: cut_off },
+            });
         }
         self.isolated_since_ms = None;
         // A gateway writes nothing for its devices, so a slow disk is no reason to leave it.
         let slow = cluster
             .slow_nodes()
-            .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0);
-        let slow = self.worth_leaving(&Vec::from_iter(slow), now_ms);
+            .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0)
+            .filter_map(|slow| Some((slow.node, cluster.slow_stage(slow.node)?)));
+        let slow = BTreeMap::from_iter(slow);
+        let doubted = self.worth_doubting(&slow, now_ms);
+        let mut unfit = match has_crowd {
+            true => Unfit { lost: still_lost, doubted },
+            false => Unfit { lost: slow.into_keys().collect(), ..Unfit::default() },
+        };
+        if unfit.lost.contains(&me) || unfit.doubted.contains(&me) {
+            return Some(unfit);
+        }
         let heard_ms = &self.heard_ms;
         let is_lively = |node: &&NodeId| {
             **node == me || heard_ms.get(node).is_some_and(|at_ms| now_ms < at_ms + LATELY_MS)
         };
         let is_sure = 2 * reached.iter().filter(is_lively).count() >= all;
-        if slow.contains(&me) {
-            return Some(slow);
-        }
         // A peer that is heard, but doesn't hear this node, is no worse for devices than this one.
-        let is_gone =
-            |node: &&NodeId| cluster.liveness(**node) == Liveness::Down || !is_lively(node);
-        let gone = Vec::from_iter(silent.iter().filter(is_gone).copied());
-        (is_sure || gone.is_empty()).then(|| slow.into_iter().chain(gone).collect())
+        let is_down = |node: NodeId| cluster.liveness(node) == Liveness::Down;
+        let gone = Vec::from_iter(silent.iter().filter(|node| is_down(**node) || !is_lively(node)));
+        if !is_sure && !gone.is_empty() {
+            return None;
+        }
+        self.silent_since_ms.retain(|node, _| gone.contains(&node));
+        for &node in gone {
+            // A process that has died has closed its devices' connections too.
+            let since_ms = *self.silent_since_ms.entry(node).or_insert(now_ms);
+            let is_lost = is_down(node) || has_lasted(since_ms);
+            if is_lost { &mut unfit.lost } else { &mut unfit.doubted }.insert(node);
+        }
+        Some(Unfit { doubted: &unfit.doubted - &unfit.lost, ..unfit })
     }
 
-    /// Noise demotes one node after another, and moving a large crowd for each would make more noise. So
-    /// a crowd leaves only a node that stays slow, or that delays every frame after a time of calm.
-    fn worth_leaving(&mut self, all: &[Slow], now_ms: u64) -> BTreeSet<NodeId> {
-        self.demoted_ms.retain(|node, _| all.iter().any(|slow| slow.node == *node));
-        for slow in all {
-            self.demoted_ms.entry(slow.node).or_insert_with(|| {
-                self.began_ms = [Some(now_ms), self.began_ms[0]];
-                Some(now_ms)
+    /// A verdict stands for long after the trouble, and noise brings one after another. So of the `slow`
+    /// nodes, one is doubted only while it is slow now, and has been for long or turned so in calm.
+    fn worth_doubting(&mut self, slow: &BTreeMap<NodeId, Stage>, now_ms: u64) -> BTreeSet<NodeId> {
+        self.demoted.retain(|node, _| slow.contains_key(node));
+        let is_worth = |&(node, stage): &(&NodeId, &Stage)| {
+            let doubt = self.demoted.entry(*node).or_insert_with(|| {
+                let was_calm =
+                    std::mem::replace(&mut self.calm_from_ms, now_ms + CALM_MS) <= now_ms;
+                if was_calm { Doubt::First } else { Doubt::NotYet }
             });
-        }
-        let ([last_ms, before_ms], thousands) = (self.began_ms, self.connections / 1_000);
-        let wait_ms = thousands * DEMOTED_MS_PER_THOUSAND;
-        let was_calm = before_ms.is_none_or(|ms| last_ms >= Some(ms + CALM_TIMES * wait_ms));
-        let is_worth = |slow: &&Slow| {
-            let since_ms = self.demoted_ms.entry(slow.node).or_default();
-            since_ms.take_if(|since_ms| {
-                let is_sudden = was_calm && last_ms == Some(*since_ms) && slow.is_far_behind();
-                let is_due = is_sudden || now_ms >= *since_ms + wait_ms;
-                wait_ms == 0 || is_due && !slow.is_recovering
-            });
-            since_ms.is_none()
+            *doubt = match (*doubt, *stage) {
+                (Doubt::NotYet, Stage::Lasting) => Doubt::First,
+                (Doubt::First, Stage::Lull) | (Doubt::First | Doubt::Again, Stage::Recovering) => {
+                    Doubt::Lifted
+                }
+                (Doubt::Lifted, Stage::Lasting | Stage::Slow) => Doubt::Again,
+                (doubt, _) => doubt,
+            };
+            matches!(doubt, Doubt::First | Doubt::Again)
         };
-        all.iter().filter(is_worth).map(|slow| slow.node).collect()
+        slow.iter().filter(is_worth).map(|(node, _)| *node).collect()
     }
 }
 
@@ -108,20 +165,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_leaves_only_a_node_that_stays_slow_or_turns_late_in_calm() {
-        let slow = |node, cause| Slow { node, cause, took_ms: 150, is_recovering: false };
-        let (late, pausing) = (slow(1, Cause::Link), slow(2, Cause::Pauses));
-        let recovering = Slow { is_recovering: true, ..pausing };
-        let crowded = || Fitness { connections: 100_000, ..Fitness::default() };
-        assert_eq!(Fitness::default().worth_leaving(&[late, pausing], 0), [1, 2].into());
-        assert_eq!(crowded().worth_leaving(&[late], 0), [1].into());
-        let mut fitness = crowded();
-        assert_eq!(fitness.worth_leaving(&[late, pausing], 0), [].into());
-        assert_eq!(fitness.worth_leaving(&[late, recovering], 50_000), [1].into());
-        assert_eq!(fitness.worth_leaving(&[pausing], 51_000), [2].into());
-        assert_eq!(fitness.worth_leaving(&[recovering], 70_000), [2].into());
-        assert_eq!(fitness.worth_leaving(&[late], 100_000), [].into());
-        assert_eq!(fitness.worth_leaving(&[], 130_000), [].into());
-        assert_eq!(fitness.worth_leaving(&[late], 350_000), [1].into());
+    fn a_node_is_doubted_only_while_it_is_slow_and_has_been_for_long_or_turned_so_in_calm() {
+        use Stage::{Lasting, Lull, Recovering, Slow};
+        let mut fitness = Fitness::default();
+        let mut doubted = |secs: u64, slow: &[(NodeId, Stage)]| {
+            Vec::from_iter(fitness.worth_doubting(&slow.iter().copied().collect(), secs * 1_000))
+        };
+        assert_eq!(doubted(0, &[(1, Slow)]), [1]);
+        assert_eq!(doubted(5, &[(1, Lull), (2, Slow)]), []);
+        assert_eq!(doubted(12, &[(1, Slow), (2, Lasting)]), [1, 2]);
+        assert_eq!(doubted(13, &[(1, Lull), (2, Lull)]), [1]);
+        assert_eq!(doubted(30, &[(1, Recovering)]), []);
+        assert_eq!(doubted(34, &[(3, Slow)]), []);
+        assert_eq!(doubted(64, &[(3, Slow), (4, Slow)]), [4]);
     }
 }

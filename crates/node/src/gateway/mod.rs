@@ -32,7 +32,7 @@ mod router;
 mod sessions;
 mod wakeups;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -60,6 +60,7 @@ use self::{
     },
     delivery::Pushes,
     feed_lease::FeedLeases,
+    fitness::Unfit,
     inbox::Inbox,
     notices::Notices,
     read_index_batches::Waiters,
@@ -121,7 +122,7 @@ pub(crate) enum Event {
     /// This shard's changes may have been missed.
     Gap(ShardId),
     /// The nodes that devices should avoid.
-    Avoid(BTreeSet<NodeId>),
+    Avoid(Unfit),
     Leases(FeedLeases),
     /// Whether a node wants to hear which of a shard's devices are connected.
     WatchDevices(ShardId, NodeId, bool),
@@ -186,9 +187,7 @@ impl Gateway {
 
     /// Takes on a session that has no user and no open call.
     pub fn adopt(&mut self, cx: &mut Context, conn: ConnId, session: Session) {
-        // Each core numbers its lists of nodes to avoid by itself.
-        let avoid_version = if session.avoid_version == 0 { 0 } else { u64::MAX };
-        self.sessions.insert(conn, Session { last_call_ms: cx.now_ms, avoid_version, ..session });
+        self.sessions.insert(conn, Session { last_call_ms: cx.now_ms, ..session });
         self.notices.greet(cx, &mut self.sessions, conn);
     }
 
@@ -226,9 +225,10 @@ impl Gateway {
                 self.inbox.note_gap(shard);
                 self.sessions.hear_gap(cx, shard)
             }
-            Event::Avoid(nodes) => {
-                let with_news = self.pushes.takeovers.avoid(cx, &self.sessions, &nodes);
-                self.notices.avoid(cx, &mut self.sessions, nodes, with_news)
+            Event::Avoid(unfit) => {
+                let nodes = unfit.blamed_by(cx.config.me);
+                let with_news = self.pushes.takeovers.avoid(cx, &self.sessions, nodes);
+                self.notices.avoid(cx, &mut self.sessions, unfit, with_news)
             }
             Event::Leases(leases) => self.pushes.leasing.renew(leases),
             Event::WatchDevices(shard, node, is_on) => {

@@ -1,7 +1,6 @@
 //! What a lane does once for the gateways of all cores: presence, following, ReadIndex batches, and judging
 //! which nodes devices should avoid. So peers see one gateway, however many cores there are.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -12,7 +11,7 @@ use super::{
     Leaders,
     allowance::Allowances,
     feed_lease::{Began, FeedLeases, Renewal},
-    fitness::Fitness,
+    fitness::{Fitness, Unfit},
     follow::{Follower, Heard},
     presence::Announcer,
     read_index_batches::ReadIndexBatches,
@@ -79,7 +78,7 @@ impl Relay {
             common,
             read_index_batches: ReadIndexBatches::new(limits.round_questions_per_s),
             renewal: Renewal::default(),
-            fitness: Fitness::default(),
+            fitness: Fitness::new(limits),
             presence: Announcer::default(),
         }
     }
@@ -148,12 +147,7 @@ impl Relay {
     }
 
     /// The nodes to avoid, if those are due to be reviewed and this node can tell.
-    pub fn review(
-        &mut self,
-        me: NodeId,
-        now_ms: u64,
-        cluster: ClusterView,
-    ) -> Option<BTreeSet<NodeId>> {
+    pub fn review(&mut self, me: NodeId, now_ms: u64, cluster: ClusterView) -> Option<Unfit> {
         let nodes =
             self.fitness.is_due.then(|| self.fitness.unfit_nodes(me, now_ms, cluster))??;
         self.fitness.is_due = false;

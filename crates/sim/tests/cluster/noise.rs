@@ -1,6 +1,6 @@
 //! On noisy machines, the cluster's reactions cost less than what they react to.
 //!
-//! A hundred connections stand for a node's hundred thousand, since nodes may move only one device a second.
+//! A hundred connections stand for a node's hundred thousand, since nodes may move only five devices a second.
 //! `cargo test -p lanternpost-sim --test cluster noise -- --ignored --nocapture` prints what each level of noise costs.
 
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ struct City {
 impl City {
     fn new(nodes: u16, gap_ms: u64) -> Self {
         let mut setup = Setup { nodes, zones: 3, shards: 4 * nodes, ..Setup::default() };
-        setup.limits.moves_per_s = 1;
+        setup.limits.moves_per_s = 5;
         let mut town = Town::with(setup, TALKERS, gap_ms);
         let world = &mut town.world;
         let idle = Vec::from_iter((0..IDLE).map(|at| world.sign_up(&format!("idle{at}")).0));
@@ -50,19 +50,21 @@ impl City {
         self.idle.iter().filter(|it| self.town.world.nodes_of(it.0).contains(&node)).count()
     }
 
-    /// Chats for `secs`. Returns how many demotions began, and the p99.
-    fn watch(&mut self, secs: u64) -> (usize, u64) {
+    /// Chats for `secs`. Returns how many demotions began, how many stood on average, and the p99.
+    fn watch(&mut self, secs: u64) -> (usize, f64, u64) {
+        let mut demoted = 0;
         let (from_ms, mut before, mut demotions) = (self.town.world.now_ms(), BTreeSet::new(), 0);
         for _ in 0..10 * secs {
             self.town.chat(100);
             let lanes = self.town.world.lanes(1);
             let now = BTreeSet::from_iter(lanes[0].host().slow_nodes().map(|it| it.node));
             demotions += now.difference(&before).count();
+            demoted += now.len();
             before = now;
         }
         let to_ms = self.town.world.now_ms();
         self.town.chat(2_000);
-        (demotions, self.town.waits_ms((from_ms, to_ms)).0)
+        (demotions, demoted as f64 / (10 * secs) as f64, self.town.waits_ms((from_ms, to_ms)).0)
     }
 
     /// The longest wait of the messages that are sent while `fault` holds for `ms`.
@@ -85,13 +87,15 @@ fn sweep() {
                 city.make_noise(noise_ms);
                 city.town.chat(10_000);
                 let dials = city.town.world.dials();
-                let (demotions, p99) = city.watch(60);
+                let (demotions, demoted, p99) = city.watch(60);
                 let (dials, moved) = (city.town.world.dials() - dials, city.moved());
                 city.town.world.set_drag(2, Drag { delay_ms: 150, noise_ms, ..Drag::default() });
-                let (_, late_p99) = city.watch(10);
+                let from_ms = city.town.world.now_ms();
+                let (.., late_p99) = city.watch(10);
+                let (settled_p99, _) = city.town.waits_ms((from_ms + 2_000, from_ms + 10_000));
                 println!(
-                    "noise {noise_ms}: {demotions} demotions, p99 {p99}, {dials} dials, {moved} idle devices \
-                     moved; with a late node, p99 {late_p99} and {} moved",
+                    "noise {noise_ms}: {demotions} demotions, {demoted:.1} at a time, p99 {p99}, {dials} dials, {moved} idle devices \
+                     moved; with a late node, p99 {late_p99}, or {settled_p99} after 2 s, and {} moved",
                     city.moved()
                 );
             });
@@ -104,8 +108,8 @@ fn noise_that_all_nodes_share_demotes_few_and_moves_no_idle_device() {
     let mut city = City::new(9, 10);
     city.make_noise(NOISE_MS);
     city.town.chat(10_000);
-    let (demotions, _) = city.watch(30);
-    assert!(demotions <= 1 && city.moved() == 0, "{demotions} and {}", city.moved());
+    let (_, demoted, _) = city.watch(30);
+    assert!(demoted <= 1.0 && city.moved() == 0, "{demoted} and {}", city.moved());
 }
 
 #[test]
@@ -161,7 +165,7 @@ fn a_node_that_stays_late_is_emptied_at_the_pace_of_a_planned_move() {
     let mut city = City::new(6, 20);
     let before = city.at(2);
     city.town.world.set_drag(2, Drag { delay_ms: 150, ..Drag::default() });
-    city.town.chat(35_000);
+    city.town.chat(24_000);
     let left = before - city.at(2);
-    assert!((5..=20).contains(&left), "{left} of {before}");
+    assert!((15..=45).contains(&left), "{left} of {before}");
 }

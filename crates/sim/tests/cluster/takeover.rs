@@ -183,6 +183,9 @@ fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
         Verdict::Pass
     });
     world.set_frozen(node, true);
+    // So long a node with a crowd is only doubted.
+    world.run_for(2_000);
+    assert_eq!(told.get(), 0);
     assert!(world.run_until(1_000, |_| told.get() > 0));
     world.start_send(all[0], &format!("@user{nth}"), "after");
     assert!(world.run_until(100, |world| world.shown(reader).len() == 2));

@@ -166,6 +166,9 @@ impl Gateway {
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
         session.received.note_call(&call, cx.now_ms);
+        if !matches!(call.request, Ok(Request::Ping)) {
+            self.notices.warn_caller(cx, &mut self.sessions, conn);
+        }
         let open = (&self.router, self.unrouted());
         if let Err(why) = limits::within_limits(cx, &mut self.sessions, open, conn, &call) {
             let failure = match why {

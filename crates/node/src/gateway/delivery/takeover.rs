@@ -4,7 +4,7 @@
 //! Each device still signs in and asks what has changed, but an idle one [rests](super::resting) first.
 //!
 //! When a node is lost, each standby takes over with its next news, or else in its turn. Those that have
-//! just had news go first. So no message waits for idle devices.
+//! just had news go first. So no message waits for idle devices. While it is only doubted, they have no turn.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -103,16 +103,15 @@ impl Takeovers {
         self.moments.iter_mut().for_each(|it| it.is_void |= is_meant(it.at.0));
     }
 
-    /// Takes the nodes that devices should avoid. A node that is among them can't tell who has failed.
+    /// Takes the nodes whose standbys are to take over with their next news.
     ///
     /// Returns the standbys of newly lost nodes that have news, in the order in which that came.
     pub fn avoid(
         &mut self,
         cx: &Context,
         sessions: &Sessions,
-        nodes: &BTreeSet<NodeId>,
+        lost: BTreeSet<NodeId>,
     ) -> Vec<ConnId> {
-        let lost = if nodes.contains(&cx.config.me) { BTreeSet::new() } else { nodes.clone() };
         let new = &lost - &self.lost;
         self.lost = lost;
         if new.is_empty() {

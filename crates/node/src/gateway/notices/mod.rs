@@ -6,15 +6,13 @@ mod homes;
 mod leaving;
 mod silence;
 
-use std::collections::BTreeSet;
-
 use lanternpost_wire::{NodeId, Notice, Version};
 
 pub(crate) use self::addresses::Addresses;
 use self::{avoid::Avoid, homes::Homes, leaving::Leaving, silence::Silence};
 use crate::{
     ConnId,
-    gateway::{Context, sessions::Sessions},
+    gateway::{Context, fitness::Unfit, sessions::Sessions},
     view::ClusterView,
 };
 
@@ -57,7 +55,14 @@ impl Notices {
         if self.is_stopping {
             cx.notify(conn, Notice::GoAway);
         }
-        self.avoid.advise(cx, sessions, conn);
+        self.avoid.tell_all_of_it(cx, sessions, conn);
+    }
+
+    /// Tells a device that has something to do if this node is doubted. It may have no standby to say so.
+    pub fn warn_caller(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
+        if self.avoid.is_doubted() {
+            self.avoid.tell_all_of_it(cx, sessions, conn);
+        }
     }
 
     /// Makes `conn` a standby for its device's connection to `watched`, and answers `call`.
@@ -80,18 +85,18 @@ impl Notices {
     /// A connection that signs in is a standby no longer.
     pub fn end_standby(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
         sessions.set_watched(conn, None);
-        self.avoid.advise(cx, sessions, conn);
+        self.avoid.tell_all_of_it(cx, sessions, conn);
     }
 
-    /// Takes the `nodes` to avoid. The last of those who are `hurried` hears of them first.
+    /// Takes the nodes to avoid. The last of those who are `hurried` hears of them first.
     pub fn avoid(
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
-        nodes: BTreeSet<NodeId>,
+        unfit: Unfit,
         hurried: Vec<ConnId>,
     ) {
-        self.avoid.update(cx, sessions, nodes);
+        self.avoid.update(cx, sessions, unfit);
         self.avoid.hurry(hurried);
     }
 
@@ -125,15 +130,17 @@ impl Notices {
         self.moves_at_ms.into_iter().chain(self.avoid.urgent_at_ms()).min()
     }
 
-    /// Asks those to move whose turn has come. `take_over` gets each that is about to hear of a failure.
+    /// Asks those to move whose turn has come. `take_over` gets each that is about to hear that it must.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
         mut take_over: impl FnMut(&mut Context, &mut Sessions, ConnId),
     ) {
-        while let Some(conn) = self.avoid.next_urgent(cx, sessions) {
-            take_over(cx, sessions, conn);
+        while let Some((conn, must_move)) = self.avoid.next_urgent(cx, sessions) {
+            if must_move {
+                take_over(cx, sessions, conn);
+            }
             self.avoid.advise(cx, sessions, conn);
         }
         if self.moves_at_ms.take_if(|at_ms| *at_ms <= cx.now_ms).is_some() {

@@ -43,8 +43,10 @@ pub(crate) struct Session {
     pub received: received::Received,
     /// The node that this standby connection watches. Only [`Sessions::set_watched`] changes it.
     pub watches: Option<NodeId>,
-    /// Which list of nodes to avoid it was last sent, or 0.
-    pub avoid_version: u64,
+    /// A digest of the nodes that it was last told to avoid, or 0 for none.
+    pub avoids: u64,
+    /// Whether this node was among those.
+    pub avoids_this_node: bool,
 }
 
 impl Session {
