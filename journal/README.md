@@ -123,6 +123,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Moving devices off a node that stops, and home again](decisions/gentle-moves.md). Why a restart was worse than a crash, and no longer is.
 - [The slowest message after a node fails](decisions/a-crowd-after-a-failure.md). Keeping sends quick while a dead node's devices sign in elsewhere.
 - [Brakes on false alarms](decisions/false-alarms.md). Keeping the cluster's reactions to noise from bringing it down.
+- [Doubting a node before its crowd leaves](decisions/doubt-before-leaving.md). Why only devices with something to do leave a node that stalls or is late.
 - [A slow node: demote it, or go round it](decisions/slow-nodes.md). Two designs for a slow node, measured against each other.
 - [Finding slow nodes: what the thresholds missed](decisions/finding-slow-nodes.md). Tuning the test for a slow node on real processes.
 - [When leaders move, and when they don't](decisions/moving-leaders-gently.md). Hand-overs that don't make a fault worse.

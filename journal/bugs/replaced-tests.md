@@ -802,3 +802,8 @@ CI now plays [all three](#five-stories-with-three-lanes) with three lanes too.
 | `a_device_whose_question_is_voided_in_line_…` | Each core has a line of its own, and the dozen devices had filled another's. So the test's own check of its set-up failed. | **Its node now has one core.** It asserts the same, and fails with one lane and with three if a voided question loses its place. |
 
 The front's `a_failed_links_tunnels_close_in_turn_…` counts the tunnels that are left after one turn. That is now 95 in place of 90, since a turn closes three and not eight.
+
+## A frozen node's idle standbys
+
+`idle_standbys_take_over_in_turn_…` demanded the first takeover within 1 s of a freeze, and failed once a node with a crowd [was first only doubted](../decisions/doubt-before-leaving.md). It now demands none for 2 s, and the first within the next second.
+Its other bounds are the same. That is later on purpose. `noise::a_node_that_stalls_once_…` and `a_node_that_stays_silent_…` hold messages to 400 ms during those 2 s. It has had no second reader.
