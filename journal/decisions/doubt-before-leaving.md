@@ -55,6 +55,11 @@ The old code was made to wait as it would with 130,000 connections. Each cell gi
 **The p99 hardly moves, since moves cost these nodes no CPU.** The gain is in what no longer moves: one stall of 400 ms moved 34 of 240 idle devices or their standbys, and a late node 73. Now neither moves any.
 One node in twelve touches a fifth of the messages, so its onset sets the p99 of 10 s. From 2 s on, that p99 is 73, 215 and 313.
 
+## A wrong guess
+
+A demoted node blames no other, and we kept that for a doubted one. On six real nodes with 11,000 devices, a freeze just after another node's lateness then held messages for its whole 6 s.
+Standbys had stayed on the late node, which told them nothing. A doubted node now still reports silences.
+
 ## Not built
 
 - **Asking peers before a closed link counts.** A death is the case that must be quickest, so one node's closed link still moves the devices that stand by there.

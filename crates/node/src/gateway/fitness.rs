@@ -32,13 +32,10 @@ pub(crate) struct Unfit {
 }
 
 impl Unfit {
-    /// The nodes whose devices may move to `me`. A node that is among them can't tell who has failed.
+    /// The nodes whose devices may move to `me`. A node that is lost itself can't tell who has failed.
     pub fn blamed_by(&self, me: NodeId) -> BTreeSet<NodeId> {
-        match (self.lost.contains(&me), self.doubted.contains(&me)) {
-            (true, _) => BTreeSet::new(),
-            (false, true) => self.lost.clone(),
-            (false, false) => &self.lost | &self.doubted,
-        }
+        let others = self.lost.union(&self.doubted).filter(|node| **node != me);
+        others.filter(|_| !self.lost.contains(&me)).copied().collect()
     }
 }
 
@@ -93,11 +90,10 @@ impl Fitness {
         let still_lost = BTreeSet::from_iter(lasted.map(|(node, _)| *node));
         if all == 0 || 2 * reached.len() < all {
             let since_ms = *self.isolated_since_ms.get_or_insert(now_ms);
-            // Whatever it still reaches is cut off with it.
-            let cut_off = &reached | &[me].into();
             return (now_ms >= since_ms + ISOLATED_MS).then(|| match has_lasted(since_ms) {
-                true => Unfit { lost: cut_off, ..Unfit::default() },
-                false => Unfit { lost: still_lost, doubted: cut_off },
+                // Whatever it still reaches is cut off with it.
+                true => Unfit { lost: &reached | &[me].into(), ..Unfit::default() },
+                false => Unfit { lost: still_lost, doubted: [me].into() },
             });
         }
         self.isolated_since_ms = None;
@@ -112,8 +108,12 @@ impl Fitness {
             true => Unfit { lost: still_lost, doubted },
             false => Unfit { lost: slow.into_keys().collect(), ..Unfit::default() },
         };
-        if unfit.lost.contains(&me) || unfit.doubted.contains(&me) {
+        if unfit.lost.contains(&me) {
             return Some(unfit);
+        }
+        // It is no better than another slow node. But standbys stay here, and must hear of a silent one.
+        if unfit.doubted.contains(&me) {
+            unfit.doubted = [me].into();
         }
         let heard_ms = &self.heard_ms;
         let is_lively = |node: &&NodeId| {

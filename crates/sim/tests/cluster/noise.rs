@@ -161,6 +161,27 @@ fn an_idle_device_leaves_a_late_node_once_it_has_news_or_something_to_say() {
 }
 
 #[test]
+fn a_standby_that_stays_on_a_late_node_takes_over_from_one_that_freezes() {
+    let mut city = City::new(6, 10);
+    let (reader, nodes) = city.idle[0].clone();
+    let world = &mut city.town.world;
+    let friend = (0..).map(|nth| {
+        let who = world.sign_up(&format!("friend{nth}")).0;
+        world.run_for(2_000);
+        (who, world.nodes_of(who))
+    });
+    let friend = { friend }.find(|it| !nodes.contains(&it.1[0])).expect("names have no end").0;
+    world.say(friend, "@idle0", "before");
+    world.set_drag(nodes[1], Drag { delay_ms: 150, ..Drag::default() });
+    city.town.chat(3_000);
+    let world = &mut city.town.world;
+    assert_eq!(world.nodes_of(reader), nodes);
+    world.set_frozen(nodes[0], true);
+    world.start_send(friend, "@idle0", "after");
+    assert!(world.run_until(2_000, |world| world.shown(reader).len() == 2));
+}
+
+#[test]
 fn a_node_that_stays_late_is_emptied_at_the_pace_of_a_planned_move() {
     let mut city = City::new(6, 20);
     let before = city.at(2);

@@ -91,11 +91,9 @@ impl Avoid {
     /// Names the lost nodes, and a doubted one that the connection watches, or already knows to be this one.
     pub fn advise(&self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
         let Some(session) = sessions.get_mut(conn) else { return };
-        let concern = match self.is_doubted() {
-            true => session.avoids_this_node.then_some(cx.config.me),
-            false => session.watches,
-        };
-        self.tell(cx, conn, session, concern.filter(|node| self.unfit.doubted.contains(node)));
+        let concerns = [session.watches, session.avoids_this_node.then_some(cx.config.me)];
+        let doubted = self.unfit.doubted.iter().filter(|node| concerns.contains(&Some(**node)));
+        self.tell(cx, conn, session, doubted.copied());
     }
 
     /// Names all doubted nodes too.
