@@ -60,6 +60,15 @@ One node in twelve touches a fifth of the messages, so its onset sets the p99 of
 A demoted node blames no other, and we kept that for a doubted one. On six real nodes with 11,000 devices, a freeze just after another node's lateness then held messages for its whole 6 s.
 Standbys had stayed on the late node, which told them nothing. A doubted node now still reports silences.
 
+That run had 60 sends a second, on shared cores, once for each build. It shows that faults are left as soon as before. The newer build has other changes to takeovers too, and was less optimised.
+
+| p99 of the phase; the slowest, ms | Frozen 0.45 s | Frozen 1.2 s | 150 ms late | Then frozen 6 s |
+|---|---|---|---|---|
+| `5e351984` | 109; 268 | 161; 312 | 51; 255 | 193; 307 |
+| Now | 102; 262 | 166; 305 | 7; 191 | 172; 272 |
+
+In the phases of the two short freezes, the nodes took 26 and 22 ms of CPU for each send before, and take 14 and 12 now. Calm phases took 11 to 19, so that figure is rough.
+
 ## Not built
 
 - **Asking peers before a closed link counts.** A death is the case that must be quickest, so one node's closed link still moves the devices that stand by there.
