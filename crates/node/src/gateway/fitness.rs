@@ -172,11 +172,11 @@ mod tests {
             Vec::from_iter(fitness.worth_doubting(&slow.iter().copied().collect(), secs * 1_000))
         };
         assert_eq!(doubted(0, &[(1, Slow)]), [1]);
-        assert_eq!(doubted(5, &[(1, Lull), (2, Slow)]), []);
+        assert!(doubted(5, &[(1, Lull), (2, Slow)]).is_empty());
         assert_eq!(doubted(12, &[(1, Slow), (2, Lasting)]), [1, 2]);
         assert_eq!(doubted(13, &[(1, Lull), (2, Lull)]), [1]);
-        assert_eq!(doubted(30, &[(1, Recovering)]), []);
-        assert_eq!(doubted(34, &[(3, Slow)]), []);
+        assert!(doubted(30, &[(1, Recovering)]).is_empty());
+        assert!(doubted(34, &[(3, Slow)]).is_empty());
         assert_eq!(doubted(64, &[(3, Slow), (4, Slow)]), [4]);
     }
 }
