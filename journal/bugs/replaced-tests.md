@@ -789,8 +789,6 @@ So the command had failed on a mere hand-over, which is the product's fault. Com
 Seed 4000055 of `outages`, with three lanes, was said to show a message behind a bar. One of three devices had asked to remove both others, and was then lost. The two outvoted it, which rightly ended the second one's bar, and a recovery put that one out later.
 The judge already excused a bar whose author was outvoted, but knew of that only from the author's own events. It now also takes the cluster's list of pending removals, where the author is barred by two or more signers. Nothing else is excused that was not before.
 
-It and its twin now wait for the cluster first, and assert the same. We did not find out why that shard was down, and this has had no second reader.
-
 ## The three stories that failed with three lanes
 
 CI now plays [all three](#five-stories-with-three-lanes) with three lanes too.
@@ -806,4 +804,49 @@ The front's `a_failed_links_tunnels_close_in_turn_…` counts the tunnels that a
 ## A frozen node's idle standbys
 
 `idle_standbys_take_over_in_turn_…` demanded the first takeover within 1 s of a freeze, and failed once a node with a crowd [was first only doubted](../decisions/doubt-before-leaving.md). It now demands none for 2 s, and the first within the next second.
-Its other bounds are the same. That is later on purpose. `noise::a_node_that_stalls_once_…` and `a_node_that_stays_silent_…` hold messages to 400 ms during those 2 s. It has had no second reader.
+Its other bounds are the same. That is later on purpose. `noise::a_node_that_stalls_once_…` and `a_node_that_stays_silent_…` hold messages to 400 ms during those 2 s.
+
+## A model review of all changes since `5e351984`
+
+A model that wrote none of them read each commit that changed or deleted a line of a test, a story or a judge. That covers the sections from "A missing wait" on. It only read, and ran nothing.
+
+### Looser
+
+| Test | How | Verdict |
+|---|---|---|
+| The judge of bars | It excuses the bars of a device that was ever listed as barred with two signers, even if that device never heard so. Two signers have not always outvoted it: among five devices, its bars can still stand. As before, the excuse covers the whole story, and so the time before the vote too. | Accepted, since a device that heard of any bar by another was already excused, and seed 4000055 shows that the old judge was wrong. A stricter one would excuse only what was sent after the vote was carried. |
+| `idle_standbys_take_over_in_turn_…` | The first takeover may come 3 s after the freeze, and not 1 s. Its message is sent 2 s later too, so it no longer covers the first seconds. | Accepted, since that wait is the design. It now fails on an early takeover, and two stories of `noise.rs` hold messages to 400 ms in those seconds. |
+| `a_device_whose_question_is_voided_in_line_…` | Its node has one core, so nothing shows any more that a voided question keeps its place among several. | Accepted. Its assertions are the same, each core has its own line, and it now runs with three lanes too. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| The two `old_history_moves_…` tests | They have again every line that they had before `5e351984`, and no added wait. The command that they call now looks for up to 5 s, and a test shows that it still reports an outage. |
+| The test of a proof's pages | It compares every digest, where the old one counted them, and bounds the time of three kinds of query. Its proof fits in one page, so it no longer follows `rest` across moved entries. `a_new_device_becomes_current_however_slow_the_bucket_is` asks for a long proof from a slow bucket, but does not assert that it came in pages. |
+| The two other stories that failed with three lanes | They are unchanged, and CI no longer leaves them out. |
+| The mode `history` | It now judges bars too, with the excuse above. |
+| `a_failed_links_tunnels_close_in_turn_…` | Its count after one turn follows the new pace, and is still exact. All tunnels must still close within 100 ms, and it now checks when a device is told why. |
+| The test of a node's beat in `pace.rs`, which was not listed | Its two rates follow the halved threshold, and are as near to it as before. |
+| `a_front_is_lost_once_most_nodes_say_so`, which was not listed | Its successor in `hearsay.rs` tries exactly half of the nodes and one more, and then the watchers. |
+| The tests of links, of a revoked operator, of the app and of the browser | They follow new names and types, print more, or ask more. |
+| The soak | No rule of its judge changed, and no planted fault was dropped. With a bucket, every restore is held to a follower's tighter bound. |
+
+### The tests that stand for scripts
+
+Every Rust test that [that list](scripts-with-no-verdict.md) names exists. The reader compared eight of its rows with their scripts' descriptions, and two of those with the whole script. It did not undo any fix.
+
+| Script | Verdict |
+|---|---|
+| `late_follower_lets_old_disks_save` | The test guards the stop, and adds a stale follower. It leaves out the restore with which the script ends. |
+| `backup_skips_files_after_a_fork`, `rejoin_strands_saved_messages` | They take the same steps, and ask the same. |
+| `lost_link_wedges_its_approver` | It asks the same, but six days after the restore, as the list says. |
+| `journal_reads_exhaust_memory` | It makes the script's call, and bounds what is open. It is **looser,** since memory that grew anywhere else would pass. |
+| `overload_outlasts_a_lost_zone` | It cuts a zone for the same 20 s, and compares the delay afterwards with that in calm. Only simulated work counts. |
+| `corrected_clock_keeps_wakeups_refused` | It guards the cause. It is **looser,** since no wake-up or alert is sent. |
+| `shown_send_is_refused_after_a_rollback` | **Looser.** The script forbids the refusal after any rollback. The tests do so only if more was lost or places were skipped, and a `limit_` test expects it in the remaining case. |
+
+### What the reading of the code found
+
+- **A gap could hide that an account had begun to use a further shard.** A later gap in that shard then told its devices nothing, so they stayed current without a message. That was fixed, with a test, before it landed.
+- **A device that rests can lack a message until it is called in.** That takes a gap at its standby's node before the takeover, or a first node that was over 1.5 s behind. It does not say that it is current. But in a crowd it now rests for longer than the 30 s of P4, which is a [known issue](../../docs/known-issues.md#at-a-large-size).
