@@ -61,3 +61,25 @@ By 0.6.0, `docs/` had grown back to 73,000 words, and the changelog to 10,000. E
 
 As before, most of this is a move and not a cut. We left the specification and the reference of commands as long as they were, since they are for looking things up.
 The release archive now has the README and every file that its links lead to, which was simpler than rewriting links for it.
+
+## The names, again
+
+A second script replaced these words, which a model's review of 0.5.0 had found private. It changed no string, so logs, metrics and formats keep the old ones, and so do older entries of this journal.
+
+| Before | Now |
+|---|---|
+| core (of a node), workers (for the disk) | worker, disk threads |
+| `Node`, which had come to mean one lane | `NodeLane` |
+| crew, shift, staffing | worker pool, worker thread, pool sizer |
+| post, pigeonhole, bulletin | channels, worker channel, published view |
+| errand | shard task, or background task |
+| haste | urgency |
+| detour | relayed link |
+| lull | change throttle, and its pause |
+| voucher | membership index |
+| witness (on a device) | shutdown marker |
+| pulse, happening, `Own` | device status, session event, `OwnAccount` |
+| circle (in the store), trail | member list, log hash index |
+| wish | group request, preferences or open request |
+
+We kept *follower*, *stance* and a message's `trail`, which 0.5.0 documents, and *roll call* and *hub*, which the manual explains.

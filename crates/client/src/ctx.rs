@@ -130,7 +130,7 @@ impl Ctx {
     /// Drops all that was derived from storage, after a failed commit.
     pub(crate) fn forget(&mut self) {
         (self.contacts, self.signals, self.session_state, self.catch_up) = Default::default();
-        self.session.happenings.clear();
+        self.session.session_events.clear();
         self.has_warned = false;
     }
 

@@ -13,7 +13,7 @@ use crate::chat::{self, Chats};
 use crate::ctx::{Ctx, Tag};
 use crate::file_link::FileLink;
 use crate::io::{Input, Output};
-use crate::session::Happening;
+use crate::session::SessionEvent;
 use crate::signal::Signal;
 use crate::{
     ChatReply, Command, CommandId, Config, Error, Event, Lost, Reply, SendStatus, Sent, Storage,
@@ -293,37 +293,37 @@ impl Device {
         loop {
             if let Some(signal) = self.cx.signals.pop_front() {
                 self.route_signal(signal);
-            } else if let Some(happening) = self.cx.session.happenings.pop_front() {
-                self.route_happening(happening);
+            } else if let Some(session_event) = self.cx.session.session_events.pop_front() {
+                self.route_session_event(session_event);
             } else {
                 return;
             }
         }
     }
 
-    fn route_happening(&mut self, happening: Happening<Tag>) {
+    fn route_session_event(&mut self, session_event: SessionEvent<Tag>) {
         let Self { cx, account, chats, .. } = self;
-        if let Happening::Answer(_, Err(Lost::Failed(failure))) = &happening {
+        if let SessionEvent::Answer(_, Err(Lost::Failed(failure))) = &session_event {
             note_obstacle(cx, chats, failure);
         }
-        match happening {
-            Happening::Up | Happening::Down => {
+        match session_event {
+            SessionEvent::Up | SessionEvent::Down => {
                 cx.sender_sessions.on_link_changed();
                 account.on_link_changed(cx)
             }
-            Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
-            Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
-            Happening::Answer(Tag::SenderSession, answer) => cx.on_sender_session_answer(answer),
-            Happening::Answer(Tag::Foreground, Ok(_)) => {}
-            Happening::Answer(Tag::Foreground, Err(_)) => cx.foreground.on_failure(cx.now_ms),
-            Happening::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
-            Happening::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
+            SessionEvent::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
+            SessionEvent::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
+            SessionEvent::Answer(Tag::SenderSession, answer) => cx.on_sender_session_answer(answer),
+            SessionEvent::Answer(Tag::Foreground, Ok(_)) => {}
+            SessionEvent::Answer(Tag::Foreground, Err(_)) => cx.foreground.on_failure(cx.now_ms),
+            SessionEvent::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
+            SessionEvent::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
                 chats.on_push(cx, stored)
             }
-            Happening::Notice(Notice::LeaseLapsed) => chats.on_unleased(),
-            Happening::Notice(Notice::RenewCursor) => chats.renew_cursor(),
-            Happening::Notice(Notice::Signal(signal)) => chats.on_signal(cx, signal),
-            Happening::Notice(notice) => account.on_notice(cx, notice),
+            SessionEvent::Notice(Notice::LeaseLapsed) => chats.on_unleased(),
+            SessionEvent::Notice(Notice::RenewCursor) => chats.renew_cursor(),
+            SessionEvent::Notice(Notice::Signal(signal)) => chats.on_signal(cx, signal),
+            SessionEvent::Notice(notice) => account.on_notice(cx, notice),
         }
     }
 
@@ -386,7 +386,7 @@ impl Device {
             if let Some(files) = &mut self.files {
                 files.step(cx, cx.session.wanted);
             }
-            if cx.signals.is_empty() && cx.session.happenings.is_empty() {
+            if cx.signals.is_empty() && cx.session.session_events.is_empty() {
                 break;
             }
         }

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::api::FileCall;
 use crate::ctx::backoff_ms;
-use crate::session::{Happening, Session};
+use crate::session::{Session, SessionEvent};
 use crate::{CommandId, Ctx, Error, Input, Lost, Output, Reply};
 
 /// How long the connection stays open for the next file.
@@ -107,14 +107,14 @@ impl FileLink {
         self.session.hurried = !self.open.is_empty();
         self.session.follow(&cx.session);
         loop {
-            while let Some(happening) = self.session.happenings.pop_front() {
-                self.hear(cx, happening);
+            while let Some(session_event) = self.session.session_events.pop_front() {
+                self.hear(cx, session_event);
             }
             self.wake_ms = self.close_ms;
             self.give_up(cx);
             self.make_calls(cx.now_ms);
             self.session.step(cx.now_ms);
-            if self.session.happenings.is_empty() {
+            if self.session.session_events.is_empty() {
                 return self.wake_by(self.session.next_wake_ms());
             }
         }
@@ -148,23 +148,23 @@ impl FileLink {
         self.wake_by(self.open.values().filter_map(|it| it.due_ms).filter(|ms| *ms > now_ms).min());
     }
 
-    fn hear(&mut self, cx: &mut Ctx, happening: Happening<Option<CommandId>>) {
-        match happening {
-            Happening::Up => {
+    fn hear(&mut self, cx: &mut Ctx, session_event: SessionEvent<Option<CommandId>>) {
+        match session_event {
+            SessionEvent::Up => {
                 if let Some(((binding, _), me)) = self.session.link().zip(cx.member()) {
                     let proof = SignIn::new(me.account, &me.signing, &binding);
                     self.session.call(cx.now_ms, None, Request::SignIn(proof));
                 }
             }
-            Happening::Down => (self.is_signed_in, self.no_bucket_ms) = (false, None),
-            Happening::Notice(_) => {}
-            Happening::Answer(None, Ok(_)) => {
+            SessionEvent::Down => (self.is_signed_in, self.no_bucket_ms) = (false, None),
+            SessionEvent::Notice(_) => {}
+            SessionEvent::Answer(None, Ok(_)) => {
                 self.is_signed_in = true;
                 self.session.signed_in(cx.now_ms, None);
             }
-            Happening::Answer(None, Err(Lost::Failed(_))) => self.session.reject_node(cx.now_ms),
-            Happening::Answer(None, Err(_)) => {}
-            Happening::Answer(Some(id), answer) => {
+            SessionEvent::Answer(None, Err(Lost::Failed(_))) => self.session.reject_node(cx.now_ms),
+            SessionEvent::Answer(None, Err(_)) => {}
+            SessionEvent::Answer(Some(id), answer) => {
                 match answer {
                     Ok(_) => (self.moved_ms, self.no_bucket_ms) = (cx.now_ms, None),
                     Err(Lost::Failed(Failure::Unavailable { why: Outage::Bucket, .. })) => {

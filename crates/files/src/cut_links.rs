@@ -1,4 +1,4 @@
-//! Pieces take no detour, so a node tells devices soon that it can't reach a file's homes.
+//! Pieces take no relayed link, so a node tells devices soon that it can't reach a file's homes.
 
 use std::pin::pin;
 

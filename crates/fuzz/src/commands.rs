@@ -18,7 +18,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (version, kind) = (3u8, 0u8);
         old.push(to_bytes(&(version, kind, &append, hash, 1u64, 1u64)).to_vec());
         new.push(
-            Command::Append { append, hash, voucher: 1, at_ms: 1, uptime: None }.encode().into(),
+            Command::Append { append, hash, membership_index: 1, at_ms: 1, uptime: None }
+                .encode()
+                .into(),
         );
     }
     [new, old].concat()

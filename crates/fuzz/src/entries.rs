@@ -58,7 +58,8 @@ pub fn check(mut input: &[u8]) -> bool {
         let tip = tips.entry(entry.device).or_default();
         (entry.chat, entry.n, entry.prev) = (chat(), tip.n + 1, tip.hash);
         let (n, hash) = (entry.n, entry.hash());
-        let command = Command::Append { append, hash, voucher: 1, at_ms: index, uptime: None };
+        let command =
+            Command::Append { append, hash, membership_index: 1, at_ms: index, uptime: None };
         if let Some(Change::Entry { saved, audience, .. }) =
             shard.apply(index, &command.encode(), &mut kv).change
         {

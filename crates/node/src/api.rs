@@ -59,7 +59,7 @@ pub struct Limits {
     pub open_reads: usize,
     /// Pieces of files that a node puts and gets at once.
     pub open_pieces: usize,
-    /// Devices a second that a stopping node sends elsewhere, and that each core of a returning node takes back.
+    /// Devices a second that a stopping node sends elsewhere, and that each worker of a returning node takes back.
     pub moves_per_s: u32,
     /// What the files of an account may take, unless it has a limit of its own.
     #[serde(skip)]
@@ -119,7 +119,7 @@ impl Default for Limits {
     }
 }
 
-/// Where a core keeps the older part of its inbox. It may lose any of that at any time, and never waits.
+/// Where a worker keeps the older part of its inbox. It may lose any of that at any time, and never waits.
 pub trait InboxFile: Send {
     /// Takes the next chunk, which begins `at` that place in a row of bytes that only grows.
     fn write(&mut self, at: u64, chunk: Bytes);
@@ -164,23 +164,23 @@ pub enum Output {
     ToPeer {
         /// The peer.
         to: NodeId,
-        /// Passed to [`crate::Node::peer_frame`] with the frame.
+        /// Passed to [`crate::NodeLane::peer_frame`] with the frame.
         channel: Channel,
         /// The frame.
         frame: Bytes,
         /// How soon, and whether later frames may pass it.
         priority: Priority,
     },
-    /// Run this on its queue, then call [`crate::Node::job_done`].
+    /// Run this on its queue, then call [`crate::NodeLane::job_done`].
     Job(Job),
-    /// Run this on any thread, then call [`crate::Node::read_done`].
+    /// Run this on any thread, then call [`crate::NodeLane::read_done`].
     Read(ReadJob),
-    /// Have the file service run this, then call [`crate::Core::file_done`] with the ticket.
+    /// Have the file service run this, then call [`crate::Worker::file_done`] with the ticket.
     File(u64, lanternpost_files::Task),
     /// Tell the file service that this shard's file log now ends here.
     FileLogEnd(lanternpost_replica::ShardId, u64),
-    /// Call [`crate::Core::wake`] on the core with this number, and have it advance.
-    WakeCore(usize),
+    /// Call [`crate::Worker::wake`] on the worker with this number, and have it advance.
+    WakeWorker(usize),
     /// Have the lane with this number advance.
     WakeLane(u8),
     /// The host's map changed, and perhaps its peers.
@@ -192,11 +192,11 @@ pub enum Output {
         /// How.
         result: Result<(), AdminError>,
     },
-    /// Post this to a push service, then call [`crate::Node::wakeup_done`].
+    /// Post this to a push service, then call [`crate::NodeLane::wakeup_done`].
     Wakeup(Box<crate::WakeupJob>),
-    /// Run this, then call [`crate::Node::ledger_done`].
+    /// Run this, then call [`crate::NodeLane::ledger_done`].
     Ledger(Box<crate::LedgerRequest>),
-    /// Keep this outside the data folder, and give it to [`crate::Node::learn_ledger`] at each start.
+    /// Keep this outside the data folder, and give it to [`crate::NodeLane::learn_ledger`] at each start.
     NoteLedger(lanternpost_backup::Choice),
     /// The process must exit.
     Fatal(DiskError),

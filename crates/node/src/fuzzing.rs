@@ -1,18 +1,18 @@
-//! Fuzzes what gateways and shards say to each other, and the detours that can carry it.
+//! Fuzzes what gateways and shards say to each other, and the relayed links that can carry it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_cbor::to_vec;
 use lanternpost_wire::{NodeId, Signal};
 
-use crate::detour::{Arrival, Detours};
-use crate::message::{DetourPacket, Haste, KeptReceipt, PeerMessage, Relayed};
+use crate::message::{KeptReceipt, PeerMessage, Relayed, RelayedLinkPacket, Urgency};
+use crate::relayed_link::{Arrival, RelayedLinks};
 use crate::{Channel, links};
 
 const NODES: NodeId = 4;
 
 /// The input is read twice. As a frame, it must mean the same once written again. As steps for four
-/// nodes, it must not make a detour skip, repeat or reorder a frame.
+/// nodes, it must not make a relayed link skip, repeat or reorder a frame.
 pub fn check(input: &[u8]) -> bool {
     let mut network = Network::after(input);
 
@@ -22,16 +22,16 @@ pub fn check(input: &[u8]) -> bool {
         let frame = to_vec(&message);
         let again = links::parse(&frame).expect("it was just written");
         assert_eq!(Vec::from_iter(again.iter().flat_map(to_vec)), frame);
-        if let PeerMessage::Detour(packet) = message {
+        if let PeerMessage::RelayedLink(packet) = message {
             network.node(0).take(1, packet, 0);
         }
     }
     is_accepted
 }
 
-/// An offer of a detour, a signal and a receipt.
+/// An offer of a relayed link, a signal and a receipt.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let mut node = Detours::new(2);
+    let mut node = RelayedLinks::new(2);
     node.set_direct(1, true);
     node.offer(0, 1, 7, 0);
     let (chat, account, device) = Default::default();
@@ -39,20 +39,20 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Signal { chat, account, device, generation: 1, is_receipt: true, ciphertext: "x".into() };
     let relayed = Relayed { signal: signal.clone(), readers: vec![account], bars: Vec::new() };
     let signals = [
-        PeerMessage::Signal(relayed.into(), Haste::Lazy),
+        PeerMessage::Signal(relayed.into(), Urgency::Lazy),
         PeerMessage::Receipt(1, KeptReceipt { signal, at_ms: 2, seq: 3 }),
     ];
-    let offers = node.outgoing.into_iter().map(|(_, packet)| PeerMessage::Detour(packet));
+    let offers = node.outgoing.into_iter().map(|(_, packet)| PeerMessage::RelayedLink(packet));
     offers.chain(signals).map(|message| to_vec(&message)).collect()
 }
 
-/// The step at which a detour's sender saw it open, and a frame's number since then.
+/// The step at which a relayed link's sender saw it open, and a frame's number since then.
 type Stamp = [u64; 2];
 
 #[derive(Default)]
 struct Network {
-    nodes: BTreeMap<NodeId, Detours>,
-    in_flight: BTreeMap<(NodeId, NodeId), VecDeque<DetourPacket>>,
+    nodes: BTreeMap<NodeId, RelayedLinks>,
+    in_flight: BTreeMap<(NodeId, NodeId), VecDeque<RelayedLinkPacket>>,
     sent: BTreeMap<(NodeId, NodeId), Stamp>,
     received: BTreeMap<(NodeId, NodeId), Stamp>,
     steps: u64,
@@ -64,7 +64,7 @@ impl Network {
     fn after(steps: &[u8]) -> Self {
         let mut network = Self::default();
         for me in 0..NODES {
-            let node = network.nodes.entry(me).or_insert(Detours::new(me));
+            let node = network.nodes.entry(me).or_insert(RelayedLinks::new(me));
             node.members.extend(0..NODES);
             node.set_direct((me + 1) % NODES, true);
             node.set_direct((me + NODES - 1) % NODES, true);
@@ -73,7 +73,7 @@ impl Network {
         network
     }
 
-    fn node(&mut self, id: NodeId) -> &mut Detours {
+    fn node(&mut self, id: NodeId) -> &mut RelayedLinks {
         self.nodes.get_mut(&id).expect("one of the four")
     }
 
@@ -129,7 +129,7 @@ impl Network {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn steps_can_carry_a_frame_over_a_detour() {
+    fn steps_can_carry_a_frame_over_a_relayed_link() {
         let [offer, there, back, send] = [&[0x54][..], &[0xb9, 0xba], &[0xb1, 0xb0], &[0x84]];
         let network = super::Network::after(&[offer, there, back, send, there].concat());
         assert_eq!(network.received[&(0, 2)][1], 1);

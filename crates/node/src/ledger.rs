@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// unless it [may be slow](LedgerRequest::may_be_slow).
 #[derive(Clone, Debug)]
 pub struct LedgerRequest {
-    /// For [`crate::Node::ledger_done`].
+    /// For [`crate::NodeLane::ledger_done`].
     pub ticket: LedgerTicket,
     /// The ledger, or 0 for a read of old history.
     pub ledger: LedgerId,

@@ -1,12 +1,12 @@
-//! A storage node with no sockets, threads or clock. A runtime or a simulator feeds a [`Node`]
-//! and its [`Core`]s, and carries out their [`Output`]s.
+//! A storage node with no sockets, threads or clock. A runtime or a simulator feeds a [`NodeLane`]
+//! and its [`Worker`]s, and carries out their [`Output`]s.
 //!
 //! A node is the gateway of some devices, and holds replicas of some shards. The two parts share no
 //! state, and neither names the other. Each module uses only those in the rows above its own.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `ledger`, `old_history`, `locks` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `shard_task`, `ledger`, `old_history`, `locks` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `removals` | The removed nodes, whatever the map says |
@@ -14,19 +14,16 @@
 //! | `influx` | Whether a crowd is moving to the node |
 //! | `read` | Reads that run on other threads |
 //! | `api` | Settings and outputs |
-//! | `links`, `detour` | One ordered link to each node, through a third if need be |
+//! | `links`, `relayed_link` | One ordered link to each node, through a third if need be |
 //! | `time` | The date and the running time, as nodes agree on them |
 //! | `view` | What is known of the cluster without asking |
 //! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |
-//! | `post` | What the lanes and the cores say to each other |
-//! | `cores` | Several gateways, each with a turn of its own |
+//! | `channels` | What the lanes and the workers say to each other |
+//! | `workers` | Several gateways, each with a turn of its own |
 //! | `node` | A lane, whose turn passes each input to its part |
 
 mod api;
 pub mod backup;
-mod cores;
-mod detour;
-mod errand;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gateway;
@@ -40,8 +37,11 @@ mod message;
 mod node;
 mod old_history;
 mod outage;
+mod relayed_link;
+mod shard_task;
+mod workers;
 pub use old_history::{OldHistoryReport, ShardOldHistory};
-mod post;
+mod channels;
 mod read;
 mod removals;
 mod shard;
@@ -51,7 +51,6 @@ mod view;
 mod wakeup;
 
 pub use api::{Channel, Config, ConnId, Host, InboxAnswer, InboxFile, Limits, Output, Stats, Time};
-pub use cores::{Core, Departure};
 pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
 pub use handshakes::HandshakeQueue;
 pub use invitation::{Invitation, InvitationKeys};
@@ -60,7 +59,8 @@ pub use lanternpost_store::AccountLimits;
 pub use ledger::{
     LedgerRequest, LedgerResult, LedgerStage, LedgerStatus, LedgerTicket, ShardLedger,
 };
-pub use node::Node;
+pub use node::NodeLane;
 pub use read::{ReadDone, ReadJob, Urgency};
 pub use shard::Briefing;
 pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};
+pub use workers::{Departure, Worker};

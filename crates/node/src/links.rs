@@ -8,7 +8,7 @@ use lanternpost_wire::NodeId;
 
 use crate::{
     Channel, Output,
-    message::{Asker, Ended, Haste, PeerMessage, Work},
+    message::{Asker, Ended, PeerMessage, Urgency, Work},
 };
 
 /// A frame is closed once it is this long.
@@ -24,11 +24,11 @@ struct Link {
     urgent: bool,
 }
 
-/// What a core has for one link.
+/// What a worker has for one link.
 #[derive(Debug)]
 pub(crate) struct Frames(NodeId, Link);
 
-/// Each lane has one, of which each core has a copy. All hear of every link that opens, and so number them alike.
+/// Each lane has one, of which each worker has a copy. All hear of every link that opens, and so number them alike.
 #[derive(Debug)]
 pub(crate) struct Links {
     pub me: NodeId,
@@ -88,7 +88,7 @@ impl Links {
 
     pub fn asker(&self, node: NodeId, ticket: u64, work: &Work) -> Asker {
         let link = self.open.get(&node).map_or(0, |link| link.number);
-        Asker { node, link, ticket, is_bulk: work.is_bulk(), haste: work.haste() }
+        Asker { node, link, ticket, is_bulk: work.is_bulk(), urgency: work.urgency() }
     }
 
     pub fn answer(&mut self, asker: Asker, ended: Ended) {
@@ -96,7 +96,7 @@ impl Links {
         let answer = PeerMessage::Answer { ticket: asker.ticket, ended };
         match self.open.get_mut(&asker.node).filter(|link| link.number == asker.link) {
             Some(link) if asker.is_bulk && is_long => append(&mut link.bulk_frames, &answer),
-            Some(link) if asker.haste == Haste::Lazy => append(&mut link.frames, &answer),
+            Some(link) if asker.urgency == Urgency::Lazy => append(&mut link.frames, &answer),
             Some(link) => link.push(&answer),
             None if asker.node == self.me => self.own.push_back(answer),
             None => {}
@@ -115,7 +115,7 @@ impl Links {
         })
     }
 
-    /// Sends a core's frames, unless they were meant for an earlier link.
+    /// Sends a worker's frames, unless they were meant for an earlier link.
     pub fn absorb(&mut self, Frames(to, theirs): Frames) {
         let Some(link) = self.open.get_mut(&to).filter(|it| it.number == theirs.number) else {
             return;
@@ -153,7 +153,7 @@ impl Links {
     }
 }
 
-/// A core's ways to the cluster. What concerns a shard goes through that shard's lane.
+/// A worker's ways to the cluster. What concerns a shard goes through that shard's lane.
 #[derive(Debug)]
 pub(crate) struct Routes(Vec<Links>);
 
@@ -180,7 +180,7 @@ impl Routes {
 
 impl Link {
     fn push(&mut self, message: &PeerMessage) {
-        self.urgent |= message.haste() == Haste::Urgent;
+        self.urgent |= message.urgency() == Urgency::Urgent;
         append(&mut self.frames, message);
     }
 }

@@ -38,7 +38,7 @@ pub(crate) enum PeerMessage {
         prefix: [u8; 8],
         #[n(1)]
         online: bool,
-        /// Whether a core speaks of its standbys, which it counts apart.
+        /// Whether a worker speaks of its standbys, which it counts apart.
         #[cbor(skip)]
         is_standby: bool,
     },
@@ -82,7 +82,7 @@ pub(crate) enum PeerMessage {
         #[n(0)]
         read_index_batch: u64,
         #[n(1)]
-        haste: Haste,
+        urgency: Urgency,
     },
     /// It follows all that the sender's feeds had to say by then.
     #[n(10)]
@@ -90,7 +90,7 @@ pub(crate) enum PeerMessage {
         #[n(0)]
         read_index_batch: u64,
         #[n(1)]
-        haste: Haste,
+        urgency: Urgency,
         #[n(2)]
         terms: Terms,
     },
@@ -101,15 +101,15 @@ pub(crate) enum PeerMessage {
     Wakeup(#[n(0)] crate::wakeup::WakeupMessage),
     /// For those of these accounts' devices that watch its conversation.
     #[n(130)]
-    Signal(#[n(0)] Box<Relayed>, #[n(1)] Haste),
+    Signal(#[n(0)] Box<Relayed>, #[n(1)] Urgency),
     /// For a replica of the shard to remember.
     #[n(131)]
     Receipt(#[n(0)] ShardId, #[n(1)] KeptReceipt),
     #[n(135)]
-    Detour(#[n(0)] DetourPacket),
+    RelayedLink(#[n(0)] RelayedLinkPacket),
     /// These accounts' changes are outrunning a sender, and are to leave lulls for a while.
     #[n(141)]
-    Lulls(#[n(0)] Vec<AccountId>),
+    ChangeThrottle(#[n(0)] Vec<AccountId>),
     /// The sender's latest word on the cluster's ledger.
     #[n(150)]
     Ledger(#[n(0)] lanternpost_backup::Choice),
@@ -127,7 +127,7 @@ pub(crate) enum PeerMessage {
         #[n(0)]
         read_index_batch: u64,
         #[n(1)]
-        haste: Haste,
+        urgency: Urgency,
         #[n(2)]
         changes: Vec<LeadChange>,
     },
@@ -141,12 +141,12 @@ pub(crate) struct HomeShards {
     pub version: u64,
     /// For each shard, how soon the node needs its accounts' entries, if it does.
     #[n(1)]
-    pub hastes: Vec<Option<Haste>>,
+    pub urgencies: Vec<Option<Urgency>>,
 }
 
 impl HomeShards {
-    pub fn haste(&self, prefix: [u8; 8]) -> Option<Haste> {
-        *self.hastes.get(usize::from(spread(&prefix, self.hastes.len() as u16)))?
+    pub fn urgency(&self, prefix: [u8; 8]) -> Option<Urgency> {
+        *self.urgencies.get(usize::from(spread(&prefix, self.urgencies.len() as u16)))?
     }
 }
 
@@ -175,7 +175,7 @@ pub(crate) struct ShardProgress {
 
 /// What travels between two nodes by way of a third.
 #[derive(Debug, Encode, Decode)]
-pub(crate) struct DetourPacket {
+pub(crate) struct RelayedLinkPacket {
     #[n(0)]
     pub from: NodeId,
     #[n(1)]
@@ -183,11 +183,11 @@ pub(crate) struct DetourPacket {
     #[n(2)]
     pub id: u64,
     #[n(3)]
-    pub body: DetourBody,
+    pub body: RelayedLinkBody,
 }
 
 #[derive(Debug, Encode, Decode)]
-pub(crate) enum DetourBody {
+pub(crate) enum RelayedLinkBody {
     #[n(0)]
     Offer,
     #[n(1)]
@@ -230,7 +230,7 @@ pub(crate) struct KeptReceipt {
 
 /// Whether a message is worth a packet of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     #[n(0)]
     Lazy,
     #[n(1)]
@@ -238,14 +238,14 @@ pub(crate) enum Haste {
 }
 
 impl PeerMessage {
-    pub fn haste(&self) -> Haste {
+    pub fn urgency(&self) -> Urgency {
         match self {
-            Self::AskTerms { haste, .. }
-            | Self::Terms { haste, .. }
-            | Self::TermsChanged { haste, .. } => *haste,
-            Self::Ask { work, .. } => work.haste(),
-            Self::Signal(_, haste) => *haste,
-            Self::Wakeup(crate::wakeup::WakeupMessage::Watch(..)) => Haste::Urgent,
+            Self::AskTerms { urgency, .. }
+            | Self::Terms { urgency, .. }
+            | Self::TermsChanged { urgency, .. } => *urgency,
+            Self::Ask { work, .. } => work.urgency(),
+            Self::Signal(_, urgency) => *urgency,
+            Self::Wakeup(crate::wakeup::WakeupMessage::Watch(..)) => Urgency::Urgent,
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
@@ -255,8 +255,8 @@ impl PeerMessage {
             | Self::Receipt(..)
             | Self::Progress(_)
             | Self::Feed { news: News::Change { is_lazy: true, .. }, .. }
-            | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
-            _ => Haste::Urgent,
+            | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Urgency::Lazy,
+            _ => Urgency::Urgent,
         }
     }
 }
@@ -321,10 +321,10 @@ pub(crate) enum Work {
 
 impl Work {
     /// For the question, and for its answer.
-    pub fn haste(&self) -> Haste {
+    pub fn urgency(&self) -> Urgency {
         match self {
-            Self::Query(_, Barrier::Passed(_, haste)) => *haste,
-            _ => Haste::Urgent,
+            Self::Query(_, Barrier::Passed(_, urgency)) => *urgency,
+            _ => Urgency::Urgent,
         }
     }
 
@@ -344,7 +344,7 @@ pub(crate) enum Barrier {
     Without,
     /// A ReadIndex batch has stood in for it. A replica answers if it has applied this index.
     #[n(2)]
-    Passed(#[n(0)] u64, #[n(1)] Haste),
+    Passed(#[n(0)] u64, #[n(1)] Urgency),
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -451,5 +451,5 @@ pub(crate) struct Asker {
     pub link: u64,
     pub ticket: u64,
     pub is_bulk: bool,
-    pub haste: Haste,
+    pub urgency: Urgency,
 }

@@ -1,5 +1,5 @@
 //! One lane of a node: its links to peers, and the turn in which it passes their messages to its shards
-//! and to the cores, and theirs to each other.
+//! and to the workers, and theirs to each other.
 
 mod ledger;
 
@@ -13,14 +13,14 @@ use lanternpost_store::{AccountLimits, Applied, Outcome, Placed};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
-    Channel, Config, Core, Host, Inquiry, Output, Priority, ReadDone, Stats, Time,
+    Channel, Config, Host, Inquiry, Output, Priority, ReadDone, Stats, Time, Worker,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
-    detour::{Arrival, Detours},
+    channels::{self, Channels, LaneView, Outgoing, ToLane, ToWorker, lock},
     gateway::{self, Heard, Relay},
     influx::Influx,
     links::{self, Links},
-    message::{DetourPacket, PeerMessage},
-    post::{self, LaneBulletin, Outgoing, Post, ToCore, ToLane, lock},
+    message::{PeerMessage, RelayedLinkPacket},
+    relayed_link::{Arrival, RelayedLinks},
     removals::Removals,
     shard::{self, Backups, Naming, Shards},
     time::{Moment, Timekeeper},
@@ -28,25 +28,25 @@ use crate::{
     wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
-/// The gap between ReadIndex batches of housekeeping.
+/// The gap between rounds of housekeeping.
 const SWEEP_MS: u64 = 100;
-/// A lane reads no link while this much mail waits for a core.
+/// A lane reads no link while this much mail waits for a worker.
 const MOST_MAIL: usize = 1 << 16;
 
-/// One lane of a storage node. With its other lanes, if any, and its [`Core`]s, that is the whole node.
+/// One lane of a storage node. With its other lanes, if any, and its [`Worker`]s, that is the whole node.
 /// The first lane also does what is done once: it keeps the clocks and the map, and speaks to devices
 /// of other nodes.
 ///
-/// Feed it any number of inputs, call [`Node::advance`] once, then take every output.
-pub struct Node {
+/// Feed it any number of inputs, call [`NodeLane::advance`] once, then take every output.
+pub struct NodeLane {
     relay: Relay,
-    post: Arc<Post>,
-    cores: Outgoing,
+    channels: Arc<Channels>,
+    workers: Outgoing,
     mail: Vec<ToLane>,
     snapshot: Arc<Snapshot>,
     /// Whether the snapshot is to be taken again before it is next used.
     is_snapshot_stale: bool,
-    /// How many reports of usage the cores have been asked for.
+    /// How many reports of usage the workers have been asked for.
     usage_reports: u64,
     shards: Shards,
     backups: Backups,
@@ -55,7 +55,7 @@ pub struct Node {
     host: Host,
     time: Timekeeper,
     links: Links,
-    detours: Detours,
+    relayed_links: RelayedLinks,
     /// Peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
@@ -69,15 +69,19 @@ enum Input {
     LinkDown(NodeId),
 }
 
-impl Node {
-    /// A node with one lane. Nothing that is stored or sent depends on the number of `cores`.
-    pub fn new(config: Config, host: Host, cores: usize) -> (Self, Vec<Core>) {
-        let (mut lanes, cores) = Self::with_lanes(config, vec![host], cores);
-        (lanes.remove(0), cores)
+impl NodeLane {
+    /// A node with one lane. Nothing that is stored or sent depends on the number of `workers`.
+    pub fn new(config: Config, host: Host, workers: usize) -> (Self, Vec<Worker>) {
+        let (mut lanes, workers) = Self::with_lanes(config, vec![host], workers);
+        (lanes.remove(0), workers)
     }
 
     /// Wraps the opened hosts of all of a node's lanes, which are in order.
-    pub fn with_lanes(config: Config, hosts: Vec<Host>, cores: usize) -> (Vec<Self>, Vec<Core>) {
+    pub fn with_lanes(
+        config: Config,
+        hosts: Vec<Host>,
+        workers: usize,
+    ) -> (Vec<Self>, Vec<Worker>) {
         let (limits, count) = (config.limits.for_lane(hosts.len()), hosts[0].lane().count);
         let (common, of_shards) = (Arc::new(gateway::Common::new(limits)), Default::default());
         let mut removals = Removals::default();
@@ -87,13 +91,13 @@ impl Node {
         let snapshots = Vec::from_iter(hosts.iter().zip(&parts).map(|(host, (backups, links))| {
             Arc::new(Snapshot::of(host, None, &backups.coverage, links, &removals))
         }));
-        let post = Arc::new(Post::new(cores, count, &snapshots));
+        let channels = Arc::new(Channels::new(workers, count, &snapshots));
         let mut lanes = Vec::<Self>::new();
         for ((host, (backups, links)), snapshot) in hosts.into_iter().zip(parts).zip(snapshots) {
             lanes.push(Self {
                 relay: Relay::new(limits, common.clone()),
-                post: post.clone(),
-                cores: Outgoing((0..cores).map(|_| Vec::new()).collect()),
+                channels: channels.clone(),
+                workers: Outgoing((0..workers).map(|_| Vec::new()).collect()),
                 mail: Vec::new(),
                 snapshot,
                 is_snapshot_stale: false,
@@ -104,7 +108,7 @@ impl Node {
                 naming: Naming::default(),
                 removals: removals.clone(),
                 time: Timekeeper::open(&host, lanes.first().map(|it| &it.time)),
-                detours: Detours::new(host.id()),
+                relayed_links: RelayedLinks::new(host.id()),
                 host,
                 inputs: VecDeque::new(),
                 outputs: VecDeque::new(),
@@ -112,8 +116,8 @@ impl Node {
                 influx: Influx::default(),
             });
         }
-        let core = |index| Core::new(index, config.clone(), post.clone(), common.clone());
-        (lanes, (0..cores).map(core).collect())
+        let worker = |index| Worker::new(index, config.clone(), channels.clone(), common.clone());
+        (lanes, (0..workers).map(worker).collect())
     }
 
     /// Its number among its node's lanes.
@@ -125,24 +129,25 @@ impl Node {
         self.lane() == 0
     }
 
-    /// Whether cores reach any shard through it. Otherwise it only hands its replicas over.
+    /// Whether workers reach any shard through it. Otherwise it only hands its replicas over.
     fn routes(&self) -> bool {
-        self.lane() < self.post.lane_count
+        self.lane() < self.channels.lane_count
     }
 
-    /// Whether some core is so far behind with its mail that no link should be read.
+    /// Whether some worker is so far behind with its mail that no link should be read.
     pub fn is_backed_up(&self) -> bool {
-        self.post.cores.iter().any(|core| lock(&core.mail).len() >= MOST_MAIL)
+        self.channels.workers.iter().any(|worker| lock(&worker.mail).len() >= MOST_MAIL)
     }
 
     /// Says whether its machine has processor time to spare, in which returning devices are served sooner.
     pub fn set_headroom(&mut self, has_headroom: bool) {
-        lock(&self.post.bulletin).has_headroom = has_headroom && self.host.patience() == 1;
+        lock(&self.channels.published_view).has_headroom =
+            has_headroom && self.host.patience() == 1;
     }
 
     /// A link to `peer` is open. It replaces any other.
     pub fn link_up(&mut self, peer: NodeId) {
-        if self.detours.set_direct(peer, true) {
+        if self.relayed_links.set_direct(peer, true) {
             self.close_link(peer);
         }
         self.open_link(peer, false);
@@ -150,13 +155,13 @@ impl Node {
 
     /// The link to `peer` has closed.
     pub fn link_down(&mut self, peer: NodeId) {
-        self.detours.set_direct(peer, false);
+        self.relayed_links.set_direct(peer, false);
         self.close_link(peer);
     }
 
-    fn open_link(&mut self, peer: NodeId, is_detour: bool) {
+    fn open_link(&mut self, peer: NodeId, is_relayed_link: bool) {
         self.host.link_up(peer);
-        self.host.set_detour(peer, is_detour);
+        self.host.set_relayed_link(peer, is_relayed_link);
         self.inputs.push_back(Input::LinkUp(peer));
     }
 
@@ -165,8 +170,8 @@ impl Node {
         self.inputs.push_back(Input::LinkDown(peer));
     }
 
-    fn take_packet(&mut self, via: NodeId, packet: DetourPacket) {
-        match self.detours.take(via, packet, self.now_ms()) {
+    fn take_packet(&mut self, via: NodeId, packet: RelayedLinkPacket) {
+        match self.relayed_links.take(via, packet, self.now_ms()) {
             Some((peer, Arrival::Up)) => {
                 tracing::warn!("there is no link to node {peer}; going through node {via}");
                 self.close_link(peer);
@@ -178,15 +183,15 @@ impl Node {
         }
     }
 
-    fn tend_detours(&mut self) {
+    fn tend_relayed_links(&mut self) {
         let now = self.time.now;
         let nodes = self.host.map_of_hosts().into_iter().flat_map(|map| map.nodes.values());
         let members = nodes.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id);
-        self.detours.members =
+        self.relayed_links.members =
             members.filter(|id| !self.removals.lost.contains(&node_of_host(*id))).collect();
-        self.detours.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
-        for (peer, via) in self.host.needed_detours() {
-            self.detours.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);
+        self.relayed_links.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
+        for (peer, via) in self.host.needed_relayed_links() {
+            self.relayed_links.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);
         }
     }
 
@@ -199,7 +204,7 @@ impl Node {
                 Ok(mut messages) => {
                     // The host acts on its frames at once, and a marker must come before them.
                     for message in messages.extract_if(.., |it| {
-                        matches!(it, PeerMessage::Backup(_) | PeerMessage::Detour(_))
+                        matches!(it, PeerMessage::Backup(_) | PeerMessage::RelayedLink(_))
                     }) {
                         self.hear(from, message);
                     }
@@ -225,17 +230,17 @@ impl Node {
         self.shards(|it, cx| it.read_done(cx, done));
     }
 
-    /// Acts on all input since the last call, and on timers. The cores that are `at_hand` take their
+    /// Acts on all input since the last call, and on timers. The workers that are `at_hand` take their
     /// turns within this one, so that a call goes as far as it can. The rest are woken.
-    pub fn advance(&mut self, now: Time, at_hand: &mut [&mut Core]) {
-        let found = lock(&self.post.bulletin).moment;
+    pub fn advance(&mut self, now: Time, at_hand: &mut [&mut Worker]) {
+        let found = lock(&self.channels.published_view).moment;
         self.time.advance(now, found);
         if self.sweep_at_ms == 0 {
             self.backups(Backups::resume);
         }
         self.follow_era();
         if now.steady_ms >= self.sweep_at_ms {
-            self.tend_detours();
+            self.tend_relayed_links();
         }
         while let Some(input) = self.inputs.pop_front() {
             self.take(input);
@@ -259,34 +264,34 @@ impl Node {
         self.links.flush(&mut self.outputs);
         self.pass_saved();
         self.publish();
-        let with_mail = self.cores.0.iter().enumerate().filter(|(_, mail)| !mail.is_empty());
-        self.outputs.extend(with_mail.map(|(core, _)| Output::WakeCore(core)));
+        let with_mail = self.workers.0.iter().enumerate().filter(|(_, mail)| !mail.is_empty());
+        self.outputs.extend(with_mail.map(|(worker, _)| Output::WakeWorker(worker)));
     }
 
     /// The next thing for the runtime to do. A turn has no effect on devices until its outputs are
     /// taken, so a node that wakes after a restore can still stop without confirming anything.
     pub fn next_output(&mut self) -> Option<Output> {
-        // A bulk frame could be overtaken, so none of a detour's is one.
+        // A bulk frame could be overtaken, so none of a relayed link's is one.
         let hand_over = |(to, packet)| {
-            let frame = lanternpost_cbor::to_vec(&PeerMessage::Detour(packet)).into();
+            let frame = lanternpost_cbor::to_vec(&PeerMessage::RelayedLink(packet)).into();
             Output::ToPeer { to, channel: Channel::Gateway, frame, priority: Priority::Urgent }
         };
-        if let Some(packet) = self.detours.outgoing.pop_front() {
+        if let Some(packet) = self.relayed_links.outgoing.pop_front() {
             return Some(hand_over(packet));
         }
         let output = self.outputs.pop_front()?;
         if let Output::ToPeer { to, channel, frame, .. } = &output
-            && let Some(packet) = self.detours.wrap(*to, *channel, frame)
+            && let Some(packet) = self.relayed_links.wrap(*to, *channel, frame)
         {
             return Some(hand_over(packet));
         }
-        if let Output::WakeCore(core) = output {
-            self.post_to(core);
+        if let Output::WakeWorker(worker) = output {
+            self.post_to(worker);
         }
         Some(output)
     }
 
-    /// When [`Node::advance`] is due if nothing else happens, on the steady clock.
+    /// When [`NodeLane::advance`] is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> u64 {
         let due_ms = self.host.wake_at_ms().min(self.sweep_at_ms);
         self.relay.read_index_batches.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
@@ -294,7 +299,7 @@ impl Node {
 
     /// Hands over leadership and sends devices elsewhere within `span_ms`, before a stop.
     pub fn step_aside(&mut self, span_ms: u64) {
-        self.tell_cores_once(move || gateway::Event::Stopping(span_ms));
+        self.tell_workers_once(move || gateway::Event::Stopping(span_ms));
         self.host.step_aside();
     }
 
@@ -303,16 +308,16 @@ impl Node {
         self.shards.wakeups.holds_any()
     }
 
-    /// For how long the first lane has run without some core or lane doing so.
+    /// For how long the first lane has run without some worker or lane doing so.
     pub fn stuck_ms(&self) -> u64 {
-        let lanes = self.post.lanes.iter().map(|lane| lock(&lane.bulletin).sweeps);
-        let least = self.post.progress().map(|core| core.sweeps).chain(lanes).min();
-        (self.post.sweeps.load(Relaxed) - least.unwrap_or(0)) * SWEEP_MS
+        let lanes = self.channels.lanes.iter().map(|lane| lock(&lane.published_view).sweeps);
+        let least = self.channels.progress().map(|worker| worker.sweeps).chain(lanes).min();
+        (self.channels.sweeps.load(Relaxed) - least.unwrap_or(0)) * SWEEP_MS
     }
 
-    /// Counters and sizes, as of each core's last turn.
+    /// Counters and sizes, as of each worker's last turn.
     pub fn stats(&self) -> Stats {
-        self.post.progress().fold(Stats::default(), |sum, core| sum + core.stats)
+        self.channels.progress().fold(Stats::default(), |sum, worker| sum + worker.stats)
     }
 
     /// The replication host, for status.
@@ -341,28 +346,28 @@ impl Node {
         inquiry: Inquiry,
         reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
     ) {
-        self.cores
+        self.workers
             .tell_first(|it, cx| it.handle(cx, gateway::Event::Inquiry(inquiry, Box::new(reply))));
     }
 
     /// Sets the limits of an account that has none of its own.
     pub fn set_account_limits(&mut self, defaults: AccountLimits) {
-        self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::AccountLimits(defaults)));
+        self.workers.tell_all(move |it, cx| it.handle(cx, gateway::Event::AccountLimits(defaults)));
     }
 
-    /// Starts reporting all that accounts have used here. Returns a mark for [`Node::has_reported`].
+    /// Starts reporting all that accounts have used here. Returns a mark for [`NodeLane::has_reported`].
     pub fn report_usage(&mut self) -> u64 {
-        self.cores.send_all(|| ToCore::ReportUsage);
+        self.workers.send_all(|| ToWorker::ReportUsage);
         self.usage_reports += 1;
         self.usage_reports
     }
 
     /// Whether every report up to `mark` has been answered or given up. Later ones don't count.
     pub fn has_reported(&self, mark: u64) -> bool {
-        self.post.progress().all(|core| core.usage_reports >= mark)
+        self.channels.progress().all(|worker| worker.usage_reports >= mark)
     }
 
-    /// To be called on every node before [`Node::trust_disk`] on any.
+    /// To be called on every node before [`NodeLane::trust_disk`] on any.
     pub fn brief(&mut self, briefing: &crate::Briefing) {
         self.host.keep_briefing(minicbor::to_vec(briefing).expect("a vector takes any length"));
         self.learn_removals(briefing.removed.as_deref().unwrap_or_default());
@@ -465,20 +470,20 @@ impl Node {
         self.refresh_snapshot();
         if self.is_first() {
             let moment = self.time.moment(&self.host);
-            lock(&self.post.bulletin).moment = Some(moment);
+            lock(&self.channels.published_view).moment = Some(moment);
         }
-        *lock(&self.post.lanes[usize::from(self.lane())].bulletin) = LaneBulletin {
+        *lock(&self.channels.lanes[usize::from(self.lane())].published_view) = LaneView {
             snapshot: self.snapshot.clone(),
             are_read_index_batches_busy: self.relay.read_index_batches.is_busy(self.now_ms()),
             at_ms: self.now_ms(),
-            sweeps: self.post.sweeps.load(Relaxed),
+            sweeps: self.channels.sweeps.load(Relaxed),
         };
     }
 
     /// For what concerns the whole node, which every lane finds out for itself.
-    fn tell_cores_once(&mut self, event: impl Fn() -> gateway::Event + Copy + Send + 'static) {
+    fn tell_workers_once(&mut self, event: impl Fn() -> gateway::Event + Copy + Send + 'static) {
         if self.is_first() {
-            self.cores.tell_all(move |it, cx| it.handle(cx, event()));
+            self.workers.tell_all(move |it, cx| it.handle(cx, event()));
         }
     }
 
@@ -486,18 +491,18 @@ impl Node {
         let saved = self.shards.wakeups.take_saved();
         if !saved.is_empty() {
             let saved = Arc::<[_]>::from(saved);
-            self.post.tell_lanes(Some(self.lane()), || ToLane::Saved(saved.clone()));
+            self.channels.tell_lanes(Some(self.lane()), || ToLane::Saved(saved.clone()));
         }
     }
 
     fn pass_to_lanes(&self, message: impl Fn() -> PeerMessage) {
-        self.post.tell_lanes(Some(self.lane()), || ToLane::Passed(message()));
+        self.channels.tell_lanes(Some(self.lane()), || ToLane::Passed(message()));
     }
 
     /// Returns whether there was any mail.
-    fn post_to(&mut self, core: usize) -> bool {
-        let mail = Some(&mut self.cores.0[core]).filter(|mail| !mail.is_empty());
-        mail.map(|mail| post::append(&self.post.cores[core].mail, mail)).is_some()
+    fn post_to(&mut self, worker: usize) -> bool {
+        let mail = Some(&mut self.workers.0[worker]).filter(|mail| !mail.is_empty());
+        mail.map(|mail| channels::append(&self.channels.workers[worker].mail, mail)).is_some()
     }
 
     fn shards<R>(&mut self, act: impl FnOnce(&mut Shards, &mut shard::Context) -> R) -> R {
@@ -536,7 +541,7 @@ impl Node {
     fn follow_era(&mut self) {
         if let Some(word) = self.shards(Shards::follow_era) {
             self.time.change_running(|it| it.begin_generation(word));
-            self.tell_cores_once(|| gateway::Event::EraBegan);
+            self.tell_workers_once(|| gateway::Event::EraBegan);
         }
     }
 
@@ -554,7 +559,7 @@ impl Node {
                 self.time.link_up(peer, &mut self.links);
                 self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
                 if let (lane, true) = (self.lane(), self.routes()) {
-                    self.cores.tell_all(move |_, cx| cx.links.lane(lane).up(peer));
+                    self.workers.tell_all(move |_, cx| cx.links.lane(lane).up(peer));
                 }
             }
             Input::LinkDown(peer) => self.forget_link(peer),
@@ -567,7 +572,7 @@ impl Node {
             self.relay.link_down(self.host.lane(), peer);
             self.is_snapshot_stale = true;
             if let (lane, true) = (self.lane(), self.routes()) {
-                self.cores.tell_all(move |it, cx| {
+                self.workers.tell_all(move |it, cx| {
                     cx.links.lane(lane).down(peer);
                     it.handle(cx, gateway::Event::LinkDown(lane, peer))
                 });
@@ -577,12 +582,12 @@ impl Node {
     }
 
     /// Passes messages within the node until there are none. True if any asked something of the host.
-    fn settle(&mut self, at_hand: &mut [&mut Core]) -> bool {
+    fn settle(&mut self, at_hand: &mut [&mut Worker]) -> bool {
         let mut asked = false;
         loop {
             self.advance_relay();
-            self.start_errands();
-            self.run_cores(at_hand);
+            self.start_shard_tasks();
+            self.run_workers(at_hand);
             self.take_mail();
             self.relay.read_index_batches.begin(self.time.now.steady_ms, &mut self.links);
             let mut quiet = true;
@@ -603,19 +608,19 @@ impl Node {
             && let Some(nodes) =
                 self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster))
         {
-            self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Avoid(nodes)));
+            self.workers.tell_all(move |it, cx| it.handle(cx, gateway::Event::Avoid(nodes)));
         }
         while let Some((waiters, leaders)) =
             self.relay(|it, cluster, links| it.next_ended(now_ms, cluster, links))
         {
             for waiter in waiters {
                 match waiter {
-                    gateway::BatchWaiter::Core(core) => {
-                        self.cores.0[core].push(ToCore::ReadIndexBatch(lane, leaders.clone()))
+                    gateway::BatchWaiter::Worker(worker) => {
+                        self.workers.0[worker].push(ToWorker::ReadIndexBatch(lane, leaders.clone()))
                     }
                     gateway::BatchWaiter::Leases(began) => {
                         let leases = self.relay.leases_after(began, &leaders);
-                        self.cores
+                        self.workers
                             .tell_all(move |it, cx| it.handle(cx, gateway::Event::Leases(leases)));
                     }
                 }
@@ -623,20 +628,20 @@ impl Node {
         }
     }
 
-    fn run_cores(&mut self, at_hand: &mut [&mut Core]) {
+    fn run_workers(&mut self, at_hand: &mut [&mut Worker]) {
         if !at_hand.is_empty() {
             self.publish();
         }
-        for core in at_hand {
-            if self.post_to(core.index()) || core.is_due(self.time.now) {
-                core.turn(self.time.now, Some(self.lane()));
+        for worker in at_hand {
+            if self.post_to(worker.index()) || worker.is_due(self.time.now) {
+                worker.turn(self.time.now, Some(self.lane()));
             }
         }
     }
 
     fn take_mail(&mut self) {
         let (mut mail, now_ms) = (std::mem::take(&mut self.mail), self.now_ms());
-        std::mem::swap(&mut mail, &mut lock(&self.post.lanes[usize::from(self.lane())].mail));
+        std::mem::swap(&mut mail, &mut lock(&self.channels.lanes[usize::from(self.lane())].mail));
         if !mail.is_empty() {
             self.host.hear_lanes_version();
         }
@@ -647,18 +652,18 @@ impl Node {
                 }
                 ToLane::Message(message) => self.links.send(self.links.me, message),
                 ToLane::Frames(frames) => self.links.absorb(frames),
-                ToLane::ReadIndexBatch { core, calls } => self.relay.read_index_batches.join(
-                    gateway::BatchWaiter::Core(core),
+                ToLane::ReadIndexBatch { worker, calls } => self.relay.read_index_batches.join(
+                    gateway::BatchWaiter::Worker(worker),
                     calls,
                     now_ms,
                     &self.links,
                 ),
-                ToLane::ErrandEnded(errand, has_succeeded) => {
-                    self.shards.errand_ended(errand, has_succeeded, now_ms);
-                    self.start_errands();
+                ToLane::ShardTaskEnded(shard_task, has_succeeded) => {
+                    self.shards.shard_task_ended(shard_task, has_succeeded, now_ms);
+                    self.start_shard_tasks();
                 }
-                ToLane::Passed(PeerMessage::Lulls(accounts)) => {
-                    self.shards(|it, cx| it.leave_lulls(cx, &accounts))
+                ToLane::Passed(PeerMessage::ChangeThrottle(accounts)) => {
+                    self.shards(|it, cx| it.throttle_changes(cx, &accounts))
                 }
                 ToLane::Passed(message) => self.hear(self.links.me, message),
                 ToLane::Saved(saved) => self.shards.wakeups.hear_saved(&saved, now_ms),
@@ -667,9 +672,9 @@ impl Node {
         self.mail = mail;
     }
 
-    fn start_errands(&mut self) {
-        for errand in self.shards(Shards::take_errands) {
-            self.cores.tell_first(|it, cx| it.handle(cx, gateway::Event::Errand(errand)));
+    fn start_shard_tasks(&mut self) {
+        for shard_task in self.shards(Shards::take_shard_tasks) {
+            self.workers.tell_first(|it, cx| it.handle(cx, gateway::Event::ShardTask(shard_task)));
         }
     }
 
@@ -687,13 +692,13 @@ impl Node {
                 self.shards(|it, cx| it.follow(cx, (from, id), shard, since));
             }
             PeerMessage::Unfollow { shard } => self.shards.unfollow(from, shard),
-            PeerMessage::AskTerms { read_index_batch, haste } => {
-                self.shards.hear_read_index_batch(from, read_index_batch, haste)
+            PeerMessage::AskTerms { read_index_batch, urgency } => {
+                self.shards.hear_read_index_batch(from, read_index_batch, urgency)
             }
 
             PeerMessage::Answer { ticket, ended } => {
-                let core = gateway::asking_core(ticket, self.cores.0.len());
-                self.cores.0[core].push(ToCore::Answer { from, ticket, ended });
+                let worker = gateway::asking_worker(ticket, self.workers.0.len());
+                self.workers.0[worker].push(ToWorker::Answer { from, ticket, ended });
             }
             PeerMessage::Terms { read_index_batch, terms, .. } => {
                 self.relay.read_index_batches.hear_answer(from, read_index_batch, terms)
@@ -705,11 +710,11 @@ impl Node {
             PeerMessage::Feed { shard, id, news } => {
                 match self.relay.hear_news(from, (shard, id), news) {
                     Heard::Delivery(index, it) => {
-                        self.cores.deliver(&self.post, (shard, index), it)
+                        self.workers.deliver(&self.channels, (shard, index), it)
                     }
-                    Heard::Gap => {
-                        self.cores.tell_all(move |it, cx| it.handle(cx, gateway::Event::Gap(shard)))
-                    }
+                    Heard::Gap => self
+                        .workers
+                        .tell_all(move |it, cx| it.handle(cx, gateway::Event::Gap(shard))),
                     Heard::Nothing => {}
                 }
             }
@@ -722,21 +727,21 @@ impl Node {
             PeerMessage::Signal(relayed, _) if !self.has(&relayed.signal.chat) => {}
             PeerMessage::Wakeup(word) => {
                 if let WakeupMessage::Watch(shard, is_on) = word {
-                    self.cores.tell_all(move |it, cx| {
+                    self.workers.tell_all(move |it, cx| {
                         it.handle(cx, gateway::Event::WatchDevices(shard, from, is_on))
                     });
                 }
                 self.shards(|it, cx| it.wakeups.hear(cx, from, &word));
             }
-            PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
+            PeerMessage::Signal(relayed, _) => self.workers.relay(&self.channels, relayed.into()),
             PeerMessage::Receipt(shard, receipt) => self.shards.keep_receipt(shard, receipt),
-            PeerMessage::Lulls(accounts) => {
-                self.pass_to_lanes(|| PeerMessage::Lulls(accounts.clone()));
-                self.shards(|it, cx| it.leave_lulls(cx, &accounts))
+            PeerMessage::ChangeThrottle(accounts) => {
+                self.pass_to_lanes(|| PeerMessage::ChangeThrottle(accounts.clone()));
+                self.shards(|it, cx| it.throttle_changes(cx, &accounts))
             }
             PeerMessage::Ledger(word) => self.learn_ledger(word),
             PeerMessage::Removed(nodes) => self.learn_removals(&nodes),
-            PeerMessage::Detour(packet) => self.take_packet(from, packet),
+            PeerMessage::RelayedLink(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
     }
@@ -777,7 +782,7 @@ impl Node {
             Event::Leader { shard, leader } => {
                 self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
                 if self.host.lane().has(shard) {
-                    self.cores.tell_all(move |it, cx| {
+                    self.workers.tell_all(move |it, cx| {
                         it.handle(cx, gateway::Event::LeaderChanged(shard, leader))
                     });
                 }
@@ -790,14 +795,14 @@ impl Node {
                 self.relay(Relay::review_homes);
                 self.relay.fitness.is_due = true;
                 let lane = self.lane();
-                self.cores.tell_all(move |it, cx| {
+                self.workers.tell_all(move |it, cx| {
                     it.handle(cx, gateway::Event::LivenessChanged(lane, node, liveness))
                 });
             }
             Event::Verdict => self.relay.fitness.is_due = true,
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
-                self.tell_cores_once(|| gateway::Event::MapChanged);
+                self.tell_workers_once(|| gateway::Event::MapChanged);
                 // A node that waited for its first map has been telling devices to avoid it.
                 self.relay.fitness.is_due = true;
                 self.outputs.push_back(Output::MapChanged);
@@ -830,11 +835,11 @@ impl Node {
         self.time.sweep_running(&mut self.host, &mut self.links);
         let date_ms = self.time.date_ms();
         self.shards(|it, cx| it.review_all(cx, date_ms));
-        self.start_errands();
+        self.start_shard_tasks();
         if self.is_first() {
             self.time.sweep_clocks(&mut self.links);
-            self.cores.send_all(|| ToCore::Sweep);
-            self.post.sweeps.fetch_add(1, Relaxed);
+            self.workers.send_all(|| ToWorker::Sweep);
+            self.channels.sweeps.fetch_add(1, Relaxed);
         }
     }
 }

@@ -1,5 +1,5 @@
 //! What a gateway may know of the cluster without asking. None of it names a replica's state, and
-//! every core holds a copy.
+//! every worker holds a copy.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,7 +72,7 @@ impl Snapshot {
 
 /// The map, the leaders, liveness, the time, and what backups hold.
 ///
-/// Peers are hosts, each of which is one lane of a node. A core sees them as its first lane does, whose
+/// Peers are hosts, each of which is one lane of a node. A worker sees them as its first lane does, whose
 /// peers have their nodes' numbers. Whatever concerns a shard's hosts is asked of [`Self::of`] it.
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterView<'a> {
@@ -83,7 +83,7 @@ pub(crate) struct ClusterView<'a> {
 }
 
 impl<'a> ClusterView<'a> {
-    /// A core has each lane's snapshot, and a lane has only its own.
+    /// A worker has each lane's snapshot, and a lane has only its own.
     pub fn new(lanes: &'a [Arc<Snapshot>], moment: &'a Moment) -> Self {
         Self { snapshot: &lanes[0], lanes, moment, backups: &lanes[0].backups }
     }

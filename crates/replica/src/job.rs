@@ -44,7 +44,7 @@ pub(crate) enum Work {
     /// A write to the log, and what the counter is then raised to.
     Log(Vec<LogOp>, Option<(Arc<dyn Counter>, Count)>),
     Flush(Vec<StateWrite>),
-    /// Frees what was flushed, which takes too long for the core thread.
+    /// Frees what was flushed, which takes too long for a lane's thread.
     Free(Vec<StateWrite>, Vec<Arc<Records>>),
     Purge,
     /// Measures the free space, and the mean size of these slots.

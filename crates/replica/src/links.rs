@@ -22,7 +22,7 @@ pub(crate) struct Links {
 pub(crate) struct Peer {
     pub linked: bool,
     /// That link goes through a third node, so it still counts as missing.
-    pub is_detour: bool,
+    pub is_relayed_link: bool,
     /// Its frames are malformed, or of another cluster.
     pub foreign: bool,
     /// The newest version that both ends speak, once it has been heard.
@@ -58,7 +58,7 @@ impl Links {
     pub(crate) fn entry(&mut self, node: NodeId, now_ms: u64) -> &mut Peer {
         self.peers.entry(node).or_insert_with(|| Peer {
             linked: false,
-            is_detour: false,
+            is_relayed_link: false,
             foreign: false,
             version: None,
             heard_ms: None,

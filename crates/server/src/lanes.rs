@@ -13,7 +13,7 @@ use crate::{counter, files};
 const CHOSEN: &str = "lanes";
 /// Beside them too, while the node's data was last found to be of a version that has no lanes.
 const AWAITS_UPGRADE: &str = "lanes-await-upgrade";
-/// Lanes do about a third of a node's work, and the first also runs cores. An idle one still costs
+/// Lanes do about a third of a node's work, and the first also runs workers. An idle one still costs
 /// packets and syncs, so a small node has just that one.
 const CPUS_PER_LATER_LANE: usize = 3;
 const LEAST_CPUS: usize = 4;

@@ -109,7 +109,7 @@ pub struct Limits {
     pub handshake_timeout_ms: u64,
     /// How much may wait for one device that isn't reading before it is disconnected.
     pub device_queue_bytes: usize,
-    /// How many threads may serve sockets, each as one of the node's cores, or 0 to follow the number of CPUs.
+    /// How many threads may serve sockets, each as one of the node's workers, or 0 to follow the number of CPUs.
     pub socket_threads: usize,
 }
 

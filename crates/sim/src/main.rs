@@ -25,7 +25,7 @@ struct Args {
     /// How many seeds.
     #[arg(long, default_value_t = 100)]
     seeds: u64,
-    /// How many to play at once [default: one for each core].
+    /// How many to play at once [default: one for each CPU].
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
     /// Stop after this many failures.

@@ -173,7 +173,7 @@ impl Run {
             _ => [1, 1, 1, 3][rng.random_range(0..4)],
         };
         let mut setup = Setup { nodes, shards: rng.random_range(1..=4), ..Setup::default() };
-        (setup.cores, setup.threads) = (1 + (seed % 5) as usize, seed % 3 == 1);
+        (setup.workers, setup.threads) = (1 + (seed % 5) as usize, seed % 3 == 1);
         if seed % 4 == 1 {
             setup.limits.round_questions_per_s = 0;
         }

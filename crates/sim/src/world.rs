@@ -6,7 +6,6 @@ mod bucket;
 mod bucket_backup;
 mod closures;
 mod connections;
-mod cores;
 mod cpu;
 mod currency;
 mod devices;
@@ -24,6 +23,7 @@ mod push;
 mod script;
 mod tears;
 mod uploads;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -64,12 +64,12 @@ pub struct Setup {
     pub shards: u16,
     /// How many replicas each shard has, where there are that many nodes.
     pub replicas: u8,
-    /// How many cores each node has.
-    pub cores: usize,
+    /// How many workers each node has.
+    pub workers: usize,
     /// How many lanes each node has, unless it is [given another number](World::set_lanes). `SIM_LANES`
     /// changes the default.
     pub lanes: u8,
-    /// Whether cores and lanes run apart: in any order, and with delays.
+    /// Whether workers and lanes run apart: in any order, and with delays.
     pub threads: bool,
     /// The nodes' timings.
     pub tuning: Tuning,
@@ -98,7 +98,7 @@ impl Default for Setup {
             replicas: 3,
             // Few rows are kept, so that reads still miss.
             tuning: Tuning { row_cache_bytes: 32 << 10, ..Tuning::default() },
-            cores: 3,
+            workers: 3,
             lanes: std::env::var("SIM_LANES").map_or(1, |it| it.parse().expect("it is a number")),
             threads: false,
             // Stories are short, and should see many periods.

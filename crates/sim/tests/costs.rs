@@ -62,8 +62,16 @@ impl Town {
     /// Every member has written in every group, so that no key or fact is still to be fetched.
     fn new((nodes, shards, lanes): Shape) -> Self {
         let (tuning, limits) = Default::default();
-        let setup =
-            Setup { nodes, shards, lanes, zones: 3, cores: 1, tuning, limits, ..Setup::default() };
+        let setup = Setup {
+            nodes,
+            shards,
+            lanes,
+            zones: 3,
+            workers: 1,
+            tuning,
+            limits,
+            ..Setup::default()
+        };
         let mut world = World::with(1, setup);
         let name = |at: usize| format!("user{at}");
         let people = Vec::from_iter((0..PEOPLE).map(|at| world.sign_up(&name(at)).0));

@@ -165,7 +165,13 @@ impl Bench {
             },
             1 << 41 | self.now_ms,
         );
-        self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms, uptime: None })
+        self.propose(Command::Append {
+            append,
+            hash: tip.hash,
+            membership_index: 1,
+            at_ms,
+            uptime: None,
+        })
     }
 
     fn found(&mut self, accounts: [AccountId; 2]) -> Result<Chat> {
@@ -211,7 +217,7 @@ impl Bench {
         self.rest()
     }
 
-    /// The mean microseconds of a query about a random conversation: on the core thread, and off it.
+    /// The mean microseconds of a query about a random conversation: on a lane's thread, and off it.
     fn ask(&mut self, chats: &[Chat], query: impl Fn(&Chat) -> Query) -> Result<[f64; 2]> {
         const TIMES: u32 = 20_000;
         let mut spent = [Duration::ZERO; 2];

@@ -37,7 +37,7 @@ pub enum Command {
         #[n(1)]
         number: u64,
     },
-    /// Adds an entry whose signature on `hash`, sizes and epoch the gateway has checked. `voucher`
+    /// Adds an entry whose signature on `hash`, sizes and epoch the gateway has checked. `membership_index`
     /// is the [`Session::index`](crate::Session::index) at which its author was seen to be a
     /// member. Answered `Saved` or `Stale`.
     #[n(0)]
@@ -47,7 +47,7 @@ pub enum Command {
         #[n(1)]
         hash: Hash,
         #[n(2)]
-        voucher: u64,
+        membership_index: u64,
         #[n(3)]
         at_ms: u64,
         #[n(4)]
@@ -61,7 +61,7 @@ pub enum Command {
         #[n(1)]
         caller: Caller,
         #[n(2)]
-        voucher: u64,
+        membership_index: u64,
         #[n(3)]
         attempt: u32,
     },
@@ -464,7 +464,7 @@ pub enum Command {
         #[n(1)]
         hash: Hash,
         #[n(2)]
-        voucher: u64,
+        membership_index: u64,
         #[n(3)]
         at_ms: u64,
         #[n(4)]
@@ -512,7 +512,7 @@ pub enum Command {
         #[n(1)]
         caller: Caller,
         #[n(2)]
-        voucher: u64,
+        membership_index: u64,
     },
     /// A step that the leader of `shard` takes with the ledger. Safe to repeat.
     #[n(200)]
@@ -557,12 +557,12 @@ impl Command {
         }
     }
 
-    /// The device that brings facts into a group with it, and its voucher.
+    /// The device that brings facts into a group with it, and its membership index.
     pub(crate) fn group_author(&self) -> Option<(Caller, u64)> {
-        let Self::ChangeGroup { append: Append { entry, .. }, voucher, .. } = self else {
+        let Self::ChangeGroup { append: Append { entry, .. }, membership_index, .. } = self else {
             return None;
         };
-        Some((Caller { account: entry.account, device: entry.device }, *voucher))
+        Some((Caller { account: entry.account, device: entry.device }, *membership_index))
     }
 
     /// The bytes to propose.

@@ -20,9 +20,9 @@ pub struct DeviceSet {
 }
 
 impl DeviceSet {
-    /// Whether a device that was a member at index `voucher` is known to be out.
-    pub fn bars(&self, device: &DeviceId, voucher: u64) -> bool {
-        voucher <= self.index && !self.devices.contains(device)
+    /// Whether a device that was a member at index `membership_index` is known to be out.
+    pub fn bars(&self, device: &DeviceId, membership_index: u64) -> bool {
+        membership_index <= self.index && !self.devices.contains(device)
     }
 }
 

@@ -65,7 +65,7 @@ spaces! {
     Access = 11, No;
     /// Conversation, device: the device's chain.
     Writer = 12, No;
-    /// Account, device, conversation: the voucher of a writer that is not barred.
+    /// Account, device, conversation: the membership index of a writer that is not barred.
     Unbarred = 13, No;
     /// Account, device, conversation: nothing. The writer is barred and has no chain end.
     Uncut = 14, No;
@@ -126,7 +126,7 @@ spaces! {
     /// Account: the invitation that it was made with.
     Invitation = 61, Row;
     /// A number of commands, divided by 256: part of the running hash after each of those.
-    Trail = 52, No;
+    LogHashIndex = 52, No;
     /// Account: its devices' subscriptions to wake-ups.
     Subscribers = 120, No;
     /// Account: true. One of those is owed an alert.

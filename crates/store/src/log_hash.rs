@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Command;
 use crate::keys::{Key, Space};
 
-/// How many commands share a key of the [`Trail`].
+/// How many commands share a key of the [`LogHashIndex`].
 const PAGE: u64 = 256;
 
 /// One moment in one history of a shard.
@@ -32,7 +32,7 @@ pub struct Moment {
 /// backup can learn at any later time whether the shard has been through its last chain end.
 ///
 /// Zeros at the end of a page are left out, so commands of version 1 store nothing.
-pub(crate) struct Trail {
+pub(crate) struct LogHashIndex {
     /// The pages that have changed since the last flush, and the one that is being filled.
     pages: BTreeMap<u64, Vec<Step>>,
     flushed: u64,
@@ -62,10 +62,10 @@ impl Moment {
 }
 
 fn page_key(page: u64) -> Key {
-    Space::Trail.of(page.to_be_bytes())
+    Space::LogHashIndex.of(page.to_be_bytes())
 }
 
-impl Trail {
+impl LogHashIndex {
     pub fn open(applied: u64, kv: &Kv) -> Self {
         let steps = page_key(applied / PAGE).get(kv).unwrap_or_default();
         Self { pages: [(applied / PAGE, steps)].into(), flushed: applied }

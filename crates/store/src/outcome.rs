@@ -143,7 +143,7 @@ pub enum Outcome {
     GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),
     /// The account has changed so often that its next change has to wait a moment.
     #[n(81)]
-    Lull,
+    Throttled,
     /// A quarantine withholds what was asked for, or keeps the entry out.
     #[n(140)]
     Quarantined(#[n(0)] lanternpost_wire::Outage),
@@ -193,7 +193,7 @@ pub struct Session {
     /// What it may do.
     #[n(0)]
     pub role: Role,
-    /// The shard's index at the account's last fact or change of bars: the voucher for this device's entries.
+    /// The shard's index at the account's last fact or change of bars: the membership index for this device's entries.
     #[n(1)]
     pub index: u64,
     /// How many facts the account has.
@@ -283,7 +283,7 @@ pub struct Telling {
 pub enum Work {
     /// The reply.
     Ready(Reply),
-    /// To be run off the core thread. It changes nothing, so it may be dropped.
+    /// To be run off a lane's thread. It changes nothing, so it may be dropped.
     Job(ReadJob),
     /// The reply rests on a prepared change, so no one may have it before that is [`Written`].
     Held(Held),

@@ -368,7 +368,7 @@ pub enum Query {
         #[n(0)]
         signal: lanternpost_wire::Signal,
         #[n(1)]
-        voucher: u64,
+        membership_index: u64,
         #[n(2)]
         at_ms: u64,
     },
@@ -388,8 +388,8 @@ impl Query {
     /// For whom it reads a conversation, if it does.
     pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
         match self {
-            Self::Signal { signal, voucher, .. } => {
-                Some((&signal.account, Asker::new(signal.device, *voucher)))
+            Self::Signal { signal, membership_index, .. } => {
+                Some((&signal.account, Asker::new(signal.device, *membership_index)))
             }
             Self::ChangesSince { account, asker, .. }
             | Self::Receipts { account, asker, .. }

@@ -25,7 +25,7 @@ use crate::chat::{self, Chats, NewFacts, Occasion, Proposed, Stage};
 use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::ledger::{Gate, LedgerState};
-use crate::log_hash::Trail;
+use crate::log_hash::LogHashIndex;
 use crate::renewal::{Opened, Renewal};
 use crate::roll_call::{self, Loss, RollCall};
 use crate::rules::Rules;
@@ -70,7 +70,7 @@ pub struct Shard {
     flushed_hash: LogHash,
     opened: Opened,
     kept_opened: Opened,
-    trail: Trail,
+    trail: LogHashIndex,
     has_subscribers: bool,
     accounts: Accounts,
     chats: Chats,
@@ -107,7 +107,7 @@ impl Machine for Shard {
             flushed_hash: log_hash,
             opened,
             kept_opened: opened,
-            trail: Trail::open(applied, kv),
+            trail: LogHashIndex::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
             accounts: Accounts::open(kv),
             chats,
@@ -150,7 +150,7 @@ impl Machine for Shard {
             }
             command if self.is_closed() => match command.passes_gate() {
                 true => self.run(version, command, bytes, kv),
-                false => Ok((Work::Ready(Ok(Outcome::Lull)), None)),
+                false => Ok((Work::Ready(Ok(Outcome::Throttled)), None)),
             },
             command if self.queue.is_recording() => self.prepare(version, command, bytes, kv),
             command => self.run(version, command, bytes, kv),
@@ -396,7 +396,7 @@ impl Shard {
             {
                 return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
             }
-            Command::Append { append, hash, voucher, at_ms, uptime } => {
+            Command::Append { append, hash, membership_index, at_ms, uptime } => {
                 let new = NewFacts::default();
                 let entry = Proposed {
                     bytes,
@@ -405,7 +405,7 @@ impl Shard {
                     append,
                     new,
                     hash,
-                    voucher,
+                    membership_index,
                     at_ms,
                     uptime,
                     index,
@@ -420,7 +420,7 @@ impl Shard {
                     None,
                 ));
             }
-            Command::ChangeGroup { append, hash, voucher, at_ms, new } => {
+            Command::ChangeGroup { append, hash, membership_index, at_ms, new } => {
                 let uptime = None;
                 let entry = Proposed {
                     bytes,
@@ -429,7 +429,7 @@ impl Shard {
                     append,
                     new,
                     hash,
-                    voucher,
+                    membership_index,
                     at_ms,
                     uptime,
                     index,
@@ -446,13 +446,21 @@ impl Shard {
                 (Answer::Done, marker)
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
-            Command::CancelAttempts { chat, caller, voucher, attempt } => {
-                chats.bars.check(&caller.account, Asker::new(caller.device, voucher), index)?;
-                chats.cancel_attempts(&chat, &caller, voucher, attempt, kv)?;
+            Command::CancelAttempts { chat, caller, membership_index, attempt } => {
+                chats.bars.check(
+                    &caller.account,
+                    Asker::new(caller.device, membership_index),
+                    index,
+                )?;
+                chats.cancel_attempts(&chat, &caller, membership_index, attempt, kv)?;
                 return Ok((Work::Job(chats.cancelled(&chat, &caller, kv)), None));
             }
-            Command::WithdrawResignation { chat, caller, voucher } => {
-                chats.bars.check(&caller.account, Asker::new(caller.device, voucher), index)?;
+            Command::WithdrawResignation { chat, caller, membership_index } => {
+                chats.bars.check(
+                    &caller.account,
+                    Asker::new(caller.device, membership_index),
+                    index,
+                )?;
                 chat::withdraw_resignation(chat, &caller, kv);
                 (Answer::Done, None)
             }
@@ -827,9 +835,14 @@ impl Shard {
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             // A chain end names its device's last fact, and the removal is confirmed only after that.
             Query::MissingChainEnds { caller, .. }
-                if self.queue.authors(&caller.account, kv).any(|(who, voucher)| {
-                    chat::check_reader(&who.account, Asker::new(who.device, voucher), 0, kv)
-                        .is_err()
+                if self.queue.authors(&caller.account, kv).any(|(who, membership_index)| {
+                    chat::check_reader(
+                        &who.account,
+                        Asker::new(who.device, membership_index),
+                        0,
+                        kv,
+                    )
+                    .is_err()
                 }) =>
             {
                 Outcome::Unwritten(Default::default())

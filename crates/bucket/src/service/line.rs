@@ -73,14 +73,14 @@ impl Objects for Line<'_> {
 }
 
 /// The target's objects as the store has them, for work that holds up no backup.
-pub(super) struct Errand<'a> {
+pub(super) struct BackgroundAccess<'a> {
     service: &'a BucketService,
     target: &'a Target,
     tries: u32,
     is_paced: bool,
 }
 
-impl<'a> Errand<'a> {
+impl<'a> BackgroundAccess<'a> {
     /// No request fails.
     pub fn patient(service: &'a BucketService, target: &'a Target) -> Self {
         Self { service, target, tries: u32::MAX, is_paced: false }
@@ -119,7 +119,7 @@ impl<'a> Errand<'a> {
     }
 }
 
-impl Objects for Errand<'_> {
+impl Objects for BackgroundAccess<'_> {
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
         if self.is_paced { self.in_turn(op).boxed() } else { self.repeat(op).boxed() }
     }

@@ -11,7 +11,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{FileEvent, HistoryStep, OldHistory, OldSegment};
 
 use super::BucketService;
-use super::line::{Errand, Line};
+use super::line::{BackgroundAccess, Line};
 use super::site::Target;
 use crate::contents::Contents;
 use crate::format::{Head, loss_name, piece_name};
@@ -29,7 +29,7 @@ struct Scrub<'a> {
     target: &'a Target,
     shard: ShardId,
     /// Reads at the scrub's pace.
-    paced: Errand<'a>,
+    paced: BackgroundAccess<'a>,
     /// Where a pass begins. Leaders may change more often than one ends, so each begins elsewhere.
     start: u64,
 }
@@ -37,7 +37,7 @@ struct Scrub<'a> {
 impl BucketService {
     /// It never ends.
     pub(super) async fn scrub(&self, target: &Target, shard: ShardId, term: u64) {
-        let (paced, pace) = (Errand::paced(self, target), &self.config.pace);
+        let (paced, pace) = (BackgroundAccess::paced(self, target), &self.config.pace);
         let start = (target.writer ^ term).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let scrub = Scrub { service: self, target, shard, paced, start };
         let recent = async {
@@ -146,7 +146,7 @@ impl Scrub<'_> {
     }
 
     async fn inspect(&self, head: &Head, suspects: &BTreeSet<String>) -> Result<Contents, Error> {
-        let objects = Errand::patient(self.service, self.target);
+        let objects = BackgroundAccess::patient(self.service, self.target);
         let newest = heads::find(&objects, self.shard).await?;
         if let Some(name) = newest.lost {
             return Err(Error::Damaged(name));

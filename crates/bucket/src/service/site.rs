@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
-use lanternpost_node::{Inquiry, Node, Time};
+use lanternpost_node::{Inquiry, NodeLane, Time};
 use lanternpost_replica::{Export, Kv, ShardId, Tapped};
 use lanternpost_store::ledger::{Gate, GateStep};
 use lanternpost_store::{Command, Copier, HistoryStep, Moment, OldHistory, Outcome, Shard, Times};
@@ -16,7 +16,7 @@ use crate::format::{Files, Lead, Stamp};
 /// A running node, in a server or in the simulator.
 pub trait Site: Send + Sync {
     /// Runs `act` between two turns of each of its lanes, and then drops it.
-    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>);
+    fn visit(&self, act: Arc<dyn Fn(&mut NodeLane) + Send + Sync>);
 
     /// Tries an operation once, at the place that a [`Choice`](lanternpost_backup::Choice) names.
     fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
@@ -72,7 +72,7 @@ impl BucketService {
     /// The answers of the lanes that give one.
     async fn visit<R: Send + 'static>(
         &self,
-        act: impl Fn(&mut Node) -> Option<R> + Send + Sync + 'static,
+        act: impl Fn(&mut NodeLane) -> Option<R> + Send + Sync + 'static,
     ) -> Vec<R> {
         let ((done, mut results), mut all) = (mpsc::unbounded_channel(), Vec::new());
         self.config.site.visit(Arc::new(move |node| drop(act(node).map(|it| done.send(it)))));
@@ -105,7 +105,7 @@ impl BucketService {
     pub(super) async fn look(&self, target: &Target) -> Option<(Time, Vec<Look>)> {
         let (ledger, shards, place) = (target.ledger, target.shards, target.place.clone());
         let copies_files = self.config.files.is_some();
-        let look_at_lane = move |node: &mut Node| {
+        let look_at_lane = move |node: &mut NodeLane| {
             node.ledger_choice().filter(|it| it.backup() == Some(ledger))?;
             let (time, host) = (node.time(), node.host_mut());
             let (version, era) = (Some(host.active_version()), host.map()?.era);
@@ -167,7 +167,7 @@ impl BucketService {
     }
 
     pub(super) async fn end_taps(&self) {
-        let end = |node: &mut Node| {
+        let end = |node: &mut NodeLane| {
             node.host_mut().end_taps();
             None::<()>
         };
@@ -233,7 +233,7 @@ impl BucketService {
     }
 
     async fn inquire(&self, inquiry: Inquiry) -> Option<Outcome> {
-        let ask = move |node: &mut Node| {
+        let ask = move |node: &mut NodeLane| {
             (node.lane() == 0).then(|| {
                 let (done, result) = oneshot::channel();
                 node.inquire(inquiry.clone(), |it| _ = done.send(it.ok()));

@@ -5,7 +5,7 @@ use lanternpost_files::PieceName;
 
 use super::BucketService;
 use super::backlog::State;
-use super::line::Errand;
+use super::line::BackgroundAccess;
 use super::notes::Recent;
 use super::site::Target;
 use crate::format::FILES;
@@ -36,14 +36,15 @@ impl State {
 impl BucketService {
     /// Notices what a power cut of the store has taken. It never ends.
     pub(super) async fn look_again(&self, target: &Target) {
-        let (errand, settle_ms) = (Errand::patient(self, target), self.config.pace.settle_ms);
+        let (background, settle_ms) =
+            (BackgroundAccess::patient(self, target), self.config.pace.settle_ms);
         loop {
             let settled = |state: &mut State| {
                 let now_ms = state.time.steady_ms;
                 state.recent.pop_front_if(|it| now_ms >= it.at_ms + settle_ms)
             };
             let Recent { name, bytes, end, .. } = self.until(settled).await;
-            let found = read_range(&errand, &name, bytes - end.len() as u64..bytes).await;
+            let found = read_range(&background, &name, bytes - end.len() as u64..bytes).await;
             if found != Ok(Some(Bytes::from(end))) {
                 self.store_again(target, name).await;
             }
@@ -67,15 +68,15 @@ impl BucketService {
 
     /// Trims the bucket whenever this node leads the first shard. It never ends.
     pub(super) async fn trim(&self, target: &Target) {
-        let (errand, mut trimmed) = (Errand::brief(self, target), Trimmed::new());
+        let (background, mut trimmed) = (BackgroundAccess::brief(self, target), Trimmed::new());
         loop {
             let is_saved = |state: &mut State| state.shard(0).saved_head().map(drop);
             self.until(is_saved).await;
-            let floors = Floors::find(&errand, target.shards).await;
+            let floors = Floors::find(&background, target.shards).await;
             // By then the store has synced the pointers, and a reader that could store no hold has had its time.
             self.sleep(self.config.pace.trim_ms).await;
             let now_ms = self.state().time.unix_ms;
-            let outcome = async { floors?.trim(&errand, now_ms, &mut trimmed).await }.await;
+            let outcome = async { floors?.trim(&background, now_ms, &mut trimmed).await }.await;
             let upkeep = &mut self.state().upkeep;
             upkeep.deleted += outcome.as_ref().unwrap_or(&0);
             upkeep.untrimmed = outcome.err().map(|it| it.to_string());

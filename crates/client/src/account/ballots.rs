@@ -10,7 +10,7 @@ use super::flow::{Env, Flow, call, done, sleep, synced_facts, try_call, unexpect
 use super::give_back::after_resubmitting;
 use super::given_up::next_lost;
 use super::held_ballots::{load, own, save};
-use super::own::Own;
+use super::own::OwnAccount;
 use super::unanswered::Unanswered;
 use super::v3_votes::{Notes, are_kept, keys};
 use super::{given_up, held_ballots, unanswered, v3_votes};
@@ -245,7 +245,7 @@ pub(super) fn forget_old_votes(env: &mut Env<'_>, pending: &Pending) {
 }
 
 /// Keeps `devices` until the cluster next lists this device's votes, and has it asked for that.
-pub(super) fn note_unanswered(cx: &mut Ctx, own: &mut Own, devices: &BTreeSet<DeviceId>) {
+pub(super) fn note_unanswered(cx: &mut Ctx, own: &mut OwnAccount, devices: &BTreeSet<DeviceId>) {
     let Some(me) = cx.session_state.me.as_ref().map(|me| me.device) else { return };
     let (mut all, era, ballot) =
         (unanswered::load(cx), cx.session_state.cluster_era, held_ballots::own(cx).number);

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
 use lanternpost_wire::{Act, Answer, Denial, Failure, Outage, Request};
 
-use super::own::{Own, Purpose};
+use super::own::{OwnAccount, Purpose};
 use super::{ChatsState, unwritten};
 use crate::calls::AccountTag;
 use crate::ctx::{self, backoff_ms};
@@ -43,7 +43,7 @@ pub(super) enum Step {
 /// What a flow works with.
 pub(super) struct Env<'a> {
     pub(super) cx: &'a mut Ctx,
-    pub(super) own: &'a mut Own,
+    pub(super) own: &'a mut OwnAccount,
     pub(super) chats: ChatsState,
     /// What to answer if the deadline passes before the next step.
     pub(super) at_deadline: &'a mut Result<Reply, Error>,
@@ -267,7 +267,7 @@ impl Running {
     pub(super) fn run(
         &mut self,
         id: u64,
-        (cx, own, chats): (&mut Ctx, &mut Own, ChatsState),
+        (cx, own, chats): (&mut Ctx, &mut OwnAccount, ChatsState),
         wake: Wake,
     ) -> Option<Result<Reply, Error>> {
         let env = &mut Env { cx, own, chats, at_deadline: &mut self.at_deadline };

@@ -45,7 +45,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Answer, CheckIn, ClusterFile, Denial, Failure, Notice, Request};
 
 use self::flow::{Env, Flow, Running, Wake, done, synced_if_possible};
-use self::own::{Own, Purpose};
+use self::own::{OwnAccount, Purpose};
 use self::profile::Stage;
 use crate::calls::AccountTag;
 use crate::catch_up::Standing;
@@ -80,7 +80,7 @@ struct Parked {
 }
 
 pub(crate) struct Account {
-    own: Own,
+    own: OwnAccount,
     flows: BTreeMap<u64, Running>,
     last_flow: u64,
     parked: Vec<Parked>,
@@ -92,7 +92,7 @@ pub(crate) struct Account {
 
 impl Account {
     pub(crate) fn open(cx: &mut Ctx) -> Result<Self, Error> {
-        let (own, flows, parked) = (Own::open(cx)?, BTreeMap::new(), Vec::new());
+        let (own, flows, parked) = (OwnAccount::open(cx)?, BTreeMap::new(), Vec::new());
         let is_member = cx.member().is_some() && !cx.session_state.out;
         if is_member && cx.db.get::<Vec<String>>(&Table::Unshown.key()).is_some() {
             cx.emit(Event::Warning(Warning::SharesNotShown));

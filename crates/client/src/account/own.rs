@@ -82,7 +82,7 @@ pub(super) enum Removals {
     Unconfirmed,
 }
 
-pub(super) struct Own {
+pub(super) struct OwnAccount {
     pub(super) profile: Profile,
     /// While a recovery adds this device, it signs in with this instead of its own keys.
     pub(super) recovery: Option<Acting>,
@@ -143,7 +143,7 @@ pub(super) struct Own {
     secret_pages: SecretPages,
 }
 
-impl Own {
+impl OwnAccount {
     pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let profile = Profile::open(cx)?;
         let last: LastSession = cx.db.get(&Table::Session.key()).unwrap_or_default();

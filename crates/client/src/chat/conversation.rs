@@ -29,7 +29,7 @@ use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
 use crate::chat::sending::settle::Unsettled;
 use crate::chat::sending::unwritten::Unwritten;
-use crate::chat::sending::{SavedJob, Sender, Wish};
+use crate::chat::sending::{GroupRequest, SavedJob, Sender};
 use crate::chat::shared::{Mail, Shared};
 use crate::chat::wait::Waiter;
 use crate::storage::Db;
@@ -565,7 +565,7 @@ impl Conversation {
             self.sender(around).repeat_departure(cx);
         }
         if self.members.must_leave_again(&cx.db, &self.log) {
-            self.sender(around).add_chore(cx, Task::Change(Wish::Leave));
+            self.sender(around).add_chore(cx, Task::Change(GroupRequest::Leave));
         } else if self.members.takes_up_key(&me) {
             let roster = &self.members.roster;
             if roster.is_member(&me) && roster.is_outdated() {

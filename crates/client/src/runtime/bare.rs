@@ -19,7 +19,7 @@ use super::shaper::{Filter, Shaper};
 use super::shaping::Shaping;
 use super::traffic::Traffic;
 use super::transport::Route;
-use crate::session::{Happening, Lost, Session};
+use crate::session::{Lost, Session, SessionEvent};
 use crate::{Content, Error, Input, LinkId, Options, Output};
 
 const INBOUND_FRAMES: usize = 64;
@@ -163,13 +163,15 @@ impl<T> Connection<'_, T> {
 
     /// The next thing that has happened.
     pub fn poll(&mut self) -> Option<Heard<T>> {
-        Some(match self.session.happenings.pop_front()? {
-            Happening::Up => return self.poll(),
-            Happening::Down => Heard::Down,
-            Happening::Notice(notice) => Heard::Notice(notice),
-            Happening::Answer(purpose, Err(Lost::Failed(why))) => Heard::Answer(purpose, Err(why)),
-            Happening::Answer(purpose, Err(_)) => Heard::Answer(purpose, Err(Failure::Unknown)),
-            Happening::Answer(purpose, Ok(answer)) => {
+        Some(match self.session.session_events.pop_front()? {
+            SessionEvent::Up => return self.poll(),
+            SessionEvent::Down => Heard::Down,
+            SessionEvent::Notice(notice) => Heard::Notice(notice),
+            SessionEvent::Answer(purpose, Err(Lost::Failed(why))) => {
+                Heard::Answer(purpose, Err(why))
+            }
+            SessionEvent::Answer(purpose, Err(_)) => Heard::Answer(purpose, Err(Failure::Unknown)),
+            SessionEvent::Answer(purpose, Ok(answer)) => {
                 if let Answer::Welcome(welcome) = &answer {
                     if !welcome.nodes.addresses.is_empty() {
                         self.dialler.learn_nodes(welcome.nodes_version, &welcome.nodes);
@@ -201,7 +203,7 @@ impl<T> Connection<'_, T> {
                 Output::Reply(..) | Output::Event(_) => {}
             }
         }
-        !self.session.happenings.is_empty()
+        !self.session.session_events.is_empty()
     }
 
     fn dial(&mut self, id: LinkId, addr: String, tls: Arc<rustls::ClientConfig>) {

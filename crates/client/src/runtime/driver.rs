@@ -57,7 +57,7 @@ pub(super) enum Control {
 struct Driver {
     /// It comes first, so that it is gone before the home is unlocked.
     #[cfg(target_os = "linux")]
-    witness: Option<super::witness::Witness>,
+    shutdown_marker: Option<super::shutdown_marker::ShutdownMarker>,
     device: Device,
     version: lanternpost_wire::Version,
     clock: Clock,
@@ -89,15 +89,16 @@ impl Drop for Link {
 }
 
 #[cfg(target_os = "linux")]
-fn witnessed(
+fn with_shutdown_marker(
     config: crate::Config,
     storage: &StorageOptions,
-) -> (crate::Config, Option<super::witness::Witness>) {
+) -> (crate::Config, Option<super::shutdown_marker::ShutdownMarker>) {
     if let (StorageOptions::Home { dir, key }, None) = (storage, config.lineage)
-        && let Some((witness, ended)) = super::witness::Witness::succeed(dir, key)
+        && let Some((shutdown_marker, ended)) =
+            super::shutdown_marker::ShutdownMarker::succeed(dir, key)
     {
         let lineage = Some(crate::Lineage { this: rand::random(), ended });
-        return (crate::Config { lineage, counts_rests: true, ..config }, Some(witness));
+        return (crate::Config { lineage, counts_rests: true, ..config }, Some(shutdown_marker));
     }
     (config, None)
 }
@@ -117,7 +118,7 @@ pub(super) fn start(
     let version = options.config.version.unwrap_or_else(lanternpost_wire::next::version_from_env);
     let config = crate::Config { version: Some(version), ..options.config };
     #[cfg(target_os = "linux")]
-    let (config, witness) = witnessed(config, &options.storage);
+    let (config, shutdown_marker) = with_shutdown_marker(config, &options.storage);
     let mut device = Device::open(storage, config, options.cluster, seed, clock.now_ms())?;
     device.set_online(clock.now_ms(), options.online);
 
@@ -125,7 +126,7 @@ pub(super) fn start(
     let (inbound, input_queue) = mpsc::channel(INBOUND_FRAMES);
     let driver = Driver {
         #[cfg(target_os = "linux")]
-        witness,
+        shutdown_marker,
         device,
         version,
         clock,
@@ -210,8 +211,8 @@ impl Driver {
     fn poll(&mut self) -> Option<Output> {
         let output = self.device.poll();
         #[cfg(target_os = "linux")]
-        if let Some(witness) = &mut self.witness {
-            witness.note(self.device.at_rest());
+        if let Some(shutdown_marker) = &mut self.shutdown_marker {
+            shutdown_marker.note(self.device.at_rest());
         }
         output
     }

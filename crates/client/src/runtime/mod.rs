@@ -16,10 +16,10 @@ mod probe;
 mod shaper;
 #[cfg(feature = "testing")]
 mod shaping;
+#[cfg(target_os = "linux")]
+mod shutdown_marker;
 mod traffic;
 mod transport;
-#[cfg(target_os = "linux")]
-mod witness;
 
 pub use handle::{Client, Pending};
 pub use lanternpost_wire::Asides;

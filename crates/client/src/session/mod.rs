@@ -66,7 +66,7 @@ const MAX_PATIENCE: u64 = 32;
 const SILENCE_PATIENCE: u64 = 4;
 
 /// What the rest of the device hears from the session.
-pub(crate) enum Happening<T> {
+pub(crate) enum SessionEvent<T> {
     /// There is an active link, not yet signed in.
     Up,
     /// It is gone, and all its calls have ended.
@@ -117,7 +117,7 @@ impl Link {
 /// `T` says what a call was for.
 pub(crate) struct Session<T> {
     pub(crate) outputs: VecDeque<Output>,
-    pub(crate) happenings: VecDeque<Happening<T>>,
+    pub(crate) session_events: VecDeque<SessionEvent<T>>,
     /// Whether the device may connect at all.
     pub(crate) wanted: bool,
     /// Whether someone is waiting on a command.
@@ -178,7 +178,7 @@ impl<T> Session<T> {
         let mut nodes = Nodes::new(seed);
         Self {
             outputs: VecDeque::new(),
-            happenings: VecDeque::new(),
+            session_events: VecDeque::new(),
             wanted: true,
             hurried: false,
             has_work: false,
@@ -247,7 +247,7 @@ impl<T> Session<T> {
     pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
         let lane = Lane::of(&request);
         // A caller that has yet to hear of this link means the last one, on which it was signed in.
-        if self.is_link_new && self.happenings.iter().any(|it| matches!(it, Happening::Up)) {
+        if self.is_link_new && self.session_events.iter().any(|it| matches!(it, SessionEvent::Up)) {
             return self.refuse(tag);
         }
         if let (Some(link), Request::SignIn(_)) = (&mut self.active, &request) {
@@ -257,7 +257,8 @@ impl<T> Session<T> {
             (None, _) => self.refuse(tag),
             (Some(_), None) => self.calls.push((tag, lane), request),
             (Some(_), Some(failure)) => {
-                self.happenings.push_back(Happening::Answer(tag, Err(Lost::Failed(failure))));
+                self.session_events
+                    .push_back(SessionEvent::Answer(tag, Err(Lost::Failed(failure))));
             }
         }
     }
@@ -285,7 +286,7 @@ impl<T> Session<T> {
 
     /// Ends a call without sending it.
     pub(crate) fn refuse(&mut self, tag: T) {
-        self.happenings.push_back(Happening::Answer(tag, Err(Lost::NotSent)));
+        self.session_events.push_back(SessionEvent::Answer(tag, Err(Lost::NotSent)));
     }
 
     /// Closes every link. The session dials afresh if it is still wanted.
@@ -365,8 +366,8 @@ impl<T> Session<T> {
                     (Ok(_), Some(lane)) => self.overloads[lane as usize].note_served(),
                     _ => {}
                 }
-                let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
-                self.happenings.extend(tag.map(answer));
+                let answer = |tag| SessionEvent::Answer(tag, result.map_err(Lost::Failed));
+                self.session_events.extend(tag.map(answer));
             }
             Input::Frame(_, FromNode::Notice(Notice::Avoid(nodes))) => {
                 self.avoid_as_told(now_ms, nodes)
@@ -383,7 +384,7 @@ impl<T> Session<T> {
                 if let Notice::Entry(stored) = &notice {
                     self.calls.last_push = Some(stored.hash);
                 }
-                self.happenings.push_back(Happening::Notice(notice))
+                self.session_events.push_back(SessionEvent::Notice(notice))
             }
         }
     }
@@ -599,7 +600,7 @@ impl<T> Session<T> {
         self.is_needed = false;
         self.nodes.drop_sweep();
         self.silent.clear();
-        self.happenings.push_back(Happening::Up);
+        self.session_events.push_back(SessionEvent::Up);
     }
 
     fn ping(&mut self, link: LinkId, now_ms: u64) -> u64 {
@@ -611,8 +612,9 @@ impl<T> Session<T> {
         let Some(link) = self.active.take() else { return };
         self.outputs.push_back(Output::Close(link.id));
         self.is_needed |= !self.calls.is_idle();
-        let lost = self.calls.abandon().map(|((tag, _), lost)| Happening::Answer(tag, Err(lost)));
-        self.happenings.extend(lost.chain([Happening::Down]));
+        let lost =
+            self.calls.abandon().map(|((tag, _), lost)| SessionEvent::Answer(tag, Err(lost)));
+        self.session_events.extend(lost.chain([SessionEvent::Down]));
         (self.sent_away, self.member, self.rest_until_ms) = (false, None, 0);
     }
 

@@ -10,7 +10,7 @@ use lanternpost_wire::{
     Answer, Failure, LONGEST_REST_MS, Notice, Request, SignIn, TAKEOVER_VERSION,
 };
 
-use super::{Happening, Link, Session};
+use super::{Link, Session, SessionEvent};
 use crate::Output;
 
 /// How long the device waits for a standby to sign in or to take over, before it goes on without that.
@@ -81,7 +81,7 @@ impl<T> Session<T> {
     pub(super) fn hear_dismissal(&mut self) {
         let covers = |it: &Link| matches!(it.cover, Cover::Ready { .. } | Cover::Pushing { .. });
         if !self.spares.iter().any(|it| it.is_sound_standby() && covers(it)) {
-            self.happenings.push_back(Happening::Notice(Notice::GoAway));
+            self.session_events.push_back(SessionEvent::Notice(Notice::GoAway));
         }
     }
 
@@ -125,10 +125,10 @@ impl<T> Session<T> {
                 link.cover =
                     Cover::Pushing { until_ms: now_ms + LONGEST_REST_MS.min(wait_ms.into()) };
                 // The lease was the other node's.
-                self.happenings.push_back(Happening::Notice(Notice::LeaseLapsed));
+                self.session_events.push_back(SessionEvent::Notice(Notice::LeaseLapsed));
             }
             Notice::Entry(_) if link.is_pushing() => {
-                self.happenings.push_back(Happening::Notice(notice))
+                self.session_events.push_back(SessionEvent::Notice(notice))
             }
             Notice::Account { .. } | Notice::Resync | Notice::RenewCursor if link.is_pushing() => {
                 self.is_needed = true

@@ -10,7 +10,7 @@ use lanternpost_wire::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{Happening, Session};
+use super::{Session, SessionEvent};
 use crate::{Failover, Input, LinkId, Output};
 
 const ROUND_TRIP_MS: u64 = 50;
@@ -114,8 +114,8 @@ impl Bench {
             self.session.handle(self.now_ms, input.remove());
         }
         self.session.step(self.now_ms);
-        let happenings = self.session.happenings.drain(..);
-        self.ups += happenings.filter(|it| matches!(it, Happening::Up)).count();
+        let session_events = self.session.session_events.drain(..);
+        self.ups += session_events.filter(|it| matches!(it, SessionEvent::Up)).count();
         while let Some(output) = self.session.outputs.pop_front() {
             if let Output::Send { link, frame } = &output
                 && frame.request == Request::Ping
@@ -470,7 +470,7 @@ fn a_call_that_is_made_before_the_old_links_end_is_heard_of_does_not_take_the_ne
     session.handle(now_ms, Input::Closed(session.active.as_ref().unwrap().id));
     session.step(now_ms);
     assert!(session.link().is_some(), "the standby has taken over");
-    assert!(matches!(session.happenings.pop_front(), Some(Happening::Answer((), Err(_)))));
+    assert!(matches!(session.session_events.pop_front(), Some(SessionEvent::Answer((), Err(_)))));
     session.call(now_ms, (), Request::Pending);
     session.step(now_ms);
     let is_sent =
@@ -491,8 +491,8 @@ fn a_call_that_finds_its_link_signed_out_may_be_made_again() {
     let result = Err(lanternpost_wire::Denial::NotSignedIn.into());
     session.handle(now_ms, Input::Frame(link, FromNode::Answer { id: frame.id, result }));
     assert!(matches!(
-        session.happenings.pop_front(),
-        Some(Happening::Answer((), Err(super::Lost::Failed(Failure::Unavailable { .. }))))
+        session.session_events.pop_front(),
+        Some(SessionEvent::Answer((), Err(super::Lost::Failed(Failure::Unavailable { .. }))))
     ));
 }
 

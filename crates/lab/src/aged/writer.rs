@@ -50,7 +50,7 @@ pub(super) struct Conversation {
 /// A device that writes.
 struct Pen {
     caller: Caller,
-    voucher: u64,
+    membership_index: u64,
     epoch: EpochId,
     tip: Tip,
     attempt: u32,
@@ -69,7 +69,7 @@ impl Conversation {
     pub fn made_up(replicas: &mut [Preloading<Shard>], rng: &mut ChaCha8Rng) -> Result<Self> {
         let pens = [(); 2].map(|()| Pen {
             caller: Caller { account: AccountId(rng.random()), device: DeviceId(rng.random()) },
-            voucher: 1,
+            membership_index: 1,
             epoch: FactId(rng.random()),
             tip: Tip::default(),
             attempt: 0,
@@ -78,7 +78,10 @@ impl Conversation {
         let chat = ChatId::direct(&accounts[0], &accounts[1]);
         let device_set = |pen: &Pen| {
             let devices = vec![pen.caller.device];
-            (pen.caller.account, DeviceSet { index: pen.voucher, epoch: pen.epoch, devices })
+            (
+                pen.caller.account,
+                DeviceSet { index: pen.membership_index, epoch: pen.epoch, devices },
+            )
         };
         let shard = chat.shard(replicas.len() as u16);
         let device_sets = pens.iter().map(device_set).collect();
@@ -115,7 +118,7 @@ impl Conversation {
     /// One that the real device `writer` has begun with `reader`, and that is now in `state`.
     pub fn real(
         state: &ChatState,
-        (writer, voucher, root): (Secrets, u64, Hash),
+        (writer, membership_index, root): (Secrets, u64, Hash),
         reader: &Secrets,
     ) -> Result<Self> {
         let entry = &state.key.as_ref().context("the conversation has no key")?.entry;
@@ -125,7 +128,7 @@ impl Conversation {
         let channel = writer.channel_keys.iter().find(is_current).context("no such key")?.clone();
         let pen = Pen {
             caller: Caller { account: writer.account, device: writer.device },
-            voucher,
+            membership_index,
             epoch: writer.epochs[0].0,
             tip: state.tip,
             attempt: state.attempt,
@@ -149,7 +152,7 @@ impl Conversation {
             MessageId((u128::from(at_ms) << 64 | u128::from(rng.random::<u64>())).to_be_bytes());
         let (body, seals) =
             if is_key { self.next_key(rng) } else { (self.message(nth, id, rng), Vec::new()) };
-        let Pen { caller: Caller { account, device }, voucher, epoch, tip, attempt } =
+        let Pen { caller: Caller { account, device }, membership_index, epoch, tip, attempt } =
             self.pens[nth];
         let (version, chat, n, prev) = (ENTRY_VERSION, self.chat, tip.n + 1, tip.hash);
         let signature = Signature(rng.random());
@@ -182,7 +185,7 @@ impl Conversation {
             hints: Vec::new(),
             key_record: Default::default(),
         };
-        let command = Command::Append { append, hash, voucher, at_ms, uptime: None };
+        let command = Command::Append { append, hash, membership_index, at_ms, uptime: None };
         match replica.apply(&command.encode()).work.finish()? {
             Ok(Outcome::Answer(Answer::Saved(saved))) => self.pens[nth].tip = saved.tip,
             other => bail!("an entry was answered {other:?}"),

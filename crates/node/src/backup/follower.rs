@@ -224,7 +224,7 @@ impl Follower {
         Self { version, ..self }
     }
 
-    /// What to pass to [`Node::export`](crate::Node::export).
+    /// What to pass to [`NodeLane::export`](crate::NodeLane::export).
     pub fn reader(&self) -> Reader {
         Reader { folder: self.catalog.folder ^ self.place, goal: self.goal }
     }

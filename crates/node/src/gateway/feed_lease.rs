@@ -23,7 +23,7 @@ pub(crate) struct Began {
     pub unix_ms: u64,
 }
 
-/// For each shard, a moment. All that it had saved by then has been handed to the cores.
+/// For each shard, a moment. All that it had saved by then has been handed to the workers.
 #[derive(Clone, Default)]
 pub(crate) struct FeedLeases(Arc<[Option<Began>]>);
 
@@ -51,7 +51,7 @@ pub(crate) struct Renewal {
 }
 
 impl Renewal {
-    /// Whether a ReadIndex batch is to begin for the leases, which some core wants until `wanted_ms`.
+    /// Whether a ReadIndex batch is to begin for the leases, which some worker wants until `wanted_ms`.
     pub fn begins(&mut self, now_ms: u64, wanted_ms: u64) -> bool {
         let is_due = (self.due_ms..wanted_ms).contains(&now_ms);
         if is_due {

@@ -4,7 +4,7 @@
 //! (`calls`), turns it into work for shards (`plan`), decides when that may start (`admission`), takes
 //! it to their leaders (`router`), and follows their changes (`follow`) to push them (`delivery`) and to keep
 //! them for devices that are away (`inbox`). It
-//! reaches shards only by messages, even those of its own node. Each core has one, and `relay` has what
+//! reaches shards only by messages, even those of its own node. Each worker has one, and `relay` has what
 //! they do together.
 //!
 //! [`Gateway`] only sets the order of things. Each of its parts owns its state, is lent the sessions or
@@ -49,7 +49,7 @@ pub(crate) use self::{
     notices::Addresses,
     read_index_batches::Leaders,
     relay::{BatchWaiter, Common, Relay},
-    router::asking_core,
+    router::asking_worker,
     sessions::Session,
 };
 use self::{
@@ -75,9 +75,9 @@ pub use self::{
 };
 use crate::{
     Config, ConnId, Output, Stats,
-    errand::Errand,
     links::Routes,
     message::{Delivery, Relayed},
+    shard_task::ShardTask,
     view::ClusterView,
 };
 
@@ -103,10 +103,10 @@ impl Context<'_> {
     }
 }
 
-/// Which of so many `cores` has all of an account's connections to a node, and so its limits and its inbox.
-pub(crate) fn core_of(account: &AccountId, cores: usize) -> usize {
+/// Which of so many `workers` has all of an account's connections to a node, and so its limits and its inbox.
+pub(crate) fn worker_of(account: &AccountId, workers: usize) -> usize {
     let [.., a, b] = account.0;
-    usize::from(u16::from_le_bytes([a, b])) % cores
+    usize::from(u16::from_le_bytes([a, b])) % workers
 }
 
 /// What a lane tells a gateway, besides changes and answers.
@@ -130,7 +130,7 @@ pub(crate) enum Event {
     Signal(AccountId, Arc<Relayed>),
     /// The limits of an account that has none of its own.
     AccountLimits(AccountLimits),
-    Errand(Errand),
+    ShardTask(ShardTask),
     /// The reply is dropped uncalled if the node knows no cluster.
     Inquiry(Inquiry, operate::Reply),
     /// The node is about to stop, so devices are to go elsewhere within so many milliseconds.
@@ -155,13 +155,13 @@ pub(crate) struct Gateway {
     pushes: Pushes,
     notices: Notices,
     watchers: Watchers,
-    /// Its core's number, and how many there are.
+    /// Its worker's number, and how many there are.
     place: (usize, usize),
     has_headroom: bool,
 }
 
 impl Gateway {
-    /// `place` is its core's number, and how many there are.
+    /// `place` is its worker's number, and how many there are.
     pub fn new(config: &Config, place: (usize, usize), cluster: ClusterView) -> Self {
         let inbox_bytes = config.limits.inbox_bytes;
         Self {
@@ -238,8 +238,8 @@ impl Gateway {
                 self.pushes.signals.relay(cx, &self.sessions, reader, relayed)
             }
             Event::AccountLimits(defaults) => self.meter.set_defaults(defaults),
-            Event::Errand(errand) => {
-                self.run_plan(cx, Owner::Errand(errand.id()), plan::errand(errand))
+            Event::ShardTask(shard_task) => {
+                self.run_plan(cx, Owner::ShardTask(shard_task.id()), plan::shard_task(shard_task))
             }
             Event::Inquiry(inquiry, reply) => {
                 if let Some(planned) = inquiry.plan(cx, reply) {
@@ -256,10 +256,10 @@ impl Gateway {
 
     /// Acts on the change at this index of a shard.
     pub fn deliver(&mut self, cx: &mut Context, at: (ShardId, u64), change: &Delivery) {
-        let Self { sessions, router, inbox, place: (core, cores), .. } = self;
+        let Self { sessions, router, inbox, place: (worker, workers), .. } = self;
         match change {
             Delivery::Entry { saved, readers, answered } => {
-                let own = readers.iter().filter(|it| core_of(it, *cores) == *core);
+                let own = readers.iter().filter(|it| worker_of(it, *workers) == *worker);
                 inbox.add_entry((at, cx.common.lap()), saved, own);
                 sessions.lose_track();
                 self.pushes.push_entry(cx, sessions, router, at, (saved, readers), *answered)

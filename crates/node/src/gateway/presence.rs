@@ -12,7 +12,7 @@ use lanternpost_wire::{NodeId, Version};
 
 use crate::{
     links::Links,
-    message::{Haste, HomeShards, PeerMessage},
+    message::{HomeShards, PeerMessage, Urgency},
     view::ClusterView,
 };
 
@@ -58,23 +58,24 @@ impl Announcer {
     /// Follows the map, and the health of first homes. Returns what the node is a home of, if that is news.
     pub fn review(&mut self, cluster: ClusterView, links: &mut Links) -> Option<HomeSince> {
         let shards = cluster.shards().ok().filter(|_| cluster.active_version() >= HOMES_VERSION)?;
-        let hastes =
-            Vec::from_iter((0..shards).map(|shard| haste(shard, node_of_host(links.me), cluster)));
-        if self.homes.as_ref().is_some_and(|homes| homes.hastes == hastes) {
+        let urgencies = Vec::from_iter(
+            (0..shards).map(|shard| urgency(shard, node_of_host(links.me), cluster)),
+        );
+        if self.homes.as_ref().is_some_and(|homes| homes.urgencies == urgencies) {
             return None;
         }
         let version = self.homes.as_ref().map_or(1, |homes| homes.version + 1);
-        let since = |(at, haste): (usize, &Option<_>)| {
-            haste.map(|_| self.since.get(at).copied().flatten().unwrap_or(version))
+        let since = |(at, urgency): (usize, &Option<_>)| {
+            urgency.map(|_| self.since.get(at).copied().flatten().unwrap_or(version))
         };
-        self.since = hastes.iter().enumerate().map(since).collect();
-        let homes = HomeShards { version, hastes };
+        self.since = urgencies.iter().enumerate().map(since).collect();
+        let homes = HomeShards { version, urgencies };
         // Arrivals first, so that there is no moment in which they are not fed.
         let mut gone = Vec::new();
         for (&prefix, &counts) in &self.present {
             match [self.homes.as_ref(), Some(&homes)].map(|it| is_visitor(it, prefix, counts)) {
                 [false, true] => links.broadcast(presence(prefix, true)),
-                [true, false] if homes.haste(prefix) == Some(Haste::Lazy) => gone.push(prefix),
+                [true, false] if homes.urgency(prefix) == Some(Urgency::Lazy) => gone.push(prefix),
                 _ => {}
             }
         }
@@ -90,19 +91,19 @@ fn presence(prefix: [u8; 8], online: bool) -> PeerMessage {
 
 /// Whether the shards have to be told that the account is online.
 fn is_visitor(homes: Option<&HomeShards>, prefix: [u8; 8], [served, standing_by]: Counts) -> bool {
-    match homes.and_then(|homes| homes.haste(prefix)) {
-        Some(Haste::Urgent) => false,
-        Some(Haste::Lazy) => served > 0,
+    match homes.and_then(|homes| homes.urgency(prefix)) {
+        Some(Urgency::Urgent) => false,
+        Some(Urgency::Lazy) => served > 0,
         None => served + standing_by > 0,
     }
 }
 
 /// A second home has no devices while the first is well, so its entries can wait for other packets.
-fn haste(shard: ShardId, me: NodeId, cluster: ClusterView) -> Option<Haste> {
+fn urgency(shard: ShardId, me: NodeId, cluster: ClusterView) -> Option<Urgency> {
     match **cluster.map()?.placement.get(usize::from(shard))? {
-        [first, ..] if first == me => Some(Haste::Urgent),
+        [first, ..] if first == me => Some(Urgency::Urgent),
         [first, second, ..] if second == me => {
-            Some(if is_well(first, cluster) { Haste::Lazy } else { Haste::Urgent })
+            Some(if is_well(first, cluster) { Urgency::Lazy } else { Urgency::Urgent })
         }
         _ => None,
     }

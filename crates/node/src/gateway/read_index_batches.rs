@@ -14,7 +14,7 @@ use lanternpost_wire::NodeId;
 
 use crate::gateway::{follow::Follower, rate::Bucket};
 use crate::links::Links;
-use crate::message::{Haste, PeerMessage};
+use crate::message::{PeerMessage, Urgency};
 use crate::view::ClusterView;
 
 /// How far ahead of its rate of questions a burst may run, and how long the gateway then counts as busy.
@@ -30,7 +30,7 @@ const PATIENCE_MS: u64 = 400;
 #[derive(Clone, Debug)]
 pub(crate) struct Leaders {
     by_shard: Arc<[Option<Found>]>,
-    pub(super) haste: Haste,
+    pub(super) urgency: Urgency,
     /// The shards that hold a caller's conversations, if its sign-in has found them since the batch.
     pub(super) callers_shards: Option<Vec<ShardId>>,
 }
@@ -47,7 +47,7 @@ impl Leaders {
         self.found(shard).map(|it| it.0)
     }
 
-    /// If the cores have been handed all up to the shard's confirmed index: that, and the feed's stretch.
+    /// If the workers have been handed all up to the shard's confirmed index: that, and the feed's stretch.
     pub fn fed(&self, shard: ShardId) -> Option<(u64, u64)> {
         let (confirmed, stretch) = self.found(shard)?;
         Some((confirmed.index, stretch?))
@@ -57,7 +57,7 @@ impl Leaders {
     pub fn join(self, other: Self) -> Self {
         let shards = 0..self.shards().max(other.shards());
         let by_shard = shards.map(|shard| self.found(shard).or(other.found(shard))).collect();
-        Self { by_shard, haste: self.haste.min(other.haste), callers_shards: None }
+        Self { by_shard, urgency: self.urgency.min(other.urgency), callers_shards: None }
     }
 
     pub fn shards(&self) -> ShardId {
@@ -65,7 +65,7 @@ impl Leaders {
     }
 }
 
-/// One core's calls that wait for ReadIndex batches.
+/// One worker's calls that wait for ReadIndex batches.
 pub(crate) struct Waiters<W> {
     /// Those that the hub has yet to hear of.
     next: Vec<W>,
@@ -106,7 +106,7 @@ impl<W> Waiters<W> {
 struct ReadIndexBatch<W> {
     number: u64,
     began_ms: u64,
-    haste: Haste,
+    urgency: Urgency,
     waiters: Vec<W>,
 }
 
@@ -162,15 +162,15 @@ impl<W> ReadIndexBatches<W> {
         if self.next.is_empty() {
             return;
         }
-        let haste = if self.is_busy(now_ms) { Haste::Lazy } else { Haste::Urgent };
-        if haste == Haste::Lazy && now_ms < self.next_at_ms {
+        let urgency = if self.is_busy(now_ms) { Urgency::Lazy } else { Urgency::Urgent };
+        if urgency == Urgency::Lazy && now_ms < self.next_at_ms {
             return;
         }
         self.last_number += 1;
         self.next_at_ms = now_ms + GAP_PER_PEER_MS * links.peers();
         let (number, waiters) = (self.last_number, std::mem::take(&mut self.next));
-        self.open.push_back(ReadIndexBatch { number, began_ms: now_ms, haste, waiters });
-        links.broadcast(PeerMessage::AskTerms { read_index_batch: number, haste });
+        self.open.push_back(ReadIndexBatch { number, began_ms: now_ms, urgency, waiters });
+        links.broadcast(PeerMessage::AskTerms { read_index_batch: number, urgency });
     }
 
     pub fn hear_answer(&mut self, from: NodeId, read_index_batch: u64, terms: Terms) {
@@ -200,7 +200,7 @@ impl<W> ReadIndexBatches<W> {
         links: &Links,
         follower: impl FnOnce() -> F,
     ) -> Option<(Vec<W>, Leaders)> {
-        let ReadIndexBatch { number, began_ms, haste, .. } = *self.open.front()?;
+        let ReadIndexBatch { number, began_ms, urgency, .. } = *self.open.front()?;
         let is_awaited = |node: NodeId| {
             self.answers.get(&node).is_none_or(|(read_index_batch, _)| *read_index_batch < number)
                 && cluster.liveness(node) == Liveness::Up
@@ -218,6 +218,6 @@ impl<W> ReadIndexBatches<W> {
         let own = |shard| leaders.get(&shard).copied().filter(|_| cluster.lane().has(shard));
         let found = |shard| own(shard).map(|it| (it, follower.is_fed(shard, it, number)));
         let by_shard = (0..shards).map(found).collect();
-        Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste, callers_shards: None }))
+        Some((self.open.pop_front()?.waiters, Leaders { by_shard, urgency, callers_shards: None }))
     }
 }

@@ -1,5 +1,5 @@
-//! What a lane does once for the gateways of all cores: presence, following, ReadIndex batches, and judging
-//! which nodes devices should avoid. So peers see one gateway, however many cores there are.
+//! What a lane does once for the gateways of all workers: presence, following, ReadIndex batches, and judging
+//! which nodes devices should avoid. So peers see one gateway, however many workers there are.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -30,7 +30,7 @@ pub(super) const PERIODS_SHARE: usize = 4;
 pub(crate) struct Common {
     /// Each lane's relay writes its own shards. It may be ahead of what a gateway has been handed, but never behind.
     follower: RwLock<Follower>,
-    /// A guest on any core can bring an account's fact.
+    /// A guest on any worker can bring an account's fact.
     allowances: Mutex<Allowances>,
     /// Until when some gateway wants leases on the shards' feeds.
     pub(super) leases_wanted_ms: AtomicU64,
@@ -43,7 +43,7 @@ impl Common {
         Self { follower, allowances: Mutex::default(), leases_wanted_ms: 0.into(), laps: 1.into() }
     }
 
-    /// A count that rises with each sweep, from 1. A core that is handed a change finds it no lower than it
+    /// A count that rises with each sweep, from 1. A worker that is handed a change finds it no lower than it
     /// was when that was heard, which no two threads' clocks would promise.
     pub(super) fn lap(&self) -> u64 {
         self.laps.load(Relaxed)
@@ -60,7 +60,7 @@ impl Common {
 
 /// Who waits for a ReadIndex batch.
 pub(crate) enum BatchWaiter {
-    Core(usize),
+    Worker(usize),
     Leases(Began),
 }
 

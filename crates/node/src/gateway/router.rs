@@ -16,7 +16,7 @@ use crate::{
         admission::{Class, Permit, Scheduler, Yield},
     },
     links::Routes,
-    message::{Barrier, Ended, Haste, PeerMessage, Work},
+    message::{Barrier, Ended, PeerMessage, Urgency, Work},
     outage::unavailable,
     view::ClusterView,
 };
@@ -38,7 +38,7 @@ pub(crate) enum Freshness {
     /// It reflects all that was saved before the question.
     Current,
     /// Current, given that a ReadIndex batch since the question found the shard at this index.
-    AtLeast(u64, Haste),
+    AtLeast(u64, Urgency),
     /// Current if a majority is in reach, else whatever a replica holds.
     BestEffort,
     /// Whatever a replica holds, since the answer never becomes false. Denials are current.
@@ -76,9 +76,9 @@ pub(crate) struct Router<W> {
     held: BTreeMap<ShardId, BTreeSet<u64>>,
     leaderless_since_ms: BTreeMap<ShardId, u64>,
     retry_at_ms: u64,
-    /// Tickets go up by the number of cores, so that each names the core that gave it.
+    /// Tickets go up by the number of workers, so that each names the worker that gave it.
     last_ticket: u64,
-    cores: u64,
+    workers: u64,
     command_bytes: usize,
     /// Work is not pending until this lets it start.
     pub scheduler: Scheduler<(Task, W)>,
@@ -86,14 +86,14 @@ pub(crate) struct Router<W> {
 }
 
 impl<W> Router<W> {
-    pub fn new(most_open: usize, (core, cores): (usize, usize)) -> Self {
+    pub fn new(most_open: usize, (worker, workers): (usize, usize)) -> Self {
         Self {
             pending: BTreeMap::new(),
             held: BTreeMap::new(),
             leaderless_since_ms: BTreeMap::new(),
             retry_at_ms: 0,
-            last_ticket: core as u64,
-            cores: cores as u64,
+            last_ticket: worker as u64,
+            workers: workers as u64,
             command_bytes: 0,
             scheduler: Scheduler::new(most_open),
             done: VecDeque::new(),
@@ -138,7 +138,7 @@ impl<W> Router<W> {
         links: &mut Routes,
     ) {
         let now_ms = permit.began_ms;
-        self.last_ticket += self.cores;
+        self.last_ticket += self.workers;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
         let pending = Pending { task, waiter, permit, sent_to: None, unable: Vec::new() };
@@ -168,7 +168,7 @@ impl<W> Router<W> {
             Ended::Frame(frame) => Ok(Got::Frame(frame)),
             Ended::Reply(Ok(Outcome::InDoubt)) => Err(unavailable(Outage::InDoubt)),
             Ended::Reply(Ok(Outcome::Quarantined(why))) => Err(unavailable(why)),
-            Ended::Reply(Ok(Outcome::Lull)) => Err(unavailable(Outage::RateLimited)),
+            Ended::Reply(Ok(Outcome::Throttled)) => Err(unavailable(Outage::RateLimited)),
             Ended::Reply(Ok(Outcome::LedgerDown)) => Err(unavailable(Outage::LedgerDown)),
             Ended::Reply(Ok(Outcome::OutOfReach)) => Err(unavailable(Outage::OldHistory)),
             Ended::Reply(Ok(Outcome::Unwritten(barred))) => Err(Failure::Unwritten(barred)),
@@ -284,8 +284,8 @@ impl<W> Router<W> {
                 let mut able = leader.iter().chain(replicas.into_iter().flatten());
                 let to = able.find(|node| alive(node) && !pending.unable.contains(node));
                 (to.copied(), Barrier::Without)
-            } else if let Freshness::AtLeast(index, haste) = freshness {
-                (leader.filter(|_| !overdue), Barrier::Passed(index, haste))
+            } else if let Freshness::AtLeast(index, urgency) = freshness {
+                (leader.filter(|_| !overdue), Barrier::Passed(index, urgency))
             } else {
                 (leader.filter(|_| !overdue), Barrier::With)
             };
@@ -328,9 +328,9 @@ impl<W> Router<W> {
     }
 }
 
-/// The core that waits for the answer to the ask with this [number](Task::number).
-pub(crate) fn asking_core(number: u64, cores: usize) -> usize {
-    (number / 2 % cores as u64) as usize
+/// The worker that waits for the answer to the ask with this [number](Task::number).
+pub(crate) fn asking_worker(number: u64, workers: usize) -> usize {
+    (number / 2 % workers as u64) as usize
 }
 
 /// Whether enough of a shard's nodes are linked to this one for a leader to be worth waiting for.

@@ -4,12 +4,12 @@ use lanternpost_backup::{Choice, LedgerId};
 use lanternpost_replica::node_of_host;
 use lanternpost_wire::NodeId;
 
-use super::Node;
+use super::NodeLane;
 use crate::ledger::{Asker, LedgerResult, LedgerStatus, LedgerTicket};
 use crate::shard::{self, Naming};
 use crate::{OldHistoryReport, Output, ShardOldHistory, Time, gateway, message::PeerMessage};
 
-impl Node {
+impl NodeLane {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
     /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
     pub fn learn_ledger(&mut self, word: Choice) {
@@ -116,7 +116,7 @@ impl Node {
             self.links.send_to_peers(&PeerMessage::Removed(nodes.into()));
             self.pass_to_lanes(|| PeerMessage::Removed(nodes.into()));
             self.is_snapshot_stale = true;
-            self.tell_cores_once(|| gateway::Event::MapChanged);
+            self.tell_workers_once(|| gateway::Event::MapChanged);
             self.outputs.push_back(Output::MapChanged);
         }
     }
@@ -125,7 +125,7 @@ impl Node {
     pub fn set_authority(&mut self, authority: Option<lanternpost_wire::Successor>) {
         if std::mem::replace(&mut self.removals.authority, authority) != self.removals.authority {
             self.is_snapshot_stale = true;
-            self.tell_cores_once(|| gateway::Event::MapChanged);
+            self.tell_workers_once(|| gateway::Event::MapChanged);
         }
     }
 

@@ -14,7 +14,9 @@ use super::presence::{Online, Presence, Readers};
 use crate::{
     Limits,
     links::Links,
-    message::{Delivery, FollowId, Haste, HomeShards, News, PeerMessage, Progress, ShardProgress},
+    message::{
+        Delivery, FollowId, HomeShards, News, PeerMessage, Progress, ShardProgress, Urgency,
+    },
     summary::Update,
 };
 
@@ -312,18 +314,18 @@ fn gap(at: Moment, index_jump: u64) -> News {
 
 /// What a node with these `readers` is to hear of a change, if anything.
 fn news(readers: Option<&Readers>, at: Moment, change: &Change, answered: bool) -> Option<News> {
-    let mut haste = Haste::Lazy;
-    let readers = audience_among(readers, change, &mut haste)?;
-    let is_lazy = haste == Haste::Lazy && matches!(change, Change::Entry { .. });
+    let mut urgency = Urgency::Lazy;
+    let readers = audience_among(readers, change, &mut urgency)?;
+    let is_lazy = urgency == Urgency::Lazy && matches!(change, Change::Entry { .. });
     let delivery = deliver(change, readers, answered);
     Some(News::Change { index: at.commands, delivery, hash: Some(at.hash), is_lazy })
 }
 
-/// Who of its audience is among `readers`, if anyone. `haste` is raised to theirs.
+/// Who of its audience is among `readers`, if anyone. `urgency` is raised to theirs.
 fn audience_among(
     readers: Option<&Readers>,
     change: &Change,
-    haste: &mut Haste,
+    urgency: &mut Urgency,
 ) -> Option<Vec<AccountId>> {
     let audience = match change {
         Change::Entry { audience, .. } => audience,
@@ -336,14 +338,15 @@ fn audience_among(
         Change::DeviceSets(_) => return Some(Vec::new()),
         Change::Several(all) => {
             let parts =
-                Vec::from_iter(all.iter().filter_map(|it| audience_among(readers, it, haste)));
+                Vec::from_iter(all.iter().filter_map(|it| audience_among(readers, it, urgency)));
             let is_told = !parts.is_empty();
             return is_told.then(|| BTreeSet::from_iter(parts.concat()).into_iter().collect());
         }
     };
     let readers = readers?;
-    let is_there =
-        |account: &&AccountId| readers.haste(account).map(|it| *haste = it.max(*haste)).is_some();
+    let is_there = |account: &&AccountId| {
+        readers.urgency(account).map(|it| *urgency = it.max(*urgency)).is_some()
+    };
     Some(Vec::from_iter(audience.iter().filter(is_there).copied())).filter(|it| !it.is_empty())
 }
 

@@ -1,6 +1,6 @@
 //! A node as the holder of shards' replicas.
 //!
-//! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `rounds`), sees
+//! It does the work that gateways bring (`serve`, `throttle`), feeds them its changes (`feed`, `rounds`), sees
 //! that accounts' device sets reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
 
@@ -11,13 +11,13 @@ mod files;
 mod held;
 mod kept_runs;
 mod ledger;
-mod lulls;
 mod outbox;
 mod presence;
 mod reconcile;
 mod rounds;
 mod serve;
 mod signals;
+mod throttle;
 mod wakeups;
 
 use std::collections::VecDeque;
@@ -35,10 +35,10 @@ pub(crate) use self::wakeups::SavedMessage;
 use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconciling, serve::Server};
 use crate::{
     Host, Limits, Output, ReadDone,
-    errand::{Errand, ErrandId},
     ledger::{LedgerResult, ShardLedger},
     links::Links,
-    message::{Ended, FollowId, Haste, HomeShards, KeptReceipt, Work},
+    message::{Ended, FollowId, HomeShards, KeptReceipt, Urgency, Work},
+    shard_task::{ShardTask, ShardTaskId},
     time::RunningTime,
 };
 
@@ -84,7 +84,7 @@ pub(crate) struct Shards {
     pub presence: Arc<Presence>,
     rounds: rounds::Rounds,
     files: files::FileNews,
-    errands: Vec<Errand>,
+    shard_tasks: Vec<ShardTask>,
 }
 
 impl Shards {
@@ -101,7 +101,7 @@ impl Shards {
             reconciling: Reconciling::default(),
             rounds: Default::default(),
             files: Default::default(),
-            errands: Vec::new(),
+            shard_tasks: Vec::new(),
         }
     }
 
@@ -141,8 +141,8 @@ impl Shards {
         self.feed.set_homes(node, homes);
     }
 
-    pub fn leave_lulls(&mut self, cx: &Context, accounts: &[lanternpost_identity::AccountId]) {
-        self.server.lulls.ask_for(accounts, cx.now_ms);
+    pub fn throttle_changes(&mut self, cx: &Context, accounts: &[lanternpost_identity::AccountId]) {
+        self.server.throttle.ask_for(accounts, cx.now_ms);
     }
 
     pub fn keep_receipt(&mut self, shard: ShardId, receipt: KeptReceipt) {
@@ -173,8 +173,8 @@ impl Shards {
         cx.host.advance(cx.now_ms);
     }
 
-    pub fn hear_read_index_batch(&mut self, from: NodeId, number: u64, haste: Haste) {
-        self.rounds.hear(from, number, haste);
+    pub fn hear_read_index_batch(&mut self, from: NodeId, number: u64, urgency: Urgency) {
+        self.rounds.hear(from, number, urgency);
     }
 
     /// To be called once the host's events have been taken, so that it has applied what it can. Each
@@ -307,24 +307,24 @@ impl Shards {
         self.own(cx).any(|shard| self.reconciling.must_jump(cx, shard))
     }
 
-    /// What reviews have found, the device sets that are due to be carried, and the errands for wake-ups.
-    pub fn take_errands(&mut self, cx: &mut Context) -> Vec<Errand> {
-        let mut errands = std::mem::take(&mut self.errands);
-        errands.extend(self.outbox.take(cx.links.me, cx.host));
-        errands.append(&mut self.wakeups.errands);
-        errands
+    /// What reviews have found, the device sets that are due to be carried, and the shard tasks for wake-ups.
+    pub fn take_shard_tasks(&mut self, cx: &mut Context) -> Vec<ShardTask> {
+        let mut shard_tasks = std::mem::take(&mut self.shard_tasks);
+        shard_tasks.extend(self.outbox.take(cx.links.me, cx.host));
+        shard_tasks.append(&mut self.wakeups.shard_tasks);
+        shard_tasks
     }
 
-    pub fn errand_ended(&mut self, errand: ErrandId, has_succeeded: bool, now_ms: u64) {
-        match errand {
-            ErrandId::Wakeups => {}
-            ErrandId::Carry(debt) => self.outbox.ended(debt, has_succeeded),
-            _ => self.reconciling.ended(errand, now_ms),
+    pub fn shard_task_ended(&mut self, shard_task: ShardTaskId, has_succeeded: bool, now_ms: u64) {
+        match shard_task {
+            ShardTaskId::Wakeups => {}
+            ShardTaskId::Carry(debt) => self.outbox.ended(debt, has_succeeded),
+            _ => self.reconciling.ended(shard_task, now_ms),
         }
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        self.server.lulls.sweep(cx.now_ms);
+        self.server.throttle.sweep(cx.now_ms);
         self.server.held.sweep(cx.now_ms, cx.links);
         let overdue = self.server.cold.sweep(cx);
         self.server.end_waits(overdue, cx);
@@ -338,7 +338,7 @@ impl Shards {
     pub fn review_all(&mut self, cx: &mut Context, date_ms: Option<u64>) {
         for shard in self.own(cx) {
             let due = self.review(cx, shard, date_ms);
-            self.errands.extend(due);
+            self.shard_tasks.extend(due);
         }
     }
 
@@ -353,7 +353,7 @@ impl Shards {
     }
 
     /// Looks at how far one shard has come since its last jump, and says what is due.
-    fn review(&mut self, cx: &mut Context, shard: ShardId, date_ms: Option<u64>) -> Vec<Errand> {
+    fn review(&mut self, cx: &mut Context, shard: ShardId, date_ms: Option<u64>) -> Vec<ShardTask> {
         self.reconciling.jump_first(cx, shard, &self.keepers);
         let state = cx.host.read(shard, |machine, _| (machine.index_jump(), machine.watch()));
         let Some((index_jump, watch)) = state else { return Vec::new() };
@@ -372,13 +372,15 @@ impl Shards {
         }
         let shards = cx.shards();
         let mend = match index_jump.is_unreconciled {
-            true => Some(Errand::Check { shard, shards, index_jump }),
-            false => index_jump.is_in_doubt.then_some(Errand::Assure { shard, shards, index_jump }),
+            true => Some(ShardTask::Check { shard, shards, index_jump }),
+            false => {
+                index_jump.is_in_doubt.then_some(ShardTask::Assure { shard, shards, index_jump })
+            }
         };
         let is_owed = watch.may_miss_bars();
         let times = cx.running.times(cx.host.map()).ok().filter(|it| is_owed || watch.is_due(*it));
-        let tick = times.map(|times| Errand::Tick { shard, times });
-        let renew = reconcile::is_renewing(cx, shard).then_some(Errand::Renew { shard, shards });
+        let tick = times.map(|times| ShardTask::Tick { shard, times });
+        let renew = reconcile::is_renewing(cx, shard).then_some(ShardTask::Renew { shard, shards });
         mend.into_iter()
             .chain(renew)
             .chain(tick)

@@ -8,7 +8,7 @@ use lanternpost_wire::NodeId;
 
 use crate::{
     Host,
-    errand::{Debt, Errand},
+    shard_task::{Debt, ShardTask},
 };
 
 /// How many device sets are taken from a shard at once.
@@ -33,8 +33,8 @@ impl Outbox {
     }
 
     /// What to carry now.
-    pub fn take(&mut self, me: NodeId, host: &mut Host) -> Vec<Errand> {
-        let mut errands = Vec::new();
+    pub fn take(&mut self, me: NodeId, host: &mut Host) -> Vec<ShardTask> {
+        let mut shard_tasks = Vec::new();
         for shard in std::mem::take(&mut self.due) {
             if host.leader(shard) != Some(me) {
                 continue;
@@ -43,11 +43,11 @@ impl Outbox {
             for Telling { at, tell, told } in owed.unwrap_or_default() {
                 if self.carrying.insert((shard, at)) {
                     let (tell, told) = (tell.into(), told.into());
-                    errands.push(Errand::Carry { debt: (shard, at), tell, told });
+                    shard_tasks.push(ShardTask::Carry { debt: (shard, at), tell, told });
                 }
             }
         }
-        errands
+        shard_tasks
     }
 
     pub fn ended(&mut self, debt: Debt, paid: bool) {

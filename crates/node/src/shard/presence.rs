@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{NodeId, account_prefix};
 
-use crate::message::{Haste, HomeShards};
+use crate::message::{HomeShards, Urgency};
 
 /// One table for all nodes would take several times the memory, and hold up the node each time that it
 /// grew or a peer was lost.
@@ -24,12 +24,12 @@ pub(super) struct Readers {
 
 impl Readers {
     /// How soon the node needs what concerns `account`, if it does.
-    pub fn haste(&self, account: &AccountId) -> Option<Haste> {
+    pub fn urgency(&self, account: &AccountId) -> Option<Urgency> {
         let prefix = account_prefix(account);
-        match self.homes.as_ref().and_then(|homes| homes.haste(prefix)) {
-            Some(Haste::Urgent) => Some(Haste::Urgent),
-            _ if self.visitors.contains(&prefix) => Some(Haste::Urgent),
-            haste => haste,
+        match self.homes.as_ref().and_then(|homes| homes.urgency(prefix)) {
+            Some(Urgency::Urgent) => Some(Urgency::Urgent),
+            _ if self.visitors.contains(&prefix) => Some(Urgency::Urgent),
+            urgency => urgency,
         }
     }
 }
@@ -60,7 +60,7 @@ impl Presence {
     pub(super) fn set_homes(&self, node: NodeId, homes: HomeShards) {
         let mut all = self.write();
         let readers = all.entry(node).or_default();
-        readers.visitors.retain(|prefix| homes.haste(*prefix) != Some(Haste::Urgent));
+        readers.visitors.retain(|prefix| homes.urgency(*prefix) != Some(Urgency::Urgent));
         readers.homes = Some(homes);
     }
 

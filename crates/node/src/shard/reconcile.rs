@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, ledger::Keepers};
-use crate::errand::{Errand, ErrandId};
+use crate::shard_task::{ShardTask, ShardTaskId};
 
 /// The first version whose shards renew their device sets at each opening.
 const RENEWS: lanternpost_wire::Version = 6;
@@ -63,7 +63,7 @@ pub(super) struct Reconciling {
     /// Only in tests.
     pub reuses_places: bool,
     /// When the next attempt may begin, which is never while one is under way.
-    due_ms: BTreeMap<ErrandId, u64>,
+    due_ms: BTreeMap<ShardTaskId, u64>,
 }
 
 impl Reconciling {
@@ -139,9 +139,9 @@ impl Reconciling {
         is_due == Some(true) || !self.reuses_places && due_skip(cx, shard).is_some()
     }
 
-    /// Whether the errand may begin now. If so, it counts as under way.
-    pub fn begin(&mut self, errand: &Errand, now_ms: u64) -> bool {
-        let due_ms = self.due_ms.entry(errand.id()).or_default();
+    /// Whether the shard task may begin now. If so, it counts as under way.
+    pub fn begin(&mut self, shard_task: &ShardTask, now_ms: u64) -> bool {
+        let due_ms = self.due_ms.entry(shard_task.id()).or_default();
         let is_due = now_ms >= *due_ms;
         if is_due {
             *due_ms = u64::MAX;
@@ -149,8 +149,8 @@ impl Reconciling {
         is_due
     }
 
-    pub fn ended(&mut self, errand: ErrandId, now_ms: u64) {
-        self.due_ms.insert(errand, now_ms + PAUSE_MS);
+    pub fn ended(&mut self, shard_task: ShardTaskId, now_ms: u64) {
+        self.due_ms.insert(shard_task, now_ms + PAUSE_MS);
     }
 }
 

@@ -7,19 +7,19 @@ use lanternpost_replica::Terms;
 use lanternpost_wire::NodeId;
 
 use super::{Context, feed::Feed};
-use crate::message::{Haste, PeerMessage};
+use crate::message::{PeerMessage, Urgency};
 
 #[derive(Default)]
 pub(super) struct Rounds {
     /// Each gateway's latest open ReadIndex batch. Answering it answers all earlier ones.
-    open: BTreeMap<NodeId, (u64, Haste)>,
+    open: BTreeMap<NodeId, (u64, Urgency)>,
     told: BTreeMap<NodeId, Arc<Terms>>,
 }
 
 impl Rounds {
-    pub fn hear(&mut self, from: NodeId, number: u64, haste: Haste) {
-        let open = self.open.entry(from).or_insert((number, haste));
-        *open = (number, haste.max(open.1));
+    pub fn hear(&mut self, from: NodeId, number: u64, urgency: Urgency) {
+        let open = self.open.entry(from).or_insert((number, urgency));
+        *open = (number, urgency.max(open.1));
     }
 
     /// A question on a link that has gone may be from a process that has gone too.
@@ -36,12 +36,14 @@ impl Rounds {
         let mut terms = cx.host.terms();
         terms.retain_leads(|shard, applied| feed.has_passed_on(shard, applied));
         let terms = Arc::new(terms);
-        for (node, (read_index_batch, haste)) in std::mem::take(&mut self.open) {
+        for (node, (read_index_batch, urgency)) in std::mem::take(&mut self.open) {
             let is_of_version_5 = feed.summarise_for(node, cx.links);
             let told = self.told.insert(node, terms.clone()).filter(|_| !is_of_version_5);
             let answer = match told.and_then(|told| terms.changes_from(&told)) {
-                Some(changes) => PeerMessage::TermsChanged { read_index_batch, haste, changes },
-                None => PeerMessage::Terms { read_index_batch, haste, terms: Terms::clone(&terms) },
+                Some(changes) => PeerMessage::TermsChanged { read_index_batch, urgency, changes },
+                None => {
+                    PeerMessage::Terms { read_index_batch, urgency, terms: Terms::clone(&terms) }
+                }
             };
             cx.links.send(node, answer);
         }

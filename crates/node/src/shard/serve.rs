@@ -10,8 +10,8 @@ use lanternpost_wire::{Answer, ChatId, NodeId, Stale};
 
 use super::cold_reads::{ColdReads, Verdict};
 use super::held::HeldReplies;
-use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
+use super::throttle::{Admitted, Author, ChangeThrottle};
 use super::{Context, presence::Presence};
 use crate::{
     Limits, Output,
@@ -44,7 +44,7 @@ pub(super) struct Server {
     open_reads: usize,
     most_reads: usize,
     pub cold: ColdReads,
-    pub lulls: Lulls,
+    pub throttle: ChangeThrottle,
     pub held: HeldReplies,
     pub signals: Signals,
 }
@@ -60,7 +60,7 @@ impl Server {
             Work::Command(command) | Work::Dated(command, _) => {
                 return match Offered::parse(&command) {
                     Some(offered) => self.offer(asker, shard, offered, cx),
-                    None => self.propose_between_lulls(asker, shard, command, cx),
+                    None => self.propose_unless_throttled(asker, shard, command, cx),
                 };
             }
             Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
@@ -80,7 +80,7 @@ impl Server {
         }
     }
 
-    fn propose_between_lulls(
+    fn propose_unless_throttled(
         &mut self,
         asker: Asker,
         shard: ShardId,
@@ -90,7 +90,7 @@ impl Server {
         let Some((account, author, times)) = store::Command::new_change(&command) else {
             return self.propose((asker, Subject::Other), shard, command, cx);
         };
-        let admit = |by| self.lulls.admit(account, by, times.now_ms);
+        let admit = |by| self.throttle.admit(account, by, times.now_ms);
         let is_recovery_key = |author| {
             let found =
                 cx.host.try_read(shard, Loaded::default(), |it, kv| it.recovery_key(&account, kv));
@@ -99,7 +99,7 @@ impl Server {
         let as_recovery =
             || admit(Author::RecoveryKey).filter(|_| author.is_some_and(is_recovery_key));
         match admit(Author::Any).or_else(as_recovery) {
-            None => cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull))),
+            None => cx.links.answer(asker, Ended::Reply(Ok(Outcome::Throttled))),
             Some(it) => self.propose((asker, Subject::Change(it)), shard, command, cx),
         }
     }
@@ -178,9 +178,9 @@ impl Server {
         let (asker, subject) = self.proposed.remove(&token)?;
         match (subject, &work) {
             (Subject::Change(change), store::Work::Held(held)) if held.is_new => {
-                self.lulls.count(change)
+                self.throttle.count(change)
             }
-            (Subject::Change(change), _) if has_changed_account => self.lulls.count(change),
+            (Subject::Change(change), _) if has_changed_account => self.throttle.count(change),
             (Subject::Entry(chat), store::Work::Ready(Ok(Outcome::Answer(Answer::Stale(it))))) => {
                 self.note_refusal((shard, chat), it, cx)
             }
@@ -199,11 +199,11 @@ impl Server {
     }
 
     fn note_refusal(&mut self, (shard, chat): (ShardId, ChatId), stale: &Stale, cx: &mut Context) {
-        if self.lulls.note_refusal(chat, stale, cx.now_ms)
+        if self.throttle.note_refusal(chat, stale, cx.now_ms)
             && let Some(Ok(members)) =
                 cx.host.try_read(shard, Loaded::default(), |it, kv| it.members(&chat, kv))
         {
-            cx.links.broadcast(PeerMessage::Lulls(members));
+            cx.links.broadcast(PeerMessage::ChangeThrottle(members));
         }
     }
 

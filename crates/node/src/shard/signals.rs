@@ -15,7 +15,7 @@ use lanternpost_wire::{ChatId, MAX_SIGNAL_BYTES, NodeId, Signal};
 use super::Context;
 use super::presence::Online;
 use crate::Host;
-use crate::message::{Haste, KeptReceipt, PeerMessage, Relayed};
+use crate::message::{KeptReceipt, PeerMessage, Relayed, Urgency};
 
 /// At most what one receipt takes, with its share of the tables.
 const RECEIPT_BYTES: usize = size_of::<KeptReceipt>() + MAX_SIGNAL_BYTES + 64;
@@ -96,13 +96,13 @@ impl Signals {
     ) {
         self.counts[1] += 1;
         let is_busy = self.counts.iter().any(|count| *count > URGENT_PER_SWEEP);
-        let haste = if is_busy { Haste::Lazy } else { Haste::Urgent };
+        let urgency = if is_busy { Urgency::Lazy } else { Urgency::Urgent };
         for (&node, there) in online {
-            let readers = accounts.iter().filter(|it| there.haste(it) == Some(Haste::Urgent));
+            let readers = accounts.iter().filter(|it| there.urgency(it) == Some(Urgency::Urgent));
             let readers = Vec::from_iter(readers.copied());
             if !readers.is_empty() {
                 let relayed = Relayed { signal: signal.clone(), readers, bars: bars.clone() };
-                cx.links.send(node, PeerMessage::Signal(relayed.into(), haste));
+                cx.links.send(node, PeerMessage::Signal(relayed.into(), urgency));
             }
         }
         if signal.is_receipt && !accounts.is_empty() {

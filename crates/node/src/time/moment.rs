@@ -1,4 +1,4 @@
-//! The agreed times at one instant, which a core runs on by its own clocks.
+//! The agreed times at one instant, which a worker runs on by its own clocks.
 
 use lanternpost_store::Times;
 use lanternpost_wire::Uptime;
@@ -47,7 +47,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_core_dates_nothing_after_a_step_or_a_freeze_that_the_hub_has_yet_to_see() {
+    fn a_worker_dates_nothing_after_a_step_or_a_freeze_that_the_hub_has_yet_to_see() {
         let at = Time { steady_ms: 1_000, unix_ms: 50_000 };
         let moment = Moment { at, unix_ms: 70_000, is_sure: true, ..Moment::default() };
         let by = |(steady_ms, unix_ms)| {

@@ -25,7 +25,7 @@ const SIGNATURES_VERSION: crate::Version = 6;
 const EARLIER_MAPS: usize = 64;
 
 /// Operators' requests that are still open, by token, with their signatures and deadlines.
-pub(super) type Wishes = BTreeMap<u64, (Admin, Option<ByteVec>, u64)>;
+pub(super) type OpenRequests = BTreeMap<u64, (Admin, Option<ByteVec>, u64)>;
 
 impl Disk {
     /// Whether a restore has filled it, and has finished.
@@ -73,7 +73,7 @@ impl NodeControl {
         signature: Option<ByteVec>,
     ) -> Token {
         let token = cx.shared.token();
-        self.wishes.insert(token.0, (request, signature, self.now_ms + ADMIN_TIMEOUT_MS));
+        self.open_requests.insert(token.0, (request, signature, self.now_ms + ADMIN_TIMEOUT_MS));
         token
     }
 
@@ -121,11 +121,11 @@ impl NodeControl {
         };
         let join = (!is_listed).then(|| (0, (request(), None, u64::MAX)));
         for (token, (request, signature, deadline_ms)) in
-            self.wishes.clone().into_iter().chain(join)
+            self.open_requests.clone().into_iter().chain(join)
         {
             match self.leader(MAP_GROUP) {
                 _ if self.now_ms >= deadline_ms => {
-                    self.end_wish(cx, token, Err(AdminError::TimedOut))
+                    self.end_open_request(cx, token, Err(AdminError::TimedOut))
                 }
                 Some(node) if node == self.me() => {
                     self.take_admin(cx, node, token, &request, signature.as_ref())
@@ -268,19 +268,19 @@ impl NodeControl {
             outcome => outcome.map(|_| ()),
         };
         if from == self.me() {
-            self.end_wish(cx, token, result);
+            self.end_open_request(cx, token, result);
         } else {
             cx.shared.outboxes.send(&self.links, from, &Item::AdminAnswer(token, result));
         }
     }
 
-    pub fn end_wish(
+    pub fn end_open_request(
         &mut self,
         cx: &mut Context<impl Machine>,
         token: u64,
         result: Result<(), AdminError>,
     ) {
-        if self.wishes.remove(&token).is_some() {
+        if self.open_requests.remove(&token).is_some() {
             cx.shared.events.push_back(Event::AdminDone { token: Token(token), result });
         }
     }

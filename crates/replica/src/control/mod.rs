@@ -16,7 +16,7 @@ mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use self::cluster::Wishes;
+use self::cluster::OpenRequests;
 use self::healing::Hold;
 use self::identity::Identity;
 use crate::frame::{Claim, Heartbeat, Restored};
@@ -71,7 +71,7 @@ pub(crate) struct NodeControl {
     pub clock_ms: u64,
     pub next_tick_ms: u64,
     pub ticks: u64,
-    wishes: Wishes,
+    open_requests: OpenRequests,
     pub signature_check: Option<crate::SignatureCheck>,
     earlier_maps: VecDeque<ClusterMap>,
     map_changed_ms: u64,
@@ -174,7 +174,7 @@ impl NodeControl {
             clock_ms,
             next_tick_ms: 0,
             ticks: 0,
-            wishes: Wishes::default(),
+            open_requests: OpenRequests::default(),
             signature_check: None,
             earlier_maps: VecDeque::new(),
             map_changed_ms: 0,

@@ -12,28 +12,31 @@ use crate::{Liveness, Machine, NodeId, ShardId};
 /// How long a cut must last. Links open and peers notice a death at slightly different moments.
 const CUT_MS: u64 = 3_000;
 /// By then, whatever can be handed over has been.
-const DETOUR_MS: u64 = 2 * CUT_MS;
+const RELAYED_LINK_MS: u64 = 2 * CUT_MS;
 
 impl NodeControl {
     /// The cluster's nodes that this one has no working link to.
     pub(super) fn unreached(&self) -> BTreeSet<NodeId> {
-        self.others().filter(|node| self.links.up(*node).is_none_or(|it| it.is_detour)).collect()
+        self.others()
+            .filter(|node| self.links.up(*node).is_none_or(|it| it.is_relayed_link))
+            .collect()
     }
 
-    /// A peer's liveness, as it would be without any detour.
+    /// A peer's liveness, as it would be without any relayed link.
     pub fn own_link(&self, node: NodeId) -> Liveness {
-        let is_detour = self.links.peers.get(&node).is_some_and(|peer| peer.is_detour);
-        if is_detour { Liveness::Down } else { self.liveness(node) }
+        let is_relayed_link = self.links.peers.get(&node).is_some_and(|peer| peer.is_relayed_link);
+        if is_relayed_link { Liveness::Down } else { self.liveness(node) }
     }
 
     /// The peers that are up on links of this node's own.
     fn neighbours(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
         let up = self.others().filter_map(|node| Some((node, self.links.up(node)?)));
-        up.filter(|(_, peer)| !peer.is_detour)
+        up.filter(|(_, peer)| !peer.is_relayed_link)
     }
 
-    pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
-        let has_lasted = self.bridged_since_ms.is_some_and(|it| self.now_ms >= it + DETOUR_MS);
+    pub fn needed_relayed_links(&self) -> Vec<(NodeId, NodeId)> {
+        let has_lasted =
+            self.bridged_since_ms.is_some_and(|it| self.now_ms >= it + RELAYED_LINK_MS);
         let Some(map) = self.map().filter(|_| has_lasted) else { return Vec::new() };
         let groups = (0..map.placement.len() as ShardId).chain([MAP_GROUP]);
         let hidden = groups.filter(|group| self.leader(*group).is_none());

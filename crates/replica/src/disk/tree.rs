@@ -71,7 +71,7 @@ pub(super) struct Tree {
 }
 
 /// Reads of one version of the tree. The tree's own reads wait while it syncs a new version, which
-/// would stall the core thread. These are closures because a version's type can't be named.
+/// would stall a lane's thread. These are closures because a version's type can't be named.
 pub(super) struct Version {
     get: Box<GetFn>,
     range: Box<dyn Fn(Keys) -> Range + Send + Sync>,

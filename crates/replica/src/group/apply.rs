@@ -106,7 +106,7 @@ impl<M: Machine> Group<M> {
             }
         }
         self.backlog.bytes -= bytes;
-        // Dry runs spend the core's time to save waiting, so a saturated node makes none. But
+        // Dry runs spend the lane's time to save waiting, so a saturated node makes none. But
         // without them a replica gets one read a round, and one that is behind would stay so.
         let is_cold = self.replica.applied.commands < self.backlog.cold_until;
         if is_cold

@@ -362,8 +362,8 @@ impl<M: Machine> Host<M> {
     }
 
     /// Says whether that link goes through a third node.
-    pub fn set_detour(&mut self, peer: NodeId, is_detour: bool) {
-        self.control(|it, _| it.links.entry(peer, it.now_ms).is_detour = is_detour)
+    pub fn set_relayed_link(&mut self, peer: NodeId, is_relayed_link: bool) {
+        self.control(|it, _| it.links.entry(peer, it.now_ms).is_relayed_link = is_relayed_link)
     }
 
     /// Another peer that has working links to both this node and `peer`.
@@ -377,8 +377,8 @@ impl<M: Machine> Host<M> {
     }
 
     /// The nodes that may lead a shard which a cut link hides from this one, each with a peer that reaches it.
-    pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
-        self.control.needed_detours()
+    pub fn needed_relayed_links(&self) -> Vec<(NodeId, NodeId)> {
+        self.control.needed_relayed_links()
     }
 
     /// The link to `peer` was closed from the other end, or broke. This starts failover at once.

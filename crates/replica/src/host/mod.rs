@@ -266,7 +266,7 @@ impl<M: Machine> Host<M> {
                 self.control(|it, cx| it.take_admin(cx, from, token, &request, signature.as_ref()))
             }
             Item::AdminAnswer(token, result) => {
-                self.control(|it, cx| it.end_wish(cx, token, result))
+                self.control(|it, cx| it.end_open_request(cx, token, result))
             }
             item => self.rafts(|it, cx| it.take_shard_item(cx, from, item)),
         }

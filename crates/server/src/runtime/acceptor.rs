@@ -49,7 +49,7 @@ pub(super) struct Acceptor {
 #[expect(clippy::large_enum_variant, reason = "it is only returned")]
 pub(super) enum Shaken<T> {
     /// A device that needs no upgrade by HTTP, with what admitted it. Its last flight brings its first
-    /// calls, so it is left to a core, and this thread is woken only once.
+    /// calls, so it is left to a worker, and this thread is woken only once.
     Device((Socket, Tls), T),
     Other(Box<Accepted>),
 }
@@ -285,8 +285,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_core_can_end_a_devices_handshake_whichever_key_it_offers_first_and_it_then_shrinks()
-    {
+    async fn a_worker_can_end_a_devices_handshake_whichever_key_it_offers_first_and_it_then_shrinks()
+     {
         let (acceptor, credentials) = acceptor(1);
         let key = credentials.credentials().operator_key().unwrap();
         let lanternpost_crypto::OperatorKey::P256(key) = key else { panic!("it is P-256") };

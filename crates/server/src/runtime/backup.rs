@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_files::{PieceName, Task};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_node::backup::{Answering, Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
 use lanternpost_store::{OldHistory, OldSegment};
@@ -23,7 +23,7 @@ use crate::control::{MAX_LINE_BYTES, Reply};
 const PAGE_SEGMENTS: usize = 16;
 
 pub(super) async fn old_segments(shared: &Shared, shard: ShardId, first: u64) -> Result<Reply> {
-    let page = move |node: &mut Node| {
+    let page = move |node: &mut NodeLane| {
         node.host_mut().read(shard, |_, kv| {
             Reply::OldSegments(OldHistory::load(kv), OldSegment::page(first, PAGE_SEGMENTS, kv))
         })
@@ -43,7 +43,7 @@ pub(super) enum Backup {
 impl Backup {
     pub async fn ask(&mut self, shared: &Arc<Shared>, ask: Ask) -> Result<()> {
         let own = shared.clone();
-        let take = move |node: &mut Node| {
+        let take = move |node: &mut NodeLane| {
             Own::by_map(node).check_backup(&own, ask.era());
             node.ask_for_backup(ask)
         };

@@ -29,7 +29,7 @@ enum Connection {
 #[derive(Clone, Default)]
 pub(super) struct Wire(Arc<Mutex<[Option<Instant>; 2]>>);
 
-/// The frames of the hub, or of one core, that are on their way.
+/// The frames of the hub, or of one worker, that are on their way.
 #[derive(Default)]
 pub(super) struct BadLink {
     pub faults: LinkFaults,
@@ -111,7 +111,7 @@ impl BadLink {
         Some(output)
     }
 
-    /// Lets a device's frames arrive now, since it is moving to another core.
+    /// Lets a device's frames arrive now, since it is moving to another worker.
     pub fn release(&mut self, conn: ConnId) -> Vec<Output> {
         let frames = self.frames.extract_if(.., |_, (to, _)| *to == Connection::Device(conn));
         frames.map(|(_, (_, output))| output).collect()

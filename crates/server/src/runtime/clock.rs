@@ -35,7 +35,7 @@ impl Shared {
     pub fn time(&self) -> Time {
         loop {
             let (before, wall) = (Instant::now(), SystemTime::now());
-            // Otherwise the thread lost its core between the two.
+            // Otherwise the thread lost its processor between the two.
             if before.elapsed() < Duration::from_micros(500) {
                 let unix_ms =
                     wall.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;

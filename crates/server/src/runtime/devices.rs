@@ -1,4 +1,4 @@
-//! A core with its devices' sockets: frames in, checked calls to the core, and frames out.
+//! A worker with its devices' sockets: frames in, checked calls to the worker, and frames out.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use lanternpost_edge::Opener;
 use lanternpost_edge::websocket::{self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
-    Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
+    Checked, ConnId, Departure, Gate, LoadShedder, Output, Parsed, Visit, Worker,
 };
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, Version, encode};
@@ -29,8 +29,8 @@ use super::pings::Pings;
 use super::room::Place;
 use super::stream::{Scratch, Stream};
 
-/// A [`ConnId`] holds a serial number, then 6 bits of core and 24 of slot.
-pub(super) const MAX_CORES: usize = 1 << 6;
+/// A [`ConnId`] holds a serial number, then 6 bits of worker and 24 of slot.
+pub(super) const MAX_WORKERS: usize = 1 << 6;
 const SLOT_BITS: u32 = 24;
 /// What one connection may read before the others have their turn.
 const TURN_BYTES: usize = 16 * 1024;
@@ -51,9 +51,9 @@ const BEHIND: Duration = Duration::from_millis(500);
 const REARRANGE_EVERY: Duration = Duration::from_millis(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 
-/// The core that has a connection.
-pub(super) fn core_of(conn: ConnId) -> usize {
-    (conn >> SLOT_BITS) as usize % MAX_CORES
+/// The worker that has a connection.
+pub(super) fn worker_of(conn: ConnId) -> usize {
+    (conn >> SLOT_BITS) as usize % MAX_WORKERS
 }
 
 fn slot_of(conn: ConnId) -> usize {
@@ -61,10 +61,10 @@ fn slot_of(conn: ConnId) -> usize {
 }
 
 pub(super) enum Input {
-    /// A new connection, or one from another core.
+    /// A new connection, or one from another worker.
     Adopt(Box<Device>, Option<Departure>),
     Wake,
-    Visit(Box<dyn FnOnce(&mut Core) + Send>),
+    Visit(Box<dyn FnOnce(&mut Worker) + Send>),
     /// A newcomer has taken its seat.
     Evict(ConnId),
     Faults,
@@ -79,17 +79,17 @@ struct Bell(Arc<Shared>, ConnId);
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
-        self.0.tell_core(core_of(self.1), Input::News(self.1));
+        self.0.tell_worker(worker_of(self.1), Input::News(self.1));
     }
 }
 
-/// A handshake whose last flight a core awaits.
+/// A handshake whose last flight a worker awaits.
 pub(super) struct Finishing {
     pub _pass: Pass,
     pub until: Instant,
 }
 
-/// The core hears of a connection only once it is open.
+/// The worker hears of a connection only once it is open.
 #[expect(clippy::large_enum_variant, reason = "each is soon the large one")]
 pub(super) enum Stage {
     Finishing(Box<Finishing>),
@@ -105,7 +105,7 @@ pub(super) struct Device {
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
-    /// The core has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
+    /// The worker has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
     closed: bool,
     /// Its part of the set's `held_bytes`.
     held_bytes: usize,
@@ -162,14 +162,14 @@ impl Device {
                     } else if !call.is_ping() {
                         self.seat.set_standby(false);
                     }
-                    if call.is_ping() && self.pings.skips_core(now_ms, hub_seen_ms) {
+                    if call.is_ping() && self.pings.skips_worker(now_ms, hub_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
                         self.stream.push_unhurried(BINARY, encode(&pong));
                     } else if let Some(failure) = visit.refusal(&call) {
                         refuse(&mut self.stream, &call, failure);
                         batch.shed += 1;
                     } else if gate.affords(&call, now_ms, signatures_per_s) {
-                        // The core takes a piece as quickly as a small call.
+                        // The worker takes a piece as quickly as a small call.
                         let most = if call.is_piece() { BULK_BYTES } else { usize::MAX };
                         batch.bytes += frame.len().min(most) + size_of::<Parsed>();
                         batch.conns.push(self.id);
@@ -221,12 +221,12 @@ struct Batch {
     shed: u64,
 }
 
-/// A round is [`Sockets::take_in`], [`Sockets::hand_over`], the core's turn, [`Sockets::carry_out`] and
+/// A round is [`Sockets::take_in`], [`Sockets::hand_over`], the worker's turn, [`Sockets::carry_out`] and
 /// [`Sockets::give_out`].
 pub(super) struct Sockets {
     shared: Arc<Shared>,
-    pub core: Core,
-    /// A thread waits for this poll within its own, so the core changes threads without its sockets.
+    pub worker: Worker,
+    /// A thread waits for this poll within its own, so the worker changes threads without its sockets.
     poll: Poll,
     pub has_events: bool,
     events: Events,
@@ -246,7 +246,7 @@ pub(super) struct Sockets {
     /// When this round began.
     now: Instant,
     batch: Batch,
-    /// Connections that ended. The core hears of them after their last calls.
+    /// Connections that ended. The worker hears of them after their last calls.
     ended: Vec<ConnId>,
     bad_link: BadLink,
     /// Unfinished frames in and unsent frames out, over all connections.
@@ -257,12 +257,12 @@ pub(super) struct Sockets {
 }
 
 impl Sockets {
-    pub fn new(shared: Arc<Shared>, core: Core) -> io::Result<Self> {
-        shared.tell_core(core.index(), Input::Faults);
+    pub fn new(shared: Arc<Shared>, worker: Worker) -> io::Result<Self> {
+        shared.tell_worker(worker.index(), Input::Faults);
         Ok(Self {
             bad_link: BadLink::on(&shared.wire),
             shared,
-            core,
+            worker,
             poll: Poll::new()?,
             has_events: false,
             events: Events::with_capacity(EVENTS),
@@ -296,12 +296,12 @@ impl Sockets {
 
     /// How soon it has work even if nothing arrives, given how soon writes are due.
     pub fn due_in(&self, now: Instant, write_in: Duration) -> Option<Duration> {
-        let can_read = !self.to_read.is_empty() && !self.core.holds_calls();
+        let can_read = !self.to_read.is_empty() && !self.worker.holds_calls();
         let is_due = self.has_events || !self.is_cut_off && (can_read || !self.bulk.is_empty());
         let dues = [
             is_due.then_some(Duration::ZERO),
             self.has_writes().then_some(write_in),
-            self.core.wake_at_ms().map(|at_ms| self.shared.until(at_ms, now)),
+            self.worker.wake_at_ms().map(|at_ms| self.shared.until(at_ms, now)),
             self.bad_link.due_at().map(|at| at - now),
         ];
         dues.into_iter().flatten().min()
@@ -323,18 +323,18 @@ impl Sockets {
             self.take_events()?;
         }
         let mut mail = std::mem::take(&mut self.mail);
-        self.shared.crew.take_mail(self.core.index(), &mut mail);
+        self.shared.pool.take_mail(self.worker.index(), &mut mail);
         for input in mail.drain(..) {
             match input {
                 Input::Adopt(device, departure) => self.adopt(device, departure),
-                Input::Wake => self.core.wake(),
-                Input::Visit(visit) => visit(&mut self.core),
+                Input::Wake => self.worker.wake(),
+                Input::Visit(visit) => visit(&mut self.worker),
                 Input::Evict(conn) => self.evict(conn),
                 Input::News(conn) => self.note_news(conn),
                 Input::FrontStops(link, span_ms) => {
                     let all = self.devices.iter().map(|(_, device)| device);
                     let carried = all.filter(|it| !it.closed && it.stream.is_on(&link));
-                    self.core.send_away(carried.map(|it| it.id).collect(), span_ms);
+                    self.worker.send_away(carried.map(|it| it.id).collect(), span_ms);
                 }
                 Input::Faults => {
                     let faults = self.shared.faults.borrow();
@@ -343,7 +343,7 @@ impl Sockets {
             }
         }
         self.mail = mail;
-        if !self.is_cut_off && !self.core.holds_calls() && !self.to_read.is_empty() {
+        if !self.is_cut_off && !self.worker.holds_calls() && !self.to_read.is_empty() {
             self.read(most_bytes, calls);
         }
         Ok(())
@@ -373,27 +373,31 @@ impl Sockets {
         Ok(())
     }
 
-    /// Gives the core its own of the `checked` calls, and then word of the connections that ended.
+    /// Gives the worker its own of the `checked` calls, and then word of the connections that ended.
     pub fn hand_over(&mut self, checked: &mut impl Iterator<Item = Checked>) {
         if self.batch.shed > 0 {
             self.shared.counters.shed.fetch_add(self.batch.shed, Relaxed);
         }
         (self.batch.bytes, self.batch.shed) = (0, 0);
-        self.batch.conns.drain(..).zip(checked).for_each(|(conn, call)| self.core.call(conn, call));
-        self.ended.drain(..).for_each(|conn| self.core.disconnected(conn));
+        self.batch
+            .conns
+            .drain(..)
+            .zip(checked)
+            .for_each(|(conn, call)| self.worker.call(conn, call));
+        self.ended.drain(..).for_each(|conn| self.worker.disconnected(conn));
     }
 
-    /// Does what the core asks. Returns how many frames it had for devices.
+    /// Does what the worker asks. Returns how many frames it had for devices.
     pub fn carry_out(&mut self) -> usize {
         let mut frames = 0;
-        while let Some(output) = self.core.next_output() {
+        while let Some(output) = self.worker.next_output() {
             frames += usize::from(matches!(output, Output::ToDevice { .. }));
             self.bad_link.pass(output, self.now).into_iter().for_each(|it| self.obey(it));
         }
         while let Some(output) = self.bad_link.pop(self.now) {
             self.obey(output);
         }
-        while let Some((conn, departure)) = self.core.next_departure() {
+        while let Some((conn, departure)) = self.worker.next_departure() {
             self.bad_link.release(conn).into_iter().for_each(|output| self.obey(output));
             self.send_away(conn, departure);
         }
@@ -406,10 +410,10 @@ impl Sockets {
             Output::Close(conn) => self.close(conn),
             Output::WakeLane(lane) => self.shared.lane(lane).ring(),
             Output::File(ticket, task) => {
-                let (shared, core) = (self.shared.clone(), self.core.index());
+                let (shared, worker) = (self.shared.clone(), self.worker.index());
                 self.shared.files.wait().run(task, move |result| {
-                    let done = move |core: &mut Core| core.file_done(ticket, result);
-                    shared.tell_core(core, Input::Visit(Box::new(done)));
+                    let done = move |worker: &mut Worker| worker.file_done(ticket, result);
+                    shared.tell_worker(worker, Input::Visit(Box::new(done)));
                 });
             }
             _ => unreachable!("only the hub asks for these"),
@@ -422,7 +426,7 @@ impl Sockets {
             self.held_bytes -= std::mem::take(&mut device.held_bytes);
             (device.to_read, device.to_write) = (false, false);
             if device.stream.deregister(self.poll.registry()).is_ok() {
-                self.shared.tell_core(departure.to, Input::Adopt(device, Some(departure)));
+                self.shared.tell_worker(departure.to, Input::Adopt(device, Some(departure)));
             }
         }
     }
@@ -459,17 +463,17 @@ impl Sockets {
     }
 
     fn adopt(&mut self, mut device: Box<Device>, departure: Option<Departure>) {
-        let (slot, core) = (self.devices.vacant_key(), self.core.index() as u64);
+        let (slot, worker) = (self.devices.vacant_key(), self.worker.index() as u64);
         self.serial += 1;
-        device.id = (self.serial * MAX_CORES as u64 + core) << SLOT_BITS | slot as u64;
+        device.id = (self.serial * MAX_WORKERS as u64 + worker) << SLOT_BITS | slot as u64;
         device.stream.wake_with(|| Arc::new(Bell(self.shared.clone(), device.id)).into());
         if device.seat.occupy(device.id)
             && device.stream.register(self.poll.registry(), Token(slot)).is_ok()
         {
             match (departure, device.finishing()) {
-                (Some(departure), _) => self.core.adopt(device.id, departure),
+                (Some(departure), _) => self.worker.adopt(device.id, departure),
                 (None, Some(it)) => self.finishing.push_back((it.until, device.id)),
-                (None, None) => self.core.connected(device.id),
+                (None, None) => self.worker.connected(device.id),
             }
             self.devices.insert(device);
             self.schedule(slot);
@@ -537,7 +541,7 @@ impl Sockets {
 
     /// Gives readable connections a turn each, until there is a batch of calls.
     fn read(&mut self, most_bytes: usize, calls: &mut Vec<Parsed>) {
-        let is_full = self.core.is_full();
+        let is_full = self.worker.is_full();
         for _ in 0..self.to_read.len() {
             if self.batch.bytes >= most_bytes {
                 break;
@@ -550,7 +554,7 @@ impl Sockets {
             self.batch.bytes += READ_BYTES;
             let (conn, read) = (device.id, device.read(&mut self.scratch));
             if matches!(read, Ok(true)) {
-                self.core.connected(conn);
+                self.worker.connected(conn);
             }
             let parsed = if device.closed {
                 device.stream.inbound = Vec::new();
@@ -561,7 +565,7 @@ impl Sockets {
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
                 let visit = self.load_shedder.visit(now_ms, waited_ms, is_full);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
-                let hub = (hub_seen_ms.load(Relaxed), self.core.active_version());
+                let hub = (hub_seen_ms.load(Relaxed), self.worker.active_version());
                 device.parse((&mut self.batch, calls), rate, hub, visit)
             };
             if read.is_err() {
@@ -632,7 +636,7 @@ impl Sockets {
         }
     }
 
-    /// If the node is past its memory and this core past its share, drops the connections that hold the
+    /// If the node is past its memory and this worker past its share, drops the connections that hold the
     /// most until a quarter of the share is free.
     fn keep_within_budget(&mut self) {
         let before = std::mem::replace(&mut self.counted_bytes, self.held_bytes);
@@ -640,7 +644,7 @@ impl Sockets {
             self.shared.held_bytes.fetch_add(self.held_bytes.wrapping_sub(before), Relaxed);
         }
         let whole = self.shared.settings.limits.socket_bytes();
-        let budget = whole / self.shared.crew.cores();
+        let budget = whole / self.shared.pool.workers();
         if self.held_bytes <= budget || self.shared.held_bytes.load(Relaxed) <= whole {
             return;
         }

@@ -6,20 +6,20 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lanternpost_node::{Node, Output};
+use lanternpost_node::{NodeLane, Output};
 use lanternpost_replica::{AdminError, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
 use super::Shared;
 use super::bad_link::BadLink;
+use super::disk_threads::DiskThreads;
 use super::front::Dialler;
 use super::input::{Input, Visit};
 use super::links::Links;
 use super::pace::Saturation;
 use super::peer_check::Presence;
 use super::steward::Steward;
-use super::workers::Workers;
 
 const TEND_EVERY: Duration = Duration::from_millis(50);
 /// How long a stopping node waits for others to take over what it leads, and for a few devices to leave.
@@ -33,9 +33,9 @@ const GLANCE: Duration = Duration::from_millis(200);
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
-    node: Node,
+    node: NodeLane,
     poll: Poll,
-    workers: Workers,
+    disk_threads: DiskThreads,
     links: Links,
     /// Only the first lane has one.
     steward: Option<Steward>,
@@ -52,9 +52,9 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         shared: Arc<Shared>,
-        node: Node,
+        node: NodeLane,
         poll: Poll,
-        workers: Workers,
+        disk_threads: DiskThreads,
         mut dialler: Dialler,
     ) -> Self {
         dialler.lane = node.lane();
@@ -71,7 +71,7 @@ impl Driver {
             shared,
             node,
             poll,
-            workers,
+            disk_threads,
         }
     }
 
@@ -90,13 +90,13 @@ impl Driver {
             desk.mailbox.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
             let now = Instant::now();
             for event in &events {
-                if !self.steward.as_mut().is_some_and(|it| it.shift.note(event)) {
+                if !self.steward.as_mut().is_some_and(|it| it.worker_thread.note(event)) {
                     self.links.note(event);
                 }
             }
             mail.drain(..).for_each(|input| self.take(input));
             if let Some(steward) = &mut self.steward {
-                steward.shift.take_in(self.poll.registry(), now)?;
+                steward.worker_thread.take_in(self.poll.registry(), now)?;
             }
             let (taken_in, may_read) = (Instant::now(), !self.node.is_backed_up());
             if may_read {
@@ -109,21 +109,22 @@ impl Driver {
                     return Ok(());
                 }
             }
-            let mut cores = self.steward.as_mut().map(|it| it.shift.cores()).unwrap_or_default();
-            self.node.advance(shared.time(), &mut cores);
+            let mut workers =
+                self.steward.as_mut().map(|it| it.worker_thread.workers()).unwrap_or_default();
+            self.node.advance(shared.time(), &mut workers);
             if !self.visits.is_empty() {
                 self.visits.drain(..).for_each(|visit| visit(&mut self.node));
-                self.node.advance(shared.time(), &mut cores);
+                self.node.advance(shared.time(), &mut workers);
             }
             if self.must_end() {
                 return Ok(());
             }
             let again = self.carry_out(now)? || may_read && self.links.has_unread();
-            shared.counters.core_rounds.record(taken_in.elapsed());
+            shared.counters.worker_rounds.record(taken_in.elapsed());
             let (done, due_in) = match &mut self.steward {
-                Some(Steward { shift, .. }) => {
-                    let done = shift.give_out(now);
-                    (done, shift.due_in(done))
+                Some(Steward { worker_thread, .. }) => {
+                    let done = worker_thread.give_out(now);
+                    (done, worker_thread.due_in(done))
                 }
                 None => {
                     desk.worked_us.fetch_add(now.elapsed().as_micros() as u64, Relaxed);
@@ -227,7 +228,9 @@ impl Driver {
         let mut map_changed = false;
         while let Some(output) = self.next_output(now) {
             match output {
-                Output::WakeCore(core) => self.shared.tell_core(core, super::devices::Input::Wake),
+                Output::WakeWorker(worker) => {
+                    self.shared.tell_worker(worker, super::devices::Input::Wake)
+                }
                 Output::ToDevice { .. }
                 | Output::Close(_)
                 | Output::File(..)
@@ -237,8 +240,8 @@ impl Driver {
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.links.send(to, channel, frame, priority)
                 }
-                Output::Job(job) => self.workers.run(job),
-                Output::Read(job) => self.workers.read(job),
+                Output::Job(job) => self.disk_threads.run(job),
+                Output::Read(job) => self.disk_threads.read(job),
                 Output::FileLogEnd(shard, end) => {
                     self.shared.files.wait().service.set_log_end(shard, end)
                 }

@@ -1,7 +1,7 @@
 //! The links that fronts keep to this node, each of which carries many devices.
 //!
-//! They have threads of their own, which neither a storm of handshakes nor a busy core holds up. A
-//! device's stream passes the same gates as a socket would, and then goes to a core as one does.
+//! They have threads of their own, which neither a storm of handshakes nor a busy worker holds up. A
+//! device's stream passes the same gates as a socket would, and then goes to a worker as one does.
 
 mod fronts;
 
@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use lanternpost_edge::{Budget, FrontBeat, Heard, Link, NodeBeat, OfFronts};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_replica::Liveness;
 use lanternpost_wire::OnBehalf;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -70,7 +70,7 @@ impl Edges {
     }
 
     /// Tells the fronts which peers have fallen silent, so that they need not keep asking every node.
-    pub fn tell_of_peers(&self, node: &Node) {
+    pub fn tell_of_peers(&self, node: &NodeLane) {
         let host = node.host();
         let nodes = host.map().into_iter().flat_map(|map| map.nodes.keys().copied());
         let silent = Vec::from_iter(nodes.filter(|it| host.liveness(*it) == Liveness::Silent));
@@ -116,8 +116,8 @@ async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
             // All nodes ask at once, and their devices go to the same few fronts.
             let span_ms = settings.load.leaving_ms(tunnels.max(streams as u64));
             ask_at = now + Duration::from_millis(span_ms) + ASK_AGAIN;
-            for core in 0..shared.crew.cores() {
-                shared.tell_core(core, devices::Input::FrontStops(opener.clone(), span_ms));
+            for worker in 0..shared.pool.workers() {
+                shared.tell_worker(worker, devices::Input::FrontStops(opener.clone(), span_ms));
             }
         }
     };

@@ -1,4 +1,4 @@
-//! The threads of a node's [`FileService`] and [`BucketService`]. The core only passes pieces on, by reference.
+//! The threads of a node's [`FileService`] and [`BucketService`]. A lane only passes pieces on, by reference.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use lanternpost_backup::Op;
 use lanternpost_bucket::{BucketService, Site};
 use lanternpost_files::{Call, Config, FileService, Reply, Runtime, Task};
-use lanternpost_node::{Inquiry, LedgerResult, Node};
+use lanternpost_node::{Inquiry, LedgerResult, NodeLane};
 use lanternpost_replica::{NodeId, NodeInfo, ShardId};
 use lanternpost_store::{FileLog, Outcome};
 use lanternpost_wire::{Answer, Failure};
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 use super::piece_links::{self, PieceLinks};
 use super::socket::Accepted;
-use super::{Shared, input, inquiries, process, workers};
+use super::{Shared, disk_threads, input, inquiries, process};
 use crate::control;
 use crate::pieces::S3Bucket;
 use crate::pki::Keys;
@@ -91,7 +91,7 @@ struct Threads {
 }
 
 impl Site for Threads {
-    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>) {
+    fn visit(&self, act: Arc<dyn Fn(&mut NodeLane) + Send + Sync>) {
         for lane in &self.shared.lanes {
             let act = act.clone();
             lane.mailbox.send(input::Input::Visit(Box::new(move |node| act(node))));
@@ -116,7 +116,7 @@ impl Runtime for Threads {
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         let shared = self.shared.clone();
         self.handle.spawn_blocking(move || {
-            workers::act_out_disk_delay(&shared);
+            disk_threads::act_out_disk_delay(&shared);
             work();
         });
     }

@@ -324,7 +324,7 @@ async fn greet_device(
 
 /// `kind` says whether it is a standby, and whether it has a socket of its own.
 fn take_seat(shared: &Shared, share: &Share, kind: (bool, bool)) -> Result<Place, &'static str> {
-    let evict = |conn| shared.tell_core(devices::core_of(conn), devices::Input::Evict(conn));
+    let evict = |conn| shared.tell_worker(devices::worker_of(conn), devices::Input::Evict(conn));
     let take = || shared.room.take(share.address, kind, evict);
     let seat = match shared.stopping.load(Relaxed) {
         true => Err("this node is stopping; use another"),
@@ -333,7 +333,7 @@ fn take_seat(shared: &Shared, share: &Share, kind: (bool, bool)) -> Result<Place
     seat.inspect_err(|_| _ = shared.counters.turned_away.fetch_add(1, Relaxed))
 }
 
-/// Passes a device to any core, with what has been read past its handshakes.
+/// Passes a device to any worker, with what has been read past its handshakes.
 fn adopt(
     shared: &Shared,
     (line, inbound): ((Socket, Tls), Vec<u8>),
@@ -341,11 +341,11 @@ fn adopt(
     seat: Place,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
-    static NEXT_CORE: AtomicUsize = AtomicUsize::new(0);
+    static NEXT_WORKER: AtomicUsize = AtomicUsize::new(0);
     line.0.own().map(|it| keep_alive(&it)).transpose()?;
     let device = Device::new(Stream::of_device(line, inbound)?, stage, seat, file);
-    let core = NEXT_CORE.fetch_add(1, Relaxed) % shared.crew.cores();
-    shared.tell_core(core, devices::Input::Adopt(device, None));
+    let worker = NEXT_WORKER.fetch_add(1, Relaxed) % shared.pool.workers();
+    shared.tell_worker(worker, devices::Input::Adopt(device, None));
     Ok(())
 }
 
@@ -395,7 +395,7 @@ pub(super) struct Dialler {
 }
 
 impl Dialler {
-    /// Returns at once. The core gets the link, if one opens, and then [`Input::DialEnded`].
+    /// Returns at once. The lane gets the link, if one opens, and then [`Input::DialEnded`].
     pub fn dial(&self, peer: NodeId, addr: String) {
         let (dialler, settings) = (self.clone(), &self.shared.settings);
         let addr = if node_of_host(peer) == settings.node.id {
@@ -437,7 +437,7 @@ impl Dialler {
     }
 
     /// Looks at the certificate at each of these addresses, in case a restore has put a new node there.
-    /// Each peer's fences go to `heard`. It needs no node's core meanwhile.
+    /// Each peer's fences go to `heard`. It needs no lane meanwhile.
     pub fn look_at(
         &self,
         own: Own,

@@ -32,7 +32,7 @@ impl Headroom {
     }
 
     /// Takes the processor time `used` since the start, and how long the busiest thread of the
-    /// hub or the cores has `worked` since the last call. That includes its waits for a processor.
+    /// hub or the workers has `worked` since the last call. That includes its waits for a processor.
     pub fn note(&mut self, now: Instant, used: Duration, worked: Duration) {
         let new = used.saturating_sub(std::mem::replace(&mut self.used, used));
         let passed = now - std::mem::replace(&mut self.counted_at, now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternpost_files::LogEnds;
-use lanternpost_node::{LedgerStatus, Node, OldHistoryReport};
+use lanternpost_node::{LedgerStatus, NodeLane, OldHistoryReport};
 use lanternpost_replica::{NodeState, ShardStatus, Status};
 
 use super::http::{OK, Response, UNAVAILABLE};
@@ -13,8 +13,8 @@ use super::input::{visit, visit_lanes};
 use super::{Shared, input, stranded};
 use crate::control::Report;
 
-/// A core thread that takes longer than this to answer is stuck.
-const CORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A thread that takes longer than this to answer is stuck.
+const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node with no more of other nodes' devices than this passes no crowd on if it stops.
 pub const FEW_AWAY: u64 = 100;
@@ -23,7 +23,7 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
     let check = path.strip_prefix("/health/").unwrap_or_default();
     let objections = async {
         Ok(match check {
-            "alive" => Some(Vec::from_iter(input::visit(shared, stuck_core).await?)),
+            "alive" => Some(Vec::from_iter(input::visit(shared, stuck_thread).await?)),
             "ready" => Some(against_devices(shared).await?),
             "safe-to-stop" => {
                 Some(Vec::from_iter(match against_stopping(&status(shared).await?) {
@@ -39,7 +39,7 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
             _ => None,
         })
     };
-    match tokio::time::timeout(CORE_TIMEOUT, objections)
+    match tokio::time::timeout(STUCK_TIMEOUT, objections)
         .await
         .map_err(anyhow::Error::from)
         .flatten()
@@ -54,8 +54,8 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
     }
 }
 
-pub(super) fn stuck_core(node: &mut Node) -> Option<String> {
-    let is_stuck = Duration::from_millis(node.stuck_ms()) > CORE_TIMEOUT;
+pub(super) fn stuck_thread(node: &mut NodeLane) -> Option<String> {
+    let is_stuck = Duration::from_millis(node.stuck_ms()) > STUCK_TIMEOUT;
     is_stuck.then(|| "one of the node's cores or lanes does not answer".into())
 }
 
@@ -72,7 +72,7 @@ async fn status_now(shared: &Shared) -> Result<Status> {
 }
 
 async fn ledger_status(shared: &Shared) -> Result<LedgerStatus> {
-    let mut lanes = visit_lanes(shared, Node::ledger_status).await?.into_iter();
+    let mut lanes = visit_lanes(shared, NodeLane::ledger_status).await?.into_iter();
     let mut status = lanes.next().unwrap_or_default();
     status.shards.extend(lanes.flat_map(|lane| lane.shards));
     Ok(status)
@@ -147,14 +147,14 @@ const FOLLOWERS_WORD_LASTS: Duration = Duration::from_secs(8);
 pub(super) async fn probe_disk(shared: &Shared) -> Result<()> {
     let probes = visit_lanes(shared, |node| node.host_mut().probe_disk()).await?;
     let has_probed =
-        move |node: &mut Node| node.host().has_probed(probes[usize::from(node.lane())]);
+        move |node: &mut NodeLane| node.host().has_probed(probes[usize::from(node.lane())]);
     wait_until(shared, has_probed).await
 }
 
 /// Returns once that holds in every lane.
 pub(super) async fn wait_until(
     shared: &Shared,
-    is_done: impl Fn(&mut Node) -> bool + Clone + Send + 'static,
+    is_done: impl Fn(&mut NodeLane) -> bool + Clone + Send + 'static,
 ) -> Result<()> {
     let mut pause = Duration::from_millis(1);
     while visit_lanes(shared, is_done.clone()).await?.contains(&false) {
@@ -166,7 +166,7 @@ pub(super) async fn wait_until(
 
 pub(super) async fn report(shared: &Shared) -> Result<Report> {
     // Before the probe, so that a write ends between this and the answer.
-    let acting_on_trust = visit_lanes(shared, Node::is_acting_on_trust).await?.contains(&true);
+    let acting_on_trust = visit_lanes(shared, NodeLane::is_acting_on_trust).await?.contains(&true);
     probe_disk(shared).await?;
     let status = status_now(shared).await?;
     let (map, stats) = visit(shared, |node| (node.host().map().cloned(), node.stats())).await?;
@@ -197,7 +197,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup: visit(shared, |node| node.backup_lag()).await?,
         bucket_backup: shared.files.wait().bucket.status(shared.time().steady_ms),
         old_history: {
-            let lanes = visit_lanes(shared, Node::old_history).await?;
+            let lanes = visit_lanes(shared, NodeLane::old_history).await?;
             lanes.into_iter().reduce(OldHistoryReport::join).unwrap_or_default()
         },
         followers: visit(shared, |node| node.followers()).await?,
@@ -250,7 +250,7 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
                 .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),
         }
     });
-    let stuck = visit(shared, super::health::stuck_core).await?;
+    let stuck = visit(shared, super::health::stuck_thread).await?;
     let stopping = shared.stopping.load(Relaxed).then(|| "it is stopping".into());
     Ok(stopping.into_iter().chain(reason.await?).chain(stuck).collect())
 }

@@ -1,7 +1,7 @@
-//! The older parts of the cores' inboxes, each in a file with no name that is written round and round.
+//! The older parts of the workers' inboxes, each in a file with no name that is written round and round.
 //!
-//! Nothing is synced, and a core reads only what the system still has in memory. So the files use whatever
-//! memory the machine has to spare, and no core ever waits for a disk. The inbox has checksums, and asks
+//! Nothing is synced, and a worker reads only what the system still has in memory. So the files use whatever
+//! memory the machine has to spare, and no worker ever waits for a disk. The inbox has checksums, and asks
 //! the shards if a chunk was dropped, overwritten or damaged.
 
 use std::fs::File;
@@ -36,17 +36,17 @@ struct Round {
 
 type Chunk = (usize, u64, Bytes);
 
-struct CoreFile {
-    core: usize,
+struct WorkerFile {
+    worker: usize,
     round: Arc<Round>,
     writer: SyncSender<Chunk>,
 }
 
-/// One for each of `cores`, on the disk of `folder`. Their thread ends with the last of them.
+/// One for each of `workers`, on the disk of `folder`. Their thread ends with the last of them.
 pub(super) fn open(
     folder: &Path,
     memory_bytes: u64,
-    cores: usize,
+    workers: usize,
 ) -> io::Result<Vec<Box<dyn InboxFile>>> {
     let round = |_| {
         let file = tempfile::tempfile_in(folder)?;
@@ -54,14 +54,14 @@ pub(super) fn open(
         let bytes = memory_bytes.saturating_mul(MEMORIES).min(free_bytes(&file)? / FREE_PARTS);
         let is_in_memory = u32::try_from(fstatfs(&file)?.f_type) == Ok(TMPFS_MAGIC);
         let flags = if is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        Ok(Arc::new(Round { file, bytes: (bytes / cores as u64).max(1), flags }))
+        Ok(Arc::new(Round { file, bytes: (bytes / workers as u64).max(1), flags }))
     };
-    let rounds = (0..cores).map(round).collect::<io::Result<Vec<_>>>()?;
+    let rounds = (0..workers).map(round).collect::<io::Result<Vec<_>>>()?;
     let (writer, chunks) = sync_channel(QUEUED_CHUNKS);
-    let of_core = |(core, round): (usize, &Arc<Round>)| {
-        Box::new(CoreFile { core, round: round.clone(), writer: writer.clone() }) as _
+    let of_worker = |(worker, round): (usize, &Arc<Round>)| {
+        Box::new(WorkerFile { worker, round: round.clone(), writer: writer.clone() }) as _
     };
-    let files = rounds.iter().enumerate().map(of_core).collect();
+    let files = rounds.iter().enumerate().map(of_worker).collect();
     std::thread::Builder::new()
         .name("inboxes".into())
         .spawn(move || write_all(&rounds, &chunks))?;
@@ -82,7 +82,7 @@ fn write_all(rounds: &[Arc<Round>], chunks: &Receiver<Chunk>) {
         match chunk {
             Err(RecvTimeoutError::Disconnected) => return,
             _ if !has_room => rounds.iter().for_each(|it| _ = it.file.set_len(0)),
-            Ok((core, at, chunk)) => _ = rounds[core].write(at, &chunk),
+            Ok((worker, at, chunk)) => _ = rounds[worker].write(at, &chunk),
             Err(RecvTimeoutError::Timeout) => {}
         }
     }
@@ -108,9 +108,9 @@ impl Round {
     }
 }
 
-impl InboxFile for CoreFile {
+impl InboxFile for WorkerFile {
     fn write(&mut self, at: u64, chunk: Bytes) {
-        _ = self.writer.try_send((self.core, at, chunk));
+        _ = self.writer.try_send((self.worker, at, chunk));
     }
 
     fn read(&self, at: u64, into: &mut [u8]) -> bool {
@@ -128,12 +128,12 @@ mod tests {
     fn a_chunk_that_passes_the_end_goes_on_at_the_start() {
         let file = tempfile::tempfile().unwrap();
         let round = Arc::new(Round { file, bytes: 10, flags: ReadWriteFlags::empty() });
-        let core = CoreFile { core: 0, round: round.clone(), writer: sync_channel(0).0 };
+        let worker = WorkerFile { worker: 0, round: round.clone(), writer: sync_channel(0).0 };
         let mut read = [0; 8];
-        assert!(!core.read(0, &mut read));
+        assert!(!worker.read(0, &mut read));
         round.write(0, b"abcdef").unwrap();
         round.write(6, b"ghijkl").unwrap();
-        assert!(core.read(4, &mut read) && read == *b"efghijkl");
+        assert!(worker.read(4, &mut read) && read == *b"efghijkl");
         assert_eq!(round.file.metadata().unwrap().len(), 10);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use lanternpost_node::{Node, ReadDone};
+use lanternpost_node::{NodeLane, ReadDone};
 use lanternpost_replica::{Admin, AdminError, Done, NodeId, ShardId, lane_of};
 use mio::Poll;
 use tokio::sync::oneshot;
@@ -15,7 +15,7 @@ use super::link::Link;
 use super::mailbox::Mailbox;
 
 /// Runs between two turns of a lane, whose clock then shows a time from after it was sent.
-pub(super) type Visit = Box<dyn FnOnce(&mut Node) + Send>;
+pub(super) type Visit = Box<dyn FnOnce(&mut NodeLane) + Send>;
 
 pub(super) enum Input {
     Link(NodeId, Box<Link>),
@@ -33,7 +33,7 @@ pub(super) enum Input {
 /// Runs `look` on the first lane, which has what concerns the whole node.
 pub(super) async fn visit<R: Send + 'static>(
     shared: &Shared,
-    look: impl FnOnce(&mut Node) -> R + Send + 'static,
+    look: impl FnOnce(&mut NodeLane) -> R + Send + 'static,
 ) -> Result<R> {
     Ok(start_visit(shared, 0, look).await?)
 }
@@ -41,7 +41,7 @@ pub(super) async fn visit<R: Send + 'static>(
 /// Runs `look` on every lane, as for anything that concerns shards.
 pub(super) async fn visit_lanes<R: Send + 'static>(
     shared: &Shared,
-    look: impl FnOnce(&mut Node) -> R + Clone + Send + 'static,
+    look: impl FnOnce(&mut NodeLane) -> R + Clone + Send + 'static,
 ) -> Result<Vec<R>> {
     let visits = (0..shared.lanes.len() as u8).map(|lane| start_visit(shared, lane, look.clone()));
     Ok(try_join_all(visits).await?)
@@ -52,7 +52,7 @@ pub(super) async fn visit_lanes<R: Send + 'static>(
 pub(super) async fn visit_shard<R: Send + 'static>(
     shared: &Shared,
     shard: ShardId,
-    look: impl FnOnce(&mut Node) -> Option<R> + Clone + Send + 'static,
+    look: impl FnOnce(&mut NodeLane) -> Option<R> + Clone + Send + 'static,
 ) -> Result<Option<R>> {
     let (own, all) = (lane_of(shard, shared.lane_count), shared.lanes.len() as u8);
     for lane in (own..all).chain(0..own) {
@@ -66,7 +66,7 @@ pub(super) async fn visit_shard<R: Send + 'static>(
 fn start_visit<R: Send + 'static>(
     shared: &Shared,
     lane: u8,
-    look: impl FnOnce(&mut Node) -> R + Send + 'static,
+    look: impl FnOnce(&mut NodeLane) -> R + Send + 'static,
 ) -> oneshot::Receiver<R> {
     let (answer, answered) = oneshot::channel();
     shared.lane(lane).send(Input::Visit(Box::new(|node| drop(answer.send(look(node))))));

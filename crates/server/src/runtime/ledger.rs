@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use lanternpost_backup::{Choice, LedgerId, Mark, Op, Survey};
-use lanternpost_node::{LedgerRequest, LedgerResult, Node};
+use lanternpost_node::{LedgerRequest, LedgerResult, NodeLane};
 use lanternpost_replica::BackupFolder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -50,7 +50,7 @@ impl Known {
 
 impl Routes {
     /// Gives `node` the last word that was noted in `dir`. Needs a runtime.
-    pub fn open(dir: &Path, node: &mut Node) -> Result<Self> {
+    pub fn open(dir: &Path, node: &mut NodeLane) -> Result<Self> {
         let routes = Self {
             dir: dir.into(),
             cluster_key: InvitationKey::load(dir)?,
@@ -138,7 +138,7 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
             Box::pin(obey(shared, LedgerOrder::Name(place))).await
         }
         LedgerOrder::Learn(word) => {
-            let learn = move |node: &mut Node| {
+            let learn = move |node: &mut NodeLane| {
                 node.learn_ledger(word);
                 node.ledger_choice()
             };
@@ -169,7 +169,7 @@ pub(super) async fn attach(
             if let Ok(marks) = listed {
                 let (place, found) = (place.clone(), Survey::of(&marks).live());
                 let is_alone = shared.ledger.known().followers.len() == 1;
-                let offer = move |node: &mut Node| offer(node, &place, found, folder, is_alone);
+                let offer = move |node: &mut NodeLane| offer(node, &place, found, folder, is_alone);
                 pause = if visit(shared, offer).await? { PULSE / 10 } else { PULSE };
             }
             tokio::time::sleep(pause).await;
@@ -184,7 +184,7 @@ pub(super) async fn attach(
 
 /// Only a cluster's sole follower becomes its ledger unasked. Returns whether that is now due.
 fn offer(
-    node: &mut Node,
+    node: &mut NodeLane,
     place: &Place,
     found: Option<LedgerId>,
     folder: u64,
@@ -208,7 +208,7 @@ fn offer(
 }
 
 /// A folder that has moved keeps the text under which it became the ledger.
-fn as_first_named(node: &Node, place: &Place) -> String {
+fn as_first_named(node: &NodeLane, place: &Place) -> String {
     let named = node.ledger_choice().filter(|it| !it.is_retired).map(|it| it.place);
     named.filter(|it| Place::parse(it).identity() == place.identity()).unwrap_or(place.text())
 }

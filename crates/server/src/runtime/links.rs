@@ -8,7 +8,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternpost_node::{Channel, Node, Priority};
+use lanternpost_node::{Channel, NodeLane, Priority};
 use lanternpost_replica::{NodeId, NodeInfo, NodeState, node_of_host};
 use mio::Registry;
 use mio::event::Event;
@@ -24,7 +24,7 @@ const TURN_BYTES: usize = 256 * 1024;
 /// Failover doesn't wait for this. It only rids the link of TCP's long waits between retries.
 /// It is long, since closing a link to a peer that is merely starved would start elections.
 const SILENCE: Duration = Duration::from_secs(15);
-/// The same, for a peer that another node still hears. No detour opens while the link is there.
+/// The same, for a peer that another node still hears. No relayed link opens while the link is there.
 const CUT_SILENCE: Duration = Duration::from_secs(5);
 /// How long the node with the higher number waits between dials.
 const REDIAL: Duration = Duration::from_millis(100);
@@ -88,7 +88,7 @@ impl Links {
     }
 
     /// Follows the node's list of peers.
-    pub fn refresh(&mut self, node: &mut Node) {
+    pub fn refresh(&mut self, node: &mut NodeLane) {
         let mut before = std::mem::take(&mut self.wanted);
         for NodeInfo { id, addr, .. } in
             node.host().peers().into_iter().filter(|peer| peer.id != self.me)
@@ -113,13 +113,13 @@ impl Links {
     }
 
     /// Begins to find out whether a restore has replaced the node's cluster, and what its peers have fenced.
-    pub fn look_around(&self, node: &Node, heard: &Sender<Vec<u8>>) -> Look {
+    pub fn look_around(&self, node: &NodeLane, heard: &Sender<Vec<u8>>) -> Look {
         self.look_at(|_| true, node, heard)
     }
 
     /// The same, for the peers whose links have broken. If this machine was paused with all its
     /// clocks, that is the only sign of it.
-    pub fn look_at_broken(&mut self, node: &Node, heard: &Sender<Vec<u8>>) -> Option<Look> {
+    pub fn look_at_broken(&mut self, node: &NodeLane, heard: &Sender<Vec<u8>>) -> Option<Look> {
         let broken = std::mem::take(&mut self.broken);
         (!broken.is_empty()).then(|| self.look_at(|peer| broken.contains(peer), node, heard))
     }
@@ -127,7 +127,7 @@ impl Links {
     fn look_at(
         &self,
         is_meant: impl Fn(&NodeId) -> bool,
-        node: &Node,
+        node: &NodeLane,
         heard: &Sender<Vec<u8>>,
     ) -> Look {
         let own = Own::by_map(node);
@@ -142,7 +142,13 @@ impl Links {
     }
 
     /// Takes on a new connection, in place of any older one that has gone quiet.
-    pub fn adopt(&mut self, node: &mut Node, registry: &Registry, peer: NodeId, mut link: Link) {
+    pub fn adopt(
+        &mut self,
+        node: &mut NodeLane,
+        registry: &Registry,
+        peer: NodeId,
+        mut link: Link,
+    ) {
         if is_heard(&self.links, peer, Instant::now()) {
             return self.rivals.hold(peer, link);
         }
@@ -156,7 +162,7 @@ impl Links {
     }
 
     /// Lets rivals replace links that have failed, and refuses those whose links go on working.
-    pub fn judge_rivals(&mut self, node: &mut Node, registry: &Registry, now: Instant) {
+    pub fn judge_rivals(&mut self, node: &mut NodeLane, registry: &Registry, now: Instant) {
         let is_heard = |peer| is_heard(&self.links, peer, now);
         for (peer, link) in self.rivals.judge(is_heard, &mut self.scratch) {
             self.adopt(node, registry, peer, link);
@@ -186,7 +192,7 @@ impl Links {
         self.wanted.entry(peer).and_modify(|wanted| wanted.dial_at = Some(Instant::now() + wait));
     }
 
-    fn drop_link(&mut self, node: &mut Node, peer: NodeId, why: impl std::fmt::Display) {
+    fn drop_link(&mut self, node: &mut NodeLane, peer: NodeId, why: impl std::fmt::Display) {
         if self.links.remove(&peer).is_some() {
             tracing::info!("lost the link to {}: {why}", name(peer));
             if peer > self.me {
@@ -197,7 +203,7 @@ impl Links {
     }
 
     /// Has every peer prove itself again.
-    pub fn close_all(&mut self, node: &mut Node) {
+    pub fn close_all(&mut self, node: &mut NodeLane) {
         self.rivals = Rivals::default();
         for peer in Vec::from_iter(self.links.keys().copied()) {
             self.drop_link(node, peer, "the authority has been replaced");
@@ -217,7 +223,7 @@ impl Links {
     }
 
     /// Gives the node what has arrived on each link.
-    pub fn read(&mut self, node: &mut Node, now: Instant) {
+    pub fn read(&mut self, node: &mut NodeLane, now: Instant) {
         let mut failed = Vec::new();
         for (&peer, link) in
             self.links.iter_mut().filter(|(peer, _)| !self.deaf_to.contains(&node_of_host(**peer)))
@@ -245,7 +251,7 @@ impl Links {
     }
 
     /// Writes what is due. Returns whether a link was lost, which the node has to act on.
-    pub fn flush(&mut self, node: &mut Node, now: Instant) -> bool {
+    pub fn flush(&mut self, node: &mut NodeLane, now: Instant) -> bool {
         let mut failed = Vec::new();
         for (&peer, link) in &mut self.links {
             failed.extend(link.flush_live(&mut self.scratch, now).err().map(|error| (peer, error)));
@@ -267,7 +273,7 @@ impl Links {
     }
 
     /// Closes links that have gone silent or whose node has left, and dials where a link is missing.
-    pub fn tend(&mut self, node: &mut Node, now: Instant) {
+    pub fn tend(&mut self, node: &mut NodeLane, now: Instant) {
         // Every link has been polled since then. After a freeze, one may hold unread frames, or the
         // close that is the only sign of a restore.
         let polled = std::mem::replace(&mut self.tended_at, now);

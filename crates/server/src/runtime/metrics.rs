@@ -30,7 +30,7 @@ pub(super) struct Counters {
     pub shed: AtomicU64,
     pub wakeups: AtomicU64,
     pub failed_wakeups: AtomicU64,
-    pub core_rounds: Timings,
+    pub worker_rounds: Timings,
     pub log_writes: Timings,
 }
 
@@ -66,8 +66,8 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
         ("uptime_seconds", "How long the node has run.", report.uptime_s),
         ("lanes", "Lanes among which it divides its shards.", status.lanes.into()),
-        ("core_threads", "Threads that serve devices, besides the hub's.", shared.crew.hands() as u64),
-        ("core_threads_free", "How many more may.", (shared.crew.cores() - shared.crew.hands()) as u64),
+        ("core_threads", "Threads that serve devices, besides the hub's.", shared.pool.hands() as u64),
+        ("core_threads_free", "How many more may.", (shared.pool.workers() - shared.pool.hands()) as u64),
         ("connections", "Connected devices.", stats.connections),
         ("connections_free", "How many more devices may connect.", shared.room.free(true) as u64),
         ("connections_free_through_fronts", "How many more may through fronts, which takes no file.", shared.room.free(false) as u64),
@@ -173,7 +173,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     own.register(
         "core_round_seconds",
         "Rounds of the hub's work, without devices' sockets",
-        counters.core_rounds.0.clone(),
+        counters.worker_rounds.0.clone(),
     );
     let mut out = String::new();
     encode(&mut out, &registry)?;

@@ -3,9 +3,9 @@
 //! | Thread | Work |
 //! |---|---|
 //! | front | Accepting, dialling and handshakes; operators, the ledger, metrics and health checks |
-//! | hub | The first [lane](lanternpost_node::Node), its links to peers, and every core while it has the time |
+//! | hub | The first [lane](lanternpost_node::NodeLane), its links to peers, and every worker while it has the time |
 //! | lane | Each further lane, with its links |
-//! | core | Some [`Core`](lanternpost_node::Core)s, with their devices' sockets and signature checks |
+//! | worker | Some [`Worker`](lanternpost_node::Worker)s, with their devices' sockets and signature checks |
 //! | edge | The links that carry fronts' devices |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | wakeups | Requests to push services |
@@ -23,8 +23,8 @@ mod bulk;
 mod clock;
 #[cfg(target_os = "linux")]
 mod code_pages;
-mod crew;
 mod devices;
+mod disk_threads;
 mod driver;
 mod edges;
 mod file_service;
@@ -54,20 +54,20 @@ mod peer_check;
 mod permission;
 mod piece_links;
 mod pings;
+mod pool;
+mod pool_size;
 mod process;
 mod queue;
 mod rivals;
 mod room;
 mod seats;
-mod shift;
 mod socket;
 mod sources;
-mod staffing;
 mod steward;
 mod stranded;
 mod stream;
 mod wakeups;
-mod workers;
+mod worker_thread;
 
 use std::os::fd::RawFd;
 use std::path::Path;
@@ -99,10 +99,10 @@ const PORT_FILES: usize = 4;
 const READERS_PER_CPU: usize = 4;
 /// The memory budget that it takes to put a CPU to use.
 const BYTES_PER_CPU: usize = 32 << 20;
-/// The same for a core, whose thread's heap keeps what its devices' frames have taken.
-const BYTES_PER_CORE: usize = 128 << 20;
-/// With more cores than this for each lane, the lanes are the limit.
-const CORES_PER_LANE: usize = 8;
+/// The same for a worker, whose thread's heap keeps what its devices' frames have taken.
+const BYTES_PER_WORKER: usize = 128 << 20;
+/// With more workers than this for each lane, the lanes are the limit.
+const WORKERS_PER_LANE: usize = 8;
 
 /// What all of a node's threads share.
 struct Shared {
@@ -111,7 +111,7 @@ struct Shared {
     /// All that run. Shards belong in the first `lane_count`.
     lanes: Vec<input::LaneDesk>,
     lane_count: u8,
-    crew: crew::Crew,
+    pool: pool::WorkerPool,
     /// Devices' unfinished frames in and unsent frames out.
     held_bytes: AtomicUsize,
     room: room::Room,
@@ -127,7 +127,7 @@ struct Shared {
     files: std::sync::OnceLock<file_service::Files>,
     peer_check: peer_check::PeerCheck,
     audit: Arc<audit::Audit>,
-    /// Whether a signal has said to stop, which a core that is looking for a restore has yet to read.
+    /// Whether a signal has said to stop, which a node that is looking for a restore has yet to read.
     is_signalled: AtomicBool,
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
@@ -196,21 +196,21 @@ fn serve(dir: &Path) -> Result<()> {
     let _entered = front.enter();
     let signals = StopSignals::listen_as_service()?;
     let _lock = open::claim(dir, &settings)?;
-    let cores = |lanes: usize| match settings.limits.socket_threads {
-        0 => {
-            cpus.min(settings.limits.memory_share(BYTES_PER_CORE)).clamp(1, CORES_PER_LANE * lanes)
-        }
+    let workers = |lanes: usize| match settings.limits.socket_threads {
+        0 => cpus
+            .min(settings.limits.memory_share(BYTES_PER_WORKER))
+            .clamp(1, WORKERS_PER_LANE * lanes),
         chosen => chosen,
     };
-    let cores = |lanes| cores(lanes).min(devices::MAX_CORES);
+    let workers = |lanes| workers(lanes).min(devices::MAX_WORKERS);
     let audit = audit::Audit::open(dir, keys.clone())?;
-    let (mut lanes, cores) = open::node(dir, &settings, &audit, machine_cpus, cores)?;
+    let (mut lanes, workers) = open::node(dir, &settings, &audit, machine_cpus, workers)?;
     audit.bind(&mut lanes[0]);
     let ledger = ledger::Routes::open(dir, &mut lanes[0])?;
 
     let (desks, lane_polls): (_, Vec<_>) =
         lanes.iter().map(|_| input::LaneDesk::new()).collect::<std::io::Result<_>>()?;
-    let (crew, polls) = crew::Crew::new(cores.len())?;
+    let (pool, polls) = pool::WorkerPool::new(workers.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let room = room::Room::new(settings.limits.connections, seats);
     let (edges, edge, arrivals) = edges::Edges::new(&settings, front_threads)?;
@@ -219,7 +219,7 @@ fn serve(dir: &Path) -> Result<()> {
         started: Instant::now(),
         lanes: desks,
         lane_count: lanes[0].host().lane().count,
-        crew,
+        pool,
         held_bytes: AtomicUsize::new(0),
         room,
         edges,
@@ -247,12 +247,12 @@ fn serve(dir: &Path) -> Result<()> {
             InvitationKey::load(dir)?.0,
         )),
     });
-    for core in cores {
-        shared.pass_on(devices::Sockets::new(shared.clone(), core)?);
+    for worker in workers {
+        shared.pass_on(devices::Sockets::new(shared.clone(), worker)?);
     }
-    shift::start(&shared, polls)?;
+    worker_thread::start(&shared, polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
-    let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
+    let disk_threads = disk_threads::DiskThreads::start(&shared, readers, cpus.clamp(2, 8))?;
     shared
         .files
         .set(file_service::Files::start(&shared, &keys, &InvitationKey::load(dir)?.0, cpus)?)
@@ -276,9 +276,9 @@ fn serve(dir: &Path) -> Result<()> {
 
     // The node ends with the first of its lanes to end.
     let (ended, first_end) = std::sync::mpsc::channel();
-    for ((lane, poll), workers) in lanes.into_iter().zip(lane_polls).zip(workers) {
+    for ((lane, poll), disk_threads) in lanes.into_iter().zip(lane_polls).zip(disk_threads) {
         let (name, ended) = (if lane.lane() == 0 { "hub" } else { "lane" }, ended.clone());
-        let driver = Driver::new(shared.clone(), lane, poll, workers, dialler.clone());
+        let driver = Driver::new(shared.clone(), lane, poll, disk_threads, dialler.clone());
         process::spawn(name, move || Ok(_ = ended.send(driver.run())))?;
     }
     let result = first_end.recv()?;

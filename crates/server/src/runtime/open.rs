@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Secret;
-use lanternpost_node::{Core, Node};
+use lanternpost_node::{NodeLane, Worker};
 use lanternpost_replica::{Config, Disk, DiskError, Host, Lane, MAX_LANES};
 
 use super::audit::Audit;
@@ -78,12 +78,12 @@ pub(super) fn node(
     settings: &Settings,
     audit: &Audit,
     machine_cpus: usize,
-    cores: impl Fn(usize) -> usize,
-) -> Result<(Vec<Node>, Vec<Core>)> {
+    workers: impl Fn(usize) -> usize,
+) -> Result<(Vec<NodeLane>, Vec<Worker>)> {
     let cluster_key = Secret::from_bytes(InvitationKey::load(dir)?.0);
     let share = |parts| settings.limits.memory_share(parts);
     let hosts = hosts(dir, settings, machine_cpus)?;
-    let cores = cores(hosts[0].lane().count.into());
+    let workers = workers(hosts[0].lane().count.into());
     let mut limits = settings.load;
     limits.open_bytes = limits.open_bytes.min(share(8));
     // Each is held about four times over: for its device, and for each home.
@@ -95,7 +95,7 @@ pub(super) fn node(
     limits.receipt_bytes = limits.receipt_bytes.min(share(32));
     let invitation_key =
         settings.cluster.invitations.then(|| audit.invitation_keys(cluster_key.clone()));
-    let (mut lanes, mut cores) = Node::with_lanes(
+    let (mut lanes, mut workers) = NodeLane::with_lanes(
         lanternpost_node::Config {
             holds_resignations: true,
             me: settings.node.id,
@@ -110,16 +110,18 @@ pub(super) fn node(
             limits,
         },
         hosts,
-        cores,
+        workers,
     );
     lanes[0].set_account_limits(settings.accounts);
-    match super::inbox_files::open(&settings.data, share(1) as u64, cores.len()) {
-        Ok(files) => cores.iter_mut().zip(files).for_each(|(core, file)| core.set_inbox_file(file)),
+    match super::inbox_files::open(&settings.data, share(1) as u64, workers.len()) {
+        Ok(files) => {
+            workers.iter_mut().zip(files).for_each(|(worker, file)| worker.set_inbox_file(file))
+        }
         Err(error) => {
             tracing::warn!(%error, "the inboxes have no files, so more returns will ask the shards")
         }
     }
-    Ok((lanes, cores))
+    Ok((lanes, workers))
 }
 
 /// Whether a restore has filled the node's data folder.

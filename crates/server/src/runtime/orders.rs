@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_replica::Admin;
 use lanternpost_store::Closure;
 use rcgen::KeyPair;
@@ -100,7 +100,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
         Order::ReportUsage => {
-            let mark = visit(shared, Node::report_usage).await?;
+            let mark = visit(shared, NodeLane::report_usage).await?;
             wait_until(shared, move |node| node.has_reported(mark)).await?;
         }
         Order::Change(request) => change(shared, request, None).await?,
@@ -158,7 +158,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         }
         Order::TrustDisk(gone, era) => {
             let own = shared.clone();
-            let trust = move |node: &mut Node| {
+            let trust = move |node: &mut NodeLane| {
                 node.trust_disk(&gone, era);
                 // One of them may start, and look, as soon as the operator has the reply.
                 own.peer_check.note_incarnation_table(node);

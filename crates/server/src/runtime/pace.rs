@@ -25,7 +25,7 @@ const SPARSE_ROUNDS_PER_SYNC: u32 = 4;
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
 const LONGEST_ROUND: Duration = Duration::from_micros(600);
-/// A core that has a processor for this share of the time keeps others waiting.
+/// A lane that has a processor for this share of the time keeps others waiting.
 const SATURATED_SHARE: f64 = 0.7;
 /// How far back the load is averaged, so that one device's burst of sends doesn't slow it down.
 const MEMORY: Duration = Duration::from_millis(250);
@@ -83,12 +83,12 @@ impl Pace {
         }
     }
 
-    /// The lanes and the cores have worked for this long.
+    /// The lanes and the workers have worked for this long.
     pub fn note(&mut self, worked: Duration) {
         self.worked += worked;
     }
 
-    /// Takes the number of entries `saved` since the start, and gives the length of the core's round.
+    /// Takes the number of entries `saved` since the start, and gives the length of the lane's round.
     pub fn round(&mut self, saved: u64, now: Instant) -> Duration {
         let new = saved - std::mem::replace(&mut self.saved, saved);
         let passed = now - std::mem::replace(&mut self.counted_at, now);
@@ -112,7 +112,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_core_that_never_rests_is_saturated_only_if_it_gets_the_processor() {
+    fn a_lane_that_never_rests_is_saturated_only_if_it_gets_the_processor() {
         let (start, span) = (Instant::now(), Duration::from_secs(60));
         let mut thread = Saturation::new(start);
         assert!(!thread.is_saturated(start + span));

@@ -10,7 +10,7 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_replica::{NodeId, node_of_host};
 use lanternpost_wire::{Certified, era_rank};
 use rustix::time::{ClockId, clock_gettime};
@@ -39,7 +39,7 @@ pub(super) struct PeerCheck {
 }
 
 impl PeerCheck {
-    pub fn new(credentials: &Credentials, lanes: &[Node]) -> Self {
+    pub fn new(credentials: &Credentials, lanes: &[NodeLane]) -> Self {
         let incarnation_tables =
             lanes.iter().map(|it| it.host().incarnation_table().into()).collect();
         Self {
@@ -54,7 +54,7 @@ impl PeerCheck {
         self.removed.lock().unwrap_or_else(PoisonError::into_inner).contains(&node)
     }
 
-    pub fn note_removed(&self, node: &Node) {
+    pub fn note_removed(&self, node: &NodeLane) {
         *self.removed.lock().unwrap_or_else(PoisonError::into_inner) =
             node.retired().unwrap_or_default().nodes;
     }
@@ -66,7 +66,7 @@ impl PeerCheck {
             .unwrap_or_default()
     }
 
-    pub fn note_incarnation_table(&self, node: &Node) {
+    pub fn note_incarnation_table(&self, node: &NodeLane) {
         let table = &self.incarnation_tables[usize::from(node.lane())];
         *table.lock().unwrap_or_else(PoisonError::into_inner) = node.host().incarnation_table();
     }
@@ -102,7 +102,7 @@ fn stop_outdated(shared: &Shared, why: String) {
     shared.peer_check.outdated.set(why).ok();
 }
 
-/// When the core last ran.
+/// When the first lane last ran.
 pub(super) struct Presence {
     clock: fn() -> Duration,
     last: Option<Duration>,
@@ -167,7 +167,7 @@ impl Own {
         Ok(Self { era: own.era.or(shared.peer_check.era), ..own })
     }
 
-    pub fn by_map(node: &Node) -> Self {
+    pub fn by_map(node: &NodeLane) -> Self {
         Self { era: node.host().map().map(|map| map.era), cluster: node.host().cluster_id() }
     }
 
@@ -226,7 +226,7 @@ impl Verdict {
         caller: Certified,
         cluster: Option<u32>,
     ) -> Result<Self> {
-        let look = move |node: &mut Node| {
+        let look = move |node: &mut NodeLane| {
             let is_second = cluster.is_some_and(|it| node.host().is_second_founding(caller.id, it));
             (node.retired(), is_second)
         };

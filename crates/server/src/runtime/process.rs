@@ -92,7 +92,7 @@ pub(super) fn spawn(
     std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
 }
 
-/// Tells the core to hand over at one signal, and to stop at once at a second. See also [`STOP_WITH_STDIN`].
+/// Tells the node to hand over at one signal, and to stop at once at a second. See also [`STOP_WITH_STDIN`].
 pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> io::Result<()> {
     let signalled = shared.clone();
     tokio::spawn(async move {
@@ -111,8 +111,8 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
             if let Some(path) = &shared.settings.faults {
                 shared.faults.send_replace(Faults::load(path).map_err(io::Error::other)?);
                 shared.tell_lanes(|| Input::Faults);
-                (0..shared.crew.cores())
-                    .for_each(|core| shared.tell_core(core, devices::Input::Faults));
+                (0..shared.pool.workers())
+                    .for_each(|worker| shared.tell_worker(worker, devices::Input::Faults));
             }
         }
         shared.lane(0).send(Input::Stop);
@@ -120,7 +120,7 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
     })
 }
 
-/// Threads that bring the core work get two fifths of its share of a busy CPU. A starved core
+/// Threads that bring a lane work get two fifths of its share of a busy CPU. A starved lane
 /// misses heartbeats, and the elections that follow only add to the load.
 pub(super) const FEEDER_NICENESS: i32 = 4;
 /// Handshakes get a sixth.

@@ -161,7 +161,7 @@ mod tests {
     }
 
     #[test]
-    fn a_seat_follows_its_connection_to_another_core_unless_it_was_taken_on_the_way() {
+    fn a_seat_follows_its_connection_to_another_worker_unless_it_was_taken_on_the_way() {
         let seats = Seats::new(1);
         let mut moving = sit(&seats, 1, 1).unwrap().0;
         moving.set_standby(true);

@@ -1,4 +1,4 @@
-//! What the first lane's thread does for the whole node: it deals the cores to threads, runs those that
+//! What the first lane's thread does for the whole node: it deals the workers to threads, runs those that
 //! no other has, and sets the beat.
 
 use std::sync::Arc;
@@ -6,42 +6,42 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 
 use super::Shared;
 use super::devices::HUB;
 use super::headroom::{Headroom, process_cpu};
 use super::pace::Pace;
-use super::shift::Shift;
-use super::staffing::Staffing;
+use super::pool_size::PoolSizer;
+use super::worker_thread::WorkerThread;
 
-/// Peers would take the node for alive, and some of its devices' calls and of its errands would wait for ever.
+/// Peers would take the node for alive, and some of its devices' calls and of its shard tasks would wait for ever.
 const LONGEST_STUCK_MS: u64 = 15_000;
-/// Past this, a ping is not answered without a core, which would hide that a lane stands still.
+/// Past this, a ping is not answered without a worker, which would hide that a lane stands still.
 const LATE_MS: u64 = 300;
 
 pub(super) struct Steward {
-    pub shift: Shift,
+    pub worker_thread: WorkerThread,
     pace: Pace,
     headroom: Headroom,
-    staffing: Staffing,
+    pool_size: PoolSizer,
 }
 
 impl Steward {
     pub fn new(shared: &Arc<Shared>) -> Self {
         let now = Instant::now();
         Self {
-            shift: Shift::new(shared.clone(), HUB),
+            worker_thread: WorkerThread::new(shared.clone(), HUB),
             pace: Pace::new(now),
             headroom: Headroom::new(now, process_cpu()),
-            staffing: Staffing::new(shared.crew.cores(), now),
+            pool_size: PoolSizer::new(shared.pool.workers(), now),
         }
     }
 
     pub fn tend(
         &mut self,
         shared: &Shared,
-        node: &mut Node,
+        node: &mut NodeLane,
         is_saturated: bool,
         now: Instant,
     ) -> Result<()> {
@@ -54,10 +54,10 @@ impl Steward {
             shared.hub_seen_ms.store((now - shared.started).as_millis() as u64, Relaxed);
         }
         shared.edges.tell_of_peers(node);
-        let mut worked = shared.crew.take_work();
-        let needed = self.staffing.hands(&worked, now);
+        let mut worked = shared.pool.take_work();
+        let needed = self.pool_size.hands(&worked, now);
         let is_forced = shared.faults.borrow().forces_gateway_threads;
-        shared.set_hands(if is_forced { shared.crew.cores() } else { needed });
+        shared.set_hands(if is_forced { shared.pool.workers() } else { needed });
 
         worked.extend(
             shared.lanes.iter().map(|it| Duration::from_micros(it.worked_us.swap(0, Relaxed))),

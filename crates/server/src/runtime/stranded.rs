@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_replica::Liveness;
 
 use super::{Shared, input};
@@ -14,7 +14,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// What to tell the operator, if the node is stranded.
-pub(super) fn reason(node: &Node) -> Option<String> {
+pub(super) fn reason(node: &NodeLane) -> Option<String> {
     let (host, peers) = (node.host(), node.host().peers());
     if host.founding_disk().is_some() {
         return Some(
@@ -37,7 +37,7 @@ pub(super) async fn watch(shared: Arc<Shared>) {
     let mut pause = FIRST_PAUSE;
     loop {
         tokio::time::sleep(pause).await;
-        let look = |node: &mut Node| node.host().map().is_none().then(|| reason(node));
+        let look = |node: &mut NodeLane| node.host().map().is_none().then(|| reason(node));
         let Ok(Some(reason)) = input::visit(&shared, look).await else { return };
         if let Some(reason) = reason {
             tracing::warn!("this node has not joined a cluster: {reason}");

@@ -223,7 +223,7 @@ impl Run {
         }
     }
 
-    /// Leaves the nodes linked in a ring, for so long that some need a detour to reach a leader.
+    /// Leaves the nodes linked in a ring, for so long that some need a relayed link to reach a leader.
     fn cut_links(&mut self, mut ring: Vec<NodeId>, lasts_ms: u64) {
         self.mark("several links were cut");
         self.wait(lasts_ms);
@@ -233,7 +233,7 @@ impl Run {
                 .for_each(|by| self.world.set_blocked(from, ring[(at + by) % ring.len()], true));
         }
         self.wait(9_000);
-        if self.world.has_detour() {
+        if self.world.has_relayed_link() {
             self.mark("a node took a detour");
         }
         self.world.after(1_000 + lasts_ms, World::heal);

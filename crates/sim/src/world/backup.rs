@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Sealed};
 use lanternpost_files::{PieceDisk, PieceName, Task};
 use lanternpost_identity::{AccountId, HolderKeys};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_node::backup::Answering;
 use lanternpost_node::backup::{
     Action, Ask, Catalog, Follower, Goal, Later, LedgerReplay, LogLimit, Point, Stretch,
@@ -389,7 +389,9 @@ impl World {
     /// that nothing shows a loss. No time passes.
     pub fn resume_on(&mut self, disks: Vec<MemoryDisk>) {
         self.boot_on(disks);
-        self.node_ids().into_iter().for_each(|node| self.operate_lanes(node, Node::reuse_places));
+        self.node_ids()
+            .into_iter()
+            .for_each(|node| self.operate_lanes(node, NodeLane::reuse_places));
     }
 
     /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the
@@ -397,7 +399,7 @@ impl World {
     ///
     /// The lost places are used again, as when more is lost than logs skip. That is the harder case for devices.
     pub fn roll_back(&mut self, disks: Vec<MemoryDisk>) {
-        self.boot_old_disks(disks, lanternpost_node::Node::reuse_places);
+        self.boot_old_disks(disks, lanternpost_node::NodeLane::reuse_places);
     }
 
     /// The same, but logs skip places as they do in the product.
@@ -405,7 +407,11 @@ impl World {
         self.boot_old_disks(disks, |_| ());
     }
 
-    fn boot_old_disks(&mut self, disks: Vec<MemoryDisk>, prepare: fn(&mut lanternpost_node::Node)) {
+    fn boot_old_disks(
+        &mut self,
+        disks: Vec<MemoryDisk>,
+        prepare: fn(&mut lanternpost_node::NodeLane),
+    ) {
         self.currency.forget_store();
         self.node_ids().into_iter().for_each(|node| self.reboot(node));
         for (node, disk) in self.node_ids().into_iter().zip(disks) {
@@ -601,7 +607,7 @@ impl World {
     fn visit<R: 'static>(
         &mut self,
         id: NodeId,
-        order: impl FnOnce(&mut [Node]) -> R + 'static,
+        order: impl FnOnce(&mut [NodeLane]) -> R + 'static,
         then: impl FnOnce(&mut Self, Option<R>) + 'static,
     ) {
         let delay_ms = self.backups.delays_ms.get(&id).copied().unwrap_or(0);
@@ -614,7 +620,7 @@ impl World {
         &mut self,
         id: NodeId,
         deadline_ms: u64,
-        order: impl FnOnce(&mut [Node]) -> R + 'static,
+        order: impl FnOnce(&mut [NodeLane]) -> R + 'static,
         then: impl FnOnce(&mut Self, Option<R>) + 'static,
     ) {
         let is_patient = self.now_ms < deadline_ms;

@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use lanternpost_backup::{Choice, MemoryStore, Op, Reply};
 use lanternpost_bucket::{BucketService, Config, Cut, Error, Hold, Objects, Pace, Site, Upkeep};
 use lanternpost_files::{PieceDisk, Runtime};
-use lanternpost_node::Node;
+use lanternpost_node::NodeLane;
 use lanternpost_replica::{DiskError, Restore, ShardId, Writes};
 use lanternpost_store::Shard;
 use lanternpost_wire::NodeId;
@@ -46,7 +46,7 @@ impl BucketCopy {
 }
 
 impl Site for Effects {
-    fn visit(&self, act: Arc<dyn Fn(&mut Node) + Send + Sync>) {
+    fn visit(&self, act: Arc<dyn Fn(&mut NodeLane) + Send + Sync>) {
         self.push(|world, id| {
             let run = world.process(id).map(|it| it.run);
             world.after(0, move |world| {

@@ -58,7 +58,7 @@ struct Connection {
     device: Option<(Who, u64, LinkId)>,
     /// The node and its run, while the node has the connection.
     node: Option<(NodeId, u64)>,
-    core: usize,
+    worker: usize,
     far_end: NodeId,
     gate: Gate,
     /// When the last frame arrives, each way.
@@ -396,8 +396,8 @@ impl World {
         links.into_iter().for_each(|(who, link)| self.close_from_device(who, link));
     }
 
-    pub(super) fn note_move(&mut self, conn: ConnId, core: usize) {
-        self.connection(conn).core = core;
+    pub(super) fn note_move(&mut self, conn: ConnId, worker: usize) {
+        self.connection(conn).worker = worker;
     }
 
     pub(super) fn close_from_node(&mut self, conn: ConnId) {
@@ -420,11 +420,11 @@ impl World {
         node: NodeId,
     ) -> Option<(ConnId, [u8; 32])> {
         let (run, conn, binding) = (self.process(node)?.run, self.next_number(), self.rng.random());
-        let core = conn as usize % self.setup.cores;
+        let worker = conn as usize % self.setup.workers;
         let connection = Connection {
             device,
             node: Some((node, run)),
-            core,
+            worker,
             far_end: node,
             gate: Gate::new(binding),
             last_ms: [0; 2],
@@ -435,7 +435,7 @@ impl World {
             answers: Vec::new(),
         };
         self.connections.all.insert(conn, connection);
-        self.feed_core((node, run), core, move |core| core.connected(conn));
+        self.feed_worker((node, run), worker, move |worker| worker.connected(conn));
         Some((conn, binding))
     }
 
@@ -523,10 +523,10 @@ impl World {
 
     /// Takes a call past the node's door and the rest of its gate.
     fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
-        let (now_ms, core, slot) = (self.now_ms, self.connection(conn).core, self.slot(id));
+        let (now_ms, worker, slot) = (self.now_ms, self.connection(conn).worker, self.slot(id));
         let awake = slot.process.as_mut().filter(|it| it.frozen.is_none() && it.run == run);
         let visit = awake.map(|it| {
-            it.load_shedder.visit(now_ms, slot.cpu.waited_ms, it.cores.all[core].is_full())
+            it.load_shedder.visit(now_ms, slot.cpu.waited_ms, it.workers.all[worker].is_full())
         });
         let refusal = visit.and_then(|mut visit| visit.refusal(&call));
         slot.cpu.spend(Cost::Call);
@@ -538,7 +538,7 @@ impl World {
             ),
             None => {
                 for call in Gate::verify_batch(vec![call]) {
-                    self.feed_core((id, run), core, move |core| core.call(conn, call));
+                    self.feed_worker((id, run), worker, move |worker| worker.call(conn, call));
                 }
             }
         }
@@ -546,8 +546,8 @@ impl World {
 
     fn leave_node(&mut self, conn: ConnId) {
         if let Some((id, run)) = self.connection(conn).node.take() {
-            let core = self.connection(conn).core;
-            self.feed_core((id, run), core, move |core| core.disconnected(conn));
+            let worker = self.connection(conn).worker;
+            self.feed_worker((id, run), worker, move |worker| worker.disconnected(conn));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_client::Command;
 use lanternpost_identity::AccountId;
-use lanternpost_node::{Core, InboxAnswer};
+use lanternpost_node::{InboxAnswer, Worker};
 use lanternpost_store::{Outcome, Placed, Query, ShardCursor};
 use lanternpost_wire::{
     Answer, ChangesSince, EncodedBacklog, FromNode, Head, NodeId, Stance, Stored, decode,
@@ -42,9 +42,9 @@ impl World {
     }
 
     pub(super) fn compare_inbox_answers(&mut self, id: NodeId) {
-        let cores = self.slot(id).process.iter_mut().flat_map(|it| &mut it.cores.all);
+        let workers = self.slot(id).process.iter_mut().flat_map(|it| &mut it.workers.all);
         for InboxAnswer { query, outcome, index } in
-            Vec::from_iter(cores.flat_map(Core::take_inbox_answers))
+            Vec::from_iter(workers.flat_map(Worker::take_inbox_answers))
         {
             let Outcome::ChangesSince { heads, cursor, backlog, .. } = outcome else { continue };
             let index = index.max(cursor.listed().map_or(0, |it| it.1.index));

@@ -1,6 +1,6 @@
 //! A node's lanes, each with its own part of the disk and its own count of writes.
 
-use lanternpost_node::{Host, Node};
+use lanternpost_node::{Host, NodeLane};
 use lanternpost_replica::{
     Config, Kv, LANES_VERSION, Lane, MemoryDisk, OpenError, Outside, ShardId, Status,
 };
@@ -30,7 +30,7 @@ impl World {
     }
 
     /// All the lanes of a node, if it is running.
-    pub fn lanes(&self, id: NodeId) -> &[Node] {
+    pub fn lanes(&self, id: NodeId) -> &[NodeLane] {
         self.process(id).map_or(&[], |process| &process.lanes)
     }
 
@@ -67,11 +67,11 @@ impl World {
     }
 
     /// Does something to each of a node's lanes, as its operator or runtime would.
-    pub fn operate_lanes(&mut self, id: NodeId, input: impl Fn(&mut Node) + 'static) {
+    pub fn operate_lanes(&mut self, id: NodeId, input: impl Fn(&mut NodeLane) + 'static) {
         if let Some(run) = self.process(id).map(|process| process.run) {
             self.feed(id, run, move |process| {
                 for lane in &mut process.lanes {
-                    process.cores.wake_lane(lane.lane());
+                    process.workers.wake_lane(lane.lane());
                     input(lane);
                 }
             });

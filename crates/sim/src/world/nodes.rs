@@ -5,14 +5,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, OperatorKey, Signature, SigningKey};
-use lanternpost_node::{Core, Invitation, InvitationKeys, Node, Output, Time};
+use lanternpost_node::{Invitation, InvitationKeys, NodeLane, Output, Time, Worker};
 use lanternpost_replica::{Admin, Job, MemoryDisk, NodeInfo, Outside, host_id};
 use lanternpost_wire::{NodeId, Version};
 use rand::RngExt;
 
 use super::World;
-use super::cores::{Cores, Turn};
 use super::cpu::{Cost, Cpu};
+use super::workers::{Turn, Workers};
 
 /// A machine, a run of its node, and one of its lanes.
 pub(super) type LaneRun = ((NodeId, u64), u8);
@@ -44,8 +44,8 @@ pub(super) struct Slot {
 
 /// One run of a node.
 pub(super) struct Process {
-    pub lanes: Vec<Node>,
-    pub cores: Cores,
+    pub lanes: Vec<NodeLane>,
+    pub workers: Workers,
     pub load_shedder: lanternpost_node::LoadShedder,
     pub files: super::files::Files,
     pub run: u64,
@@ -54,7 +54,7 @@ pub(super) struct Process {
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
-    /// The outputs of the turn that is under way, each with its core or its lane.
+    /// The outputs of the turn that is under way, each with its worker or its lane.
     unpaid: Vec<(usize, Output)>,
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
@@ -137,13 +137,13 @@ impl World {
     }
 
     /// The node's first lane, if it is running.
-    pub fn node(&self, id: NodeId) -> Option<&Node> {
+    pub fn node(&self, id: NodeId) -> Option<&NodeLane> {
         self.process(id).map(|process| &process.lanes[0])
     }
 
     /// Whether every running node knows a leader for every shard.
     pub fn is_serving(&self) -> bool {
-        self.nodes.keys().flat_map(|id| self.lanes(*id)).map(Node::host).all(|host| {
+        self.nodes.keys().flat_map(|id| self.lanes(*id)).map(NodeLane::host).all(|host| {
             let mut own = (0..self.setup.shards).filter(|shard| host.lane().has(*shard));
             host.map().is_some() && own.all(|shard| host.leader(shard).is_some())
         })
@@ -209,7 +209,7 @@ impl World {
             Ok(hosts) => hosts,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
-        let (mut lanes, cores) = Node::with_lanes(
+        let (mut lanes, workers) = NodeLane::with_lanes(
             lanternpost_node::Config {
                 holds_resignations: self.setup.holds_resignations,
                 me: id % TWIN,
@@ -221,13 +221,13 @@ impl World {
                 limits: self.setup.limits,
             },
             hosts,
-            self.setup.cores,
+            self.setup.workers,
         );
         self.slot(id).ledger_note.iter().for_each(|it| lanes[0].learn_ledger(it.clone()));
         let (run, files) = (self.next_number(), self.start_files(id));
         let steady_skew_ms = steady_ms as i64 - self.now_ms as i64;
         self.slot(id).process = Some(Process {
-            cores: Cores::new(cores, lanes.len(), schedule),
+            workers: Workers::new(workers, lanes.len(), schedule),
             lanes,
             load_shedder: Default::default(),
             files,
@@ -367,7 +367,7 @@ impl World {
     }
 
     /// Does something to a node's first lane, if it is running, as its operator or runtime would.
-    pub fn operate(&mut self, id: NodeId, input: impl FnOnce(&mut Node) + 'static) {
+    pub fn operate(&mut self, id: NodeId, input: impl FnOnce(&mut NodeLane) + 'static) {
         if let Some(run) = self.process(id).map(|process| process.run) {
             self.feed_node((id, run), 0, input);
         }
@@ -408,22 +408,22 @@ impl World {
         &mut self,
         (id, run): (NodeId, u64),
         lane: u8,
-        input: impl FnOnce(&mut Node) + 'static,
+        input: impl FnOnce(&mut NodeLane) + 'static,
     ) {
         self.feed(id, run, move |process| {
-            process.cores.wake_lane(lane);
+            process.workers.wake_lane(lane);
             input(&mut process.lanes[usize::from(lane)])
         });
     }
 
-    /// The same for one of its cores.
-    pub(super) fn feed_core(
+    /// The same for one of its workers.
+    pub(super) fn feed_worker(
         &mut self,
         (id, run): (NodeId, u64),
-        core: usize,
-        input: impl FnOnce(&mut Core) + 'static,
+        worker: usize,
+        input: impl FnOnce(&mut Worker) + 'static,
     ) {
-        self.feed(id, run, move |process| input(&mut process.cores.all[core]));
+        self.feed(id, run, move |process| input(&mut process.workers.all[worker]));
     }
 
     pub(super) fn feed(
@@ -478,7 +478,7 @@ impl World {
             steady_ms: steady_ms.saturating_add_signed(process.steady_skew_ms),
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),
         };
-        let Turn { outputs, moves, wake_ms } = process.cores.advance(&mut process.lanes, now);
+        let Turn { outputs, moves, wake_ms } = process.workers.advance(&mut process.lanes, now);
         let wake_ms = wake_ms.saturating_add_signed(-process.steady_skew_ms);
         let wake_ms = if slot.cpu.has_unread() { 0 } else { wake_ms };
         outputs.iter().filter_map(|(_, it)| Cost::of(it)).for_each(|cost| slot.cpu.spend(cost));
@@ -486,7 +486,7 @@ impl World {
         let took_ms = slot.cpu.end_turn(steady_ms);
         self.meter.end(began);
         self.compare_inbox_answers(id);
-        moves.into_iter().for_each(|(conn, core)| self.note_move(conn, core));
+        moves.into_iter().for_each(|(conn, worker)| self.note_move(conn, worker));
         match took_ms {
             0 => {
                 self.wake_node(id, wake_ms.max(steady_ms + 1));
@@ -508,7 +508,7 @@ impl World {
         };
         let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
         for (part, output) in outputs {
-            let (core, lane) = (part, ((id, run), part as u8));
+            let (worker, lane) = (part, ((id, run), part as u8));
             self.meter.note(&output);
             match output {
                 Output::ToDevice { conn, frame } => {
@@ -524,8 +524,9 @@ impl World {
                     ms => self.after(ms, move |world| world.start_job(lane, job)),
                 },
                 Output::Read(read) => {
-                    let read =
-                        move |world: &mut Self| world.work(lane, || read.run(), Node::read_done);
+                    let read = move |world: &mut Self| {
+                        world.work(lane, || read.run(), NodeLane::read_done)
+                    };
                     match self.slot(id).dragging.drag.read_ms {
                         0 => read(self),
                         ms => self.after(ms, read),
@@ -533,13 +534,15 @@ impl World {
                 }
                 Output::Fatal(_) => return self.kill_node(id),
                 Output::File(ticket, task) => self.run_file_task(id, task, move |world, result| {
-                    world.feed_core((id, run), core, move |core| core.file_done(ticket, result))
+                    world.feed_worker((id, run), worker, move |worker| {
+                        worker.file_done(ticket, result)
+                    })
                 }),
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
                 Output::Ledger(request) => self.ask_ledger(lane, *request),
                 Output::NoteLedger(choice) => self.slot(id).ledger_note = Some(choice),
-                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeLane(_) => {}
+                Output::AdminDone { .. } | Output::WakeWorker(_) | Output::WakeLane(_) => {}
                 Output::Wakeup(job) => self.post_wakeup(lane, *job),
             }
         }
@@ -551,7 +554,7 @@ impl World {
         if job.writes() && self.slot(id).disk.is_hung() {
             self.after(20, move |world| world.start_job(lane, job));
         } else {
-            self.work(lane, || job.run(), Node::job_done);
+            self.work(lane, || job.run(), NodeLane::job_done);
         }
     }
 
@@ -560,7 +563,7 @@ impl World {
         &mut self,
         ((id, run), lane): LaneRun,
         work: impl FnOnce() -> T + 'static,
-        done: fn(&mut Node, T),
+        done: fn(&mut NodeLane, T),
     ) {
         let start_ms = self.latency_ms(self.weather.late_inside) - 1;
         self.after(start_ms, move |world| {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_node::{Channel, Host, Node, Priority};
+use lanternpost_node::{Channel, Host, NodeLane, Priority};
 use lanternpost_replica::{host_id, lane_of_host, node_of_host};
 use lanternpost_wire::NodeId;
 
@@ -108,7 +108,7 @@ impl World {
     }
 
     /// Whether some node hears another although their own link is cut.
-    pub(crate) fn has_detour(&self) -> bool {
+    pub(crate) fn has_relayed_link(&self) -> bool {
         self.pairs().into_iter().any(|(a, b)| {
             self.is_blocked(b, a)
                 && self
@@ -307,14 +307,14 @@ impl World {
         }
     }
 
-    fn tell_end(&mut self, end: NodeId, input: impl FnOnce(&mut Node) + 'static) {
+    fn tell_end(&mut self, end: NodeId, input: impl FnOnce(&mut NodeLane) + 'static) {
         if let Some(run) = self.process(node_of_host(end)).map(|process| process.run) {
             self.feed_node((node_of_host(end), run), lane_of_host(end), input);
         }
     }
 
     fn host_at(&self, end: NodeId) -> Option<&Host> {
-        self.lanes(node_of_host(end)).get(usize::from(lane_of_host(end))).map(Node::host)
+        self.lanes(node_of_host(end)).get(usize::from(lane_of_host(end))).map(NodeLane::host)
     }
 
     fn link_at(&self, at: NodeId, peer: NodeId) -> Option<u64> {

@@ -47,7 +47,7 @@ fn apart_after(version: Version, replicas: u8, prepare: fn(&mut World, Who)) -> 
     let mut world = World::founded_by(
         version,
         1,
-        Setup { replicas, shards: SHARDS, cores: 4, threads: true, ..Setup::default() },
+        Setup { replicas, shards: SHARDS, workers: 4, threads: true, ..Setup::default() },
     );
     world.run_for(15_000);
     let ada = world.sign_up("ada").0;

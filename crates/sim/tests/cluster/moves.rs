@@ -36,7 +36,7 @@ fn limits() -> Limits {
 impl Crowd {
     fn new(seed: u64, nodes: u16, devices: usize) -> Self {
         let limits = limits();
-        let setup = Setup { nodes, zones: 3, shards: 24, cores: 1, limits, ..Setup::default() };
+        let setup = Setup { nodes, zones: 3, shards: 24, workers: 1, limits, ..Setup::default() };
         let mut world = World::with(seed, setup);
         let mut idle = Vec::from_iter((0..devices).map(|at| world.sign_up(&format!("u{at}")).0));
         let talkers = Vec::from_iter(idle.drain(..TALKERS));

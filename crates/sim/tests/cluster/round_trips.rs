@@ -115,7 +115,7 @@ fn a_return_to_its_home_asks_no_shard_unless_the_inbox_has_forgotten() {
 
 /// How many shards a long visit asks when its node dies, and when it goes back there.
 fn shards_asked_after_a_long_visit(renews: bool) -> [u64; 2] {
-    let mut setup = Setup { nodes: 4, shards: 8, cores: 1, ..Setup::default() };
+    let mut setup = Setup { nodes: 4, shards: 8, workers: 1, ..Setup::default() };
     // It reaches back for about two minutes of these messages.
     setup.limits.inbox_bytes = 400 << 10;
     let mut world = World::with(1, setup);

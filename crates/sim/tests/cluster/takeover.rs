@@ -25,7 +25,7 @@ fn count_questions(world: &mut World) -> Rc<Cell<usize>> {
 /// After `fault`, among 1,500 idle devices on nodes whose work takes time: the longest that one of 100
 /// messages takes to show, and how many devices have asked what has changed by then.
 fn stall_in_a_crowd(fault: fn(&mut World)) -> (u64, usize) {
-    let mut world = World::with(1, Setup { shards: 16, cores: 1, ..Setup::default() });
+    let mut world = World::with(1, Setup { shards: 16, workers: 1, ..Setup::default() });
     let pair = |number| {
         let [from, to] = ["from", "to"].map(|end| world.sign_up(&format!("{end}{number}")).0);
         world.say(from, &format!("@to{number}"), "before");
@@ -163,7 +163,7 @@ fn a_sender_does_not_wait_for_the_rounds_of_a_crowd() {
 
 #[test]
 fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
-    let mut setup = Setup { shards: 4, cores: 1, ..Setup::default() };
+    let mut setup = Setup { shards: 4, workers: 1, ..Setup::default() };
     // A node then tells 32 a second.
     setup.limits.moves_per_s = 1;
     let mut world = World::with(1, setup);
@@ -229,7 +229,7 @@ fn a_sender_on_a_busy_standby_is_saved_within_25_ms() {
 
 /// Makes 400 idle devices, and returns those of them that are on node 1.
 fn crowd_on_first_node(setup: Setup, fronts: usize) -> (World, Vec<Who>) {
-    let mut world = World::with(1, Setup { shards: 6, cores: 1, ..setup });
+    let mut world = World::with(1, Setup { shards: 6, workers: 1, ..setup });
     world.run_for(10_000);
     (0..fronts).for_each(|_| _ = world.start_front());
     // Nodes say what they would if they had 80,000 connections.
@@ -342,7 +342,7 @@ fn a_resting_device_leaves_a_node_that_freezes_as_soon_as_an_unguarded_one_would
 
 #[test]
 fn sign_ins_that_wait_for_a_round_count_as_open_calls() {
-    let mut setup = Setup { nodes: 5, cores: 1, ..Setup::default() };
+    let mut setup = Setup { nodes: 5, workers: 1, ..Setup::default() };
     (setup.limits.round_questions_per_s, setup.limits.open_calls) = (0, 8);
     let mut world = World::with(1, setup);
     let all = Vec::from_iter((0..100).map(|nth| world.sign_up(&format!("user{nth}")).0));

@@ -58,11 +58,11 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
 
 /// It keeps no backlog in memory for long.
 fn one_node() -> World {
-    one_node_with(Setup::default().cores)
+    one_node_with(Setup::default().workers)
 }
 
-fn one_node_with(cores: usize) -> World {
-    let mut setup = Setup { nodes: 1, cores, ..Default::default() };
+fn one_node_with(workers: usize) -> World {
+    let mut setup = Setup { nodes: 1, workers, ..Default::default() };
     (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (500, 0);
     setup.limits.inbox_bytes = 0;
     World::with(1, setup)
@@ -333,7 +333,7 @@ fn a_backlog_has_just_what_a_device_lacks_whatever_was_pushed_to_it() {
 
 #[test]
 fn devices_move_back_one_by_one_to_a_node_that_has_returned() {
-    let mut setup = Setup { shards: 12, cores: 1, ..Setup::default() };
+    let mut setup = Setup { shards: 12, workers: 1, ..Setup::default() };
     setup.limits.moves_per_s = 3;
     let mut world = World::with(1, setup);
     world.run_for(20_000);

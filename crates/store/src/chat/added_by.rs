@@ -16,7 +16,7 @@ impl Chats {
         account: &AccountId,
         kv: &Kv,
     ) -> Option<AccountId> {
-        let prefix = Access::key(account, chat).get::<Access>(kv)?.later.wishes.added_by?;
+        let prefix = Access::key(account, chat).get::<Access>(kv)?.later.preferences.added_by?;
         if self.is_answered(chat, account, kv) {
             return None;
         }

@@ -45,7 +45,7 @@ impl AdmissionContext<'_> {
             sort_seals(&mut append.seals, others.filter(|account| *account != entry.account))?;
             return Ok(effect);
         }
-        let circle = self.circle.ok_or(StaleReason::Generation)?;
+        let member_list = self.member_list.ok_or(StaleReason::Generation)?;
         let mut sealed_to = None;
         let mut members = None;
         let is_under_current_key = |generation| {
@@ -53,7 +53,7 @@ impl AdmissionContext<'_> {
             if log.key == KeyState::Current || broken(Rule::S4) {
                 return Ok(());
             }
-            self.check_open(&entry.account, &circle.members)?;
+            self.check_open(&entry.account, &member_list.members)?;
             Err(Objection::NeedsKey)
         };
         match &entry.body {
@@ -62,7 +62,7 @@ impl AdmissionContext<'_> {
                 is_under_current_key(next::message(body).ok_or(Denial::Unsupported)?.0)?
             }
             Body::Leave | Body::LeaveAt { .. } | Body::GivenBack { .. } => {
-                members = Some(self.admit_old_leaving(entry, &circle.members)?)
+                members = Some(self.admit_old_leaving(entry, &member_list.members)?)
             }
             Body::ChainEnd { device, tip, last_fact } => {
                 let named = Caller { account: entry.account, device: *device };
@@ -85,7 +85,7 @@ impl AdmissionContext<'_> {
                 require(published == Some(*epoch), Denial::WrongEpoch)?;
             }
             Body::KeyRepair { account, .. } | Body::GroupKeyRepair { account, .. } => {
-                require(circle.holds(account), Denial::BadRoster)?;
+                require(member_list.holds(account), Denial::BadRoster)?;
                 sealed_to = Some(*account);
             }
             Body::Key(_) => {}
@@ -104,12 +104,12 @@ impl AdmissionContext<'_> {
     /// Who may found a conversation is for its first key record to show.
     fn may_write(&self, entry: &Entry) -> bool {
         let has_left = || Access::key(&entry.account, &entry.chat).get::<Access>(self.kv).is_some();
-        self.circle.is_none_or(|circle| circle.holds(&entry.account))
+        self.member_list.is_none_or(|member_list| member_list.holds(&entry.account))
             || matches!(entry.body, Body::ChainEnd { .. }) && has_left()
     }
 
     fn after_key(&self, entry: &Entry, record: &KeyRecord) -> Result<Members, Objection> {
-        let before = self.circle.map(|circle| &circle.members);
+        let before = self.member_list.map(|member_list| &member_list.members);
         let is_group = before.is_some_and(|it| it.origin != Origin::Direct);
         let needs_heads = !self.new.facts.is_empty() || is_group && has_facts(&entry.chat, self.kv);
         require(!needs_heads, StaleReason::Heads)?;
@@ -143,7 +143,7 @@ pub(crate) struct Proposed {
     pub append: Append,
     pub new: NewFacts,
     pub hash: Hash,
-    pub voucher: u64,
+    pub membership_index: u64,
     pub at_ms: u64,
     pub uptime: Option<lanternpost_wire::Uptime>,
     pub index: u64,

@@ -22,7 +22,7 @@ use super::requests::keep_answer;
 use super::screen::Screen;
 use super::skips::Skips;
 use super::state::{
-    Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
+    Access, KeyState, Log, MemberList, Status, StoredMemberList, Writer, fingerprint, sorted,
 };
 use super::{legacy, pace};
 use crate::cursor::Commit;
@@ -60,15 +60,18 @@ impl Chats {
         };
         let mut log = self.logs.load(&chat, kv);
         let before = log.as_ref().map_or_else(Log::default, |log| ***log);
-        let circle = self.circles.load(&chat, kv).map(|circle| &**circle);
+        let member_list = self.circles.load(&chat, kv).map(|member_list| &**member_list);
         // Anyone can work out a one-to-one conversation's id. To others it looks as if it had no entry.
-        let is_hidden =
-            circle.is_some_and(|it| it.members.origin == Origin::Direct && !it.holds(&who.account));
-        let (mut before, circle) =
-            if is_hidden { (Log::default(), None) } else { (before, circle) };
+        let is_hidden = member_list
+            .is_some_and(|it| it.members.origin == Origin::Direct && !it.holds(&who.account));
+        let (mut before, member_list) =
+            if is_hidden { (Log::default(), None) } else { (before, member_list) };
         let known = self.writers.load(&(chat, who.device), kv);
-        let fresh =
-            if known.is_none() { newcomer(&who, proposed.voucher, kv) } else { Writer::default() };
+        let fresh = if known.is_none() {
+            newcomer(&who, proposed.membership_index, kv)
+        } else {
+            Writer::default()
+        };
         let writer = known.as_ref().map_or(&fresh, |writer| writer);
         // After a miss these values don't fit together, and no one hears the answer.
         if writer.account != who.account || kv.has_missed() {
@@ -79,7 +82,7 @@ impl Chats {
         if let Some(found) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
             return Ok((found, None));
         }
-        let asker = Asker::new(who.device, proposed.voucher);
+        let asker = Asker::new(who.device, proposed.membership_index);
         self.bars.check(&who.account, asker, proposed.index)?;
         let has_had_turn = matches!(proposed.stage, Stage::Written { .. });
         let is_chain_end = matches!(entry.body, Body::ChainEnd { .. });
@@ -87,13 +90,13 @@ impl Chats {
             return Err(Denial::NotInChat);
         }
         // Anyone else is refused below, and must not learn who is in.
-        if circle.is_some_and(|it| it.holds(&who.account)) {
+        if member_list.is_some_and(|it| it.holds(&who.account)) {
             legacy::check_given_back(&proposed, &before, &self.bars, kv)?;
         }
 
         let scene = AdmissionContext {
             log: &before,
-            circle,
+            member_list,
             writer,
             target: target.as_ref(),
             new: &proposed.new,
@@ -117,15 +120,16 @@ impl Chats {
             Err(Objection::Denied(denial)) => return Err(denial),
             Err(Objection::Stale(reason)) => Err(reason),
             Err(Objection::NeedsKey) => {
-                let (log, circle) = log.as_mut().zip(circle).ok_or(Denial::NoSuchChat)?;
-                Err(ask_for_key(log.edit(), &circle.members, &who.device, proposed.at_ms, kv))
+                let (log, member_list) = log.as_mut().zip(member_list).ok_or(Denial::NoSuchChat)?;
+                Err(ask_for_key(log.edit(), &member_list.members, &who.device, proposed.at_ms, kv))
             }
         };
         let step = reason.as_ref().ok().and_then(|effect| effect.step.as_ref());
-        let only_shrinks = step.is_some_and(|it| it.only_shrinks(circle));
-        let outdates_key = step
-            .is_some_and(|it| matches!(entry.body, Body::Group { .. }) && it.outdates_key(circle));
-        let reason = match circle.filter(|_| Rules::of(proposed.version).screens_chats()) {
+        let only_shrinks = step.is_some_and(|it| it.only_shrinks(member_list));
+        let outdates_key = step.is_some_and(|it| {
+            matches!(entry.body, Body::Group { .. }) && it.outdates_key(member_list)
+        });
+        let reason = match member_list.filter(|_| Rules::of(proposed.version).screens_chats()) {
             Some(it) => pace_entry(reason, only_shrinks, &proposed, (&it.members, before.key), kv),
             None => reason,
         };
@@ -134,7 +138,7 @@ impl Chats {
             Err(reason) => {
                 let Log { mut generation, mut generation_seq, .. } = before;
                 // They would tell someone who has left how much has happened since.
-                if circle.is_some_and(|circle| !circle.holds(&who.account)) {
+                if member_list.is_some_and(|member_list| !member_list.holds(&who.account)) {
                     let access = Access::key(&who.account, &chat).get::<Access>(kv);
                     let left =
                         access.map(|it| generation_left(&it, &entry, &before, &self.authors, kv));
@@ -146,13 +150,15 @@ impl Chats {
             }
         };
 
-        if let Some(circle) = circle.filter(|_| Rules::of(proposed.version).screens_chats()) {
+        if let Some(member_list) =
+            member_list.filter(|_| Rules::of(proposed.version).screens_chats())
+        {
             if !only_shrinks {
-                circle.check_unanswered(&entry, proposed.at_ms)?;
+                member_list.check_unanswered(&entry, proposed.at_ms)?;
             }
             members.as_ref().map_or(Ok(()), |after| {
                 let reader = Reader::new(kv, &self.authors, chat, before.shelf, who.account);
-                circle.check_returns(&entry, after, proposed.restores, reader, kv)
+                member_list.check_returns(&entry, after, proposed.restores, reader, kv)
             })?;
         }
         let carried = |id| {
@@ -162,7 +168,7 @@ impl Chats {
         let file = proposed.append.file.map(carried).transpose()?;
         let adds = matches!(entry.body, Body::Message { .. })
             || !(proposed.new.facts.is_empty() || only_shrinks);
-        let seated = circle.map(|it| &it.members);
+        let seated = member_list.map(|it| &it.members);
         let ranked = |kv: &Kv| seated.map(|it| with_admins(&chat, it, kv)).unwrap_or_default();
         if let Some(call) = roll_call.filter(|it| adds && it.quarantine.is_some())
             && seated.is_none_or(|it| it.origin != Origin::Direct)
@@ -179,17 +185,24 @@ impl Chats {
         if let Some(step) = step.as_mut().filter(|_| has_facts && rules.holds_resignations()) {
             let is_barred = |it| self.bars.check(&who.account, it, proposed.index).is_err();
             let author = (who.account, asker, proposed.new.resigner);
-            step.judge(circle, author, is_barred, proposed.at_ms, kv)?;
+            step.judge(member_list, author, is_barred, proposed.at_ms, kv)?;
         }
-        let changed = step.as_deref().zip(circle).filter(|_| has_facts && rules.holds_newcomers());
-        let judge = |(step, circle)| {
-            Newcomers::after(step, circle, (who, proposed.voucher), proposed.at_ms, kv)
+        let changed =
+            step.as_deref().zip(member_list).filter(|_| has_facts && rules.holds_newcomers());
+        let judge = |(step, member_list)| {
+            Newcomers::after(
+                step,
+                member_list,
+                (who, proposed.membership_index),
+                proposed.at_ms,
+                kv,
+            )
         };
         let newcomers = changed.map(judge).transpose()?;
         match proposed.stage {
             Stage::Final => {}
             Stage::Judging { .. } => {
-                let members = step.filter(|_| only_shrinks).map(|it| it.going(circle));
+                let members = step.filter(|_| only_shrinks).map(|it| it.going(member_list));
                 let barred = Barred { members: members.unwrap_or_default(), ..Barred::default() };
                 return Ok((Outcome::Unwritten(barred), None));
             }
@@ -198,7 +211,7 @@ impl Chats {
                 proposed.at_ms = proposed.at_ms.max(before.at_ms);
             }
         }
-        let mut is_screened = circle.is_some_and(Circle::is_screened);
+        let mut is_screened = member_list.is_some_and(MemberList::is_screened);
 
         let mut after = grown(before, &proposed, &self.skips);
         let is_message = matches!(proposed.append.entry.body, Body::Message { .. });
@@ -213,7 +226,7 @@ impl Chats {
         let Proposed {
             append: Append { hints, seals, is_quiet, amends, .. },
             hash,
-            voucher,
+            membership_index,
             at_ms,
             index,
             version,
@@ -227,7 +240,9 @@ impl Chats {
         }
         let writer = match known {
             Some(writer) => writer.edit(),
-            None => enrol(&mut self.writers, (chat, who.device), fresh, voucher, kv).edit(),
+            None => {
+                enrol(&mut self.writers, (chat, who.device), fresh, membership_index, kv).edit()
+            }
         };
         let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
         let (prev_seq, hash) = (writer.seq, after.hash);
@@ -254,16 +269,18 @@ impl Chats {
         newcomers.into_iter().for_each(|it| it.save(&chat, kv));
         self.growth.push(Commit { index, hash }, chat);
 
-        let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
+        let mut audience =
+            member_list.map_or_else(Arc::default, |member_list| member_list.sorted.clone());
         is_screened |= members.is_some();
-        if let Some(members) = members.filter(|new| circle.is_none_or(|it| it.members != *new)) {
+        if let Some(members) = members.filter(|new| member_list.is_none_or(|it| it.members != *new))
+        {
             let by = Rules::of(version).screens_chats().then_some(who.account);
-            let screen = match circle {
-                Some(circle) => circle.screen.clone(),
+            let screen = match member_list {
+                Some(member_list) => member_list.screen.clone(),
                 None => by.map(Screen::founded_by).unwrap_or_default(),
             };
-            let circle = StoredCircle { members, screen }.into();
-            audience = self.regroup((&chat, &after), &audience, circle, |_| by, kv);
+            let member_list = StoredMemberList { members, screen }.into();
+            audience = self.regroup((&chat, &after), &audience, member_list, |_| by, kv);
         }
         if is_screened {
             audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
@@ -301,14 +318,20 @@ impl Chats {
         &mut self,
         chat: &ChatId,
         who: &Caller,
-        voucher: u64,
+        membership_index: u64,
         attempt: u32,
         kv: &mut Kv,
     ) -> Result<(), Denial> {
         let id = (*chat, who.device);
         let writer = match self.writers.load(&id, kv) {
             Some(writer) => writer,
-            None => enrol(&mut self.writers, id, newcomer(who, voucher, kv), voucher, kv),
+            None => enrol(
+                &mut self.writers,
+                id,
+                newcomer(who, membership_index, kv),
+                membership_index,
+                kv,
+            ),
         };
         if writer.account != who.account {
             return Err(Denial::NotAMember);
@@ -322,7 +345,7 @@ impl Chats {
         &mut self,
         (chat, log): (&ChatId, &Log),
         before: &[AccountId],
-        mut after: Circle,
+        mut after: MemberList,
         added_by: impl Fn(&AccountId) -> Option<AccountId>,
         kv: &mut Kv,
     ) -> Arc<[AccountId]> {
@@ -337,9 +360,9 @@ impl Chats {
                     && after.members.origin != Origin::Direct
                     && let Some(by) = added_by(account)
                 {
-                    access.later.wishes.join_group((account, chat), &by, &after.screen, kv);
+                    access.later.preferences.join_group((account, chat), &by, &after.screen, kv);
                 }
-                after.screen.heed(account, access.later.wishes);
+                after.screen.heed(account, access.later.preferences);
                 if is { access.join(log) } else { access.leave(log) }
             });
         }

@@ -21,7 +21,7 @@ pub struct Asker {
     pub device: DeviceId,
     /// The [`Session::index`](crate::Session::index) at which that was seen to be a member.
     #[n(1)]
-    pub voucher: u64,
+    pub membership_index: u64,
     /// That of its account.
     #[n(2)]
     pub quarantine: Option<lanternpost_wire::Quarantine>,
@@ -29,15 +29,15 @@ pub struct Asker {
 
 impl Asker {
     /// One whose account is in no quarantine, or that asks for no message.
-    pub fn new(device: DeviceId, voucher: u64) -> Self {
-        Self { device, voucher, quarantine: None }
+    pub fn new(device: DeviceId, membership_index: u64) -> Self {
+        Self { device, membership_index, quarantine: None }
     }
 }
 
 impl Bar {
-    /// A later voucher shows that the bar has been lifted, so no one waits for that news to spread.
+    /// A later membership index shows that the bar has been lifted, so no one waits for that news to spread.
     pub fn covers(&self, asker: Asker) -> bool {
-        asker.device == self.device && asker.voucher <= self.index
+        asker.device == self.device && asker.membership_index <= self.index
     }
 }
 
@@ -108,8 +108,8 @@ mod tests {
         let (account, device, by) = (AccountId([1; 32]), DeviceId([2; 32]), DeviceId([3; 32]));
         let all = [(account, vec![Bar { account, device, by, index: 10 }])].into();
         let bars = Bars { all, earlier: Vec::new() };
-        let is_barred = |device, voucher, index| {
-            bars.check(&account, Asker::new(device, voucher), index).is_err()
+        let is_barred = |device, membership_index, index| {
+            bars.check(&account, Asker::new(device, membership_index), index).is_err()
         };
         assert!(is_barred(device, 9, 500));
         assert!(!is_barred(by, 9, 500));

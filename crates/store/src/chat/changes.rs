@@ -105,7 +105,8 @@ impl Chats {
                 if let Some(listed) = unproved.take_if(|it| it.chat == chat && index > since) {
                     history = Some((listed, log.shelf));
                 }
-                let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
+                let news_index =
+                    access.later.preferences.muted_at.map_or(index, |at| at.min(index));
                 let is_muted = news_index <= since;
                 found.extend((index > since).then_some((commit, head, is_muted)));
                 if let Some(wanted) = wanted.filter(|_| !is_muted && unread.len() < BACKLOG_CHATS)

@@ -63,11 +63,11 @@ impl Chats {
         loop {
             let page = Space::Unbarred.of(account).page(kv, after.as_deref(), BAR_BATCH);
             let last_page = page.len() < BAR_BATCH;
-            for (mut rest, voucher) in page {
+            for (mut rest, membership_index) in page {
                 let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
                 let skip = device_set.devices.contains(&device);
                 after = Some([&device.0[..], if skip { &[u8::MAX; 16] } else { &chat.0 }].concat());
-                if device_set.bars(&device, decode(&voucher)) {
+                if device_set.bars(&device, decode(&membership_index)) {
                     self.bar(&Caller { account: *account, device }, &chat, kv);
                 }
             }
@@ -90,11 +90,26 @@ impl Chats {
     }
 
     /// The device's facts may have gone behind a marker. Its chain end is to name them, even if it is out by now.
-    pub(super) fn enrol_author(&mut self, who: &Caller, chat: ChatId, voucher: u64, kv: &mut Kv) {
+    pub(super) fn enrol_author(
+        &mut self,
+        who: &Caller,
+        chat: ChatId,
+        membership_index: u64,
+        kv: &mut Kv,
+    ) {
         let id = (chat, who.device);
         let status = match self.writers.load(&id, kv) {
             Some(writer) => writer.status,
-            None => enrol(&mut self.writers, id, newcomer(who, voucher, kv), voucher, kv).status,
+            None => {
+                enrol(
+                    &mut self.writers,
+                    id,
+                    newcomer(who, membership_index, kv),
+                    membership_index,
+                    kv,
+                )
+                .status
+            }
         };
         if status == Status::Barred {
             self.bar(who, &chat, kv);
@@ -146,8 +161,9 @@ pub(super) fn writing_devices(account: &AccountId, kv: &Kv) -> impl Iterator<Ite
 }
 
 /// The chain of a device that has neither written nor fenced in a conversation.
-pub(super) fn newcomer(who: &Caller, voucher: u64, kv: &Kv) -> Writer {
-    let barred = held(&who.account, kv).is_some_and(|held| held.bars(&who.device, voucher));
+pub(super) fn newcomer(who: &Caller, membership_index: u64, kv: &Kv) -> Writer {
+    let barred =
+        held(&who.account, kv).is_some_and(|held| held.bars(&who.device, membership_index));
     Writer::new(who.account, if barred { Status::Barred } else { Status::Unbarred })
 }
 
@@ -161,7 +177,7 @@ pub(crate) fn check_reader(
 ) -> Result<(), Denial> {
     let is_out = |held: DeviceSet| {
         held.index >> INDEX_ERA_SHIFT >= index >> INDEX_ERA_SHIFT
-            && held.bars(&asker.device, asker.voucher)
+            && held.bars(&asker.device, asker.membership_index)
     };
     let is_out = asker != Asker::default() && held(account, kv).is_some_and(is_out);
     if is_out { Err(Denial::Removed) } else { Ok(()) }
@@ -172,12 +188,12 @@ pub(super) fn enrol<'a>(
     writers: &'a mut Cache<Writer>,
     (chat, device): (ChatId, DeviceId),
     writer: Writer,
-    voucher: u64,
+    membership_index: u64,
     kv: &mut Kv,
 ) -> &'a mut Slot<Writer> {
     if writer.status == Status::Unbarred {
         let who = Caller { account: writer.account, device };
-        writer_key(Space::Unbarred, &who, &chat).put(kv, &voucher);
+        writer_key(Space::Unbarred, &who, &chat).put(kv, &membership_index);
     }
     writers.insert((chat, device), writer)
 }

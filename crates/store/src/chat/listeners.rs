@@ -10,7 +10,10 @@ use crate::Listeners;
 
 impl Chats {
     pub(crate) fn member_accounts(&self, chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
-        self.circles.peek(chat, kv).map(|circle| circle.sorted.to_vec()).unwrap_or_default()
+        self.circles
+            .peek(chat, kv)
+            .map(|member_list| member_list.sorted.to_vec())
+            .unwrap_or_default()
     }
 
     pub(crate) fn listeners(&self, author: &AccountId, chat: &ChatId, kv: &Kv) -> Listeners {
@@ -29,11 +32,14 @@ impl Chats {
     }
 
     fn others(&self, me: &AccountId, chat: &ChatId, kv: &Kv) -> Vec<AccountId> {
-        let Some(circle) = self.circles.peek(chat, kv) else { return Vec::new() };
-        let muted = [circle.screen.muted(), &expelled(chat, kv)].concat();
-        if circle.sorted.len() > MAX_SIGNAL_MEMBERS || !circle.holds(me) || muted.contains(me) {
+        let Some(member_list) = self.circles.peek(chat, kv) else { return Vec::new() };
+        let muted = [member_list.screen.muted(), &expelled(chat, kv)].concat();
+        if member_list.sorted.len() > MAX_SIGNAL_MEMBERS
+            || !member_list.holds(me)
+            || muted.contains(me)
+        {
             return Vec::new();
         }
-        circle.sorted.iter().filter(|it| *it != me && !muted.contains(it)).copied().collect()
+        member_list.sorted.iter().filter(|it| *it != me && !muted.contains(it)).copied().collect()
     }
 }

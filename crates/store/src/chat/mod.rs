@@ -48,14 +48,14 @@ pub use moving::{OldRecords, SegmentSizes, pick_old_records};
 pub use redact::Offered;
 use skips::Skips;
 pub(crate) use state::expelled;
-use state::{Circle, Log, Writer};
+use state::{Log, MemberList, Writer};
 
 use crate::cache::Cache;
 use crate::keys::Space;
 
 pub(crate) struct Chats {
     logs: Cache<Log>,
-    circles: Cache<Circle>,
+    circles: Cache<MemberList>,
     writers: Cache<Writer>,
     authors: Authors,
     growth: Growth,

@@ -82,8 +82,8 @@ impl Chats {
         let (log, access) = found.unwrap_or_default();
         let writer = self.own_writer(chat, who, kv);
         let stale = access.is_member() && log.key != KeyState::Current;
-        let circle = stale.then(|| self.circles.peek(chat, kv)).flatten();
-        let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
+        let member_list = stale.then(|| self.circles.peek(chat, kv)).flatten();
+        let reseat = member_list.and_then(|member_list| seats(&member_list.members, kv).ok());
         let (head, tip, attempt) = (access.head(*chat, &log).1, writer.tip, writer.attempt);
         // A send may wait for this answer, so it lists no more than the disks know.
         let floor = kv.floor(log.shelf.entries());

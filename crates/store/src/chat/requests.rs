@@ -17,8 +17,8 @@ use lanternpost_wire::{
 use super::Chats;
 use super::device_set::writing_devices;
 use super::reader::Reader;
-use super::screen::{Wishes, blocks, stance_key};
-use super::state::{Access, Circle, CutWriter};
+use super::screen::{Preferences, blocks, stance_key};
+use super::state::{Access, CutWriter, MemberList};
 use crate::Change;
 use crate::command::Consent;
 use crate::cursor::Commit;
@@ -27,7 +27,7 @@ use crate::rules::Rules;
 
 const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 
-impl Circle {
+impl MemberList {
     /// The founder's debt, if `entry` adds to it. Removing someone is never refused.
     fn debt_for(&self, entry: &Entry) -> Option<Debt> {
         let (founder, debt) = self.screen.unanswered?;
@@ -86,7 +86,7 @@ impl Circle {
 pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, version: Version, kv: &mut Kv) {
     let key = Access::key(account, chat);
     let mut access: Access = key.get(kv).unwrap_or_default();
-    access.later.wishes.is_accepted = true;
+    access.later.preferences.is_accepted = true;
     if Rules::of(version).ends_acceptances() {
         access.later.cut_writer = CutWriter::Known;
     }
@@ -102,28 +102,28 @@ impl Chats {
         audience: Arc<[AccountId]>,
         kv: &mut Kv,
     ) -> Arc<[AccountId]> {
-        let Some(circle) = self.circles.load(&entry.chat, kv) else { return audience };
+        let Some(member_list) = self.circles.load(&entry.chat, kv) else { return audience };
         let (author, is_message) = (entry.account, matches!(entry.body, Body::Message { .. }));
-        if let Some(mut debt) = circle.debt_for(entry) {
+        if let Some(mut debt) = member_list.debt_for(entry) {
             debt.add(bytes, UNANSWERED, at_ms);
-            circle.edit().screen.unanswered = Some((author, debt));
+            member_list.edit().screen.unanswered = Some((author, debt));
         } else if is_message
-            && circle.screen.unanswered.is_some_and(|(founder, _)| founder != author)
+            && member_list.screen.unanswered.is_some_and(|(founder, _)| founder != author)
         {
-            circle.edit().screen.unanswered = None;
+            member_list.edit().screen.unanswered = None;
         }
         // Writing in a group answers it for all. Writing to a blocked account does not end the block.
         let answers = is_message
-            && matches!(circle.members.origin, Origin::Group { creator, .. } if creator != author);
+            && matches!(member_list.members.origin, Origin::Group { creator, .. } if creator != author);
         let is_told = |account: &&AccountId| answers || **account == author;
-        for account in Vec::from_iter(circle.screen.muted.iter().filter(is_told).copied()) {
+        for account in Vec::from_iter(member_list.screen.muted.iter().filter(is_told).copied()) {
             let key = Access::key(&account, &entry.chat);
             let mut access: Access = key.get(kv).unwrap_or_default();
-            access.later.wishes.muted_at = (!answers).then_some(index);
-            circle.edit().screen.heed(&account, access.later.wishes);
+            access.later.preferences.muted_at = (!answers).then_some(index);
+            member_list.edit().screen.heed(&account, access.later.preferences);
             key.put(kv, &access);
         }
-        let muted = &circle.screen.muted;
+        let muted = &member_list.screen.muted;
         if muted.is_empty() {
             return audience;
         }
@@ -140,7 +140,7 @@ impl Chats {
         let has_written =
             |device| self.writers.peek(&(*chat, device), kv).is_some_and(|it| it.named.is_some());
         let kept = Access::key(account, chat).get::<Access>(kv).unwrap_or_default().later;
-        kept.wishes.is_accepted
+        kept.preferences.is_accepted
             || kept.cut_writer == CutWriter::Known
             || writing_devices(account, kv).any(has_written)
     }
@@ -168,7 +168,7 @@ impl Chats {
         }
         let key = Access::key(account, chat);
         let mut access = key.get::<Access>(kv).or(is_direct.then(Access::default))?;
-        let (before, is_answered) = (access.later.wishes, self.is_answered(chat, account, kv));
+        let (before, is_answered) = (access.later.preferences, self.is_answered(chat, account, kv));
         let is_block = matches!(consent, Consent::Stance(Taken { stance: Stance::Blocked, .. }));
         if rules.recalls_cut_writers() && is_direct && (is_block || ends_contact) {
             self.recall_cut_writer(&mut access.later.cut_writer, (chat, account), ends_contact, kv);
@@ -176,7 +176,7 @@ impl Chats {
         let may_have_written = is_answered
             || matches!(access.later.cut_writer, CutWriter::Possible | CutWriter::Known);
         let log_index = self.logs.peek(chat, kv).map_or(0, |log| log.index);
-        access.later.wishes = match consent {
+        access.later.preferences = match consent {
             Consent::Stance(it)
                 if !is_direct && before.added_by != Some(account_prefix(&it.other)) =>
             {
@@ -190,18 +190,18 @@ impl Chats {
                     return None;
                 }
                 let muted_at = Some(if may_have_written { log_index } else { 0 });
-                Wishes { is_accepted: false, muted_at, ..before }
+                Preferences { is_accepted: false, muted_at, ..before }
             }
-            Consent::Stance(it) if !is_direct || it.stance == Stance::Stranger => Wishes {
+            Consent::Stance(it) if !is_direct || it.stance == Stance::Stranger => Preferences {
                 is_accepted: before.is_accepted && !ends_contact,
                 muted_at: None,
                 ..before
             },
             Consent::Accept | Consent::Stance(_) => {
-                Wishes { is_accepted: true, muted_at: None, ..before }
+                Preferences { is_accepted: true, muted_at: None, ..before }
             }
         };
-        if access.later.wishes == before {
+        if access.later.preferences == before {
             return None;
         }
         if rules.ends_acceptances()
@@ -216,10 +216,10 @@ impl Chats {
         {
             access.later.cut_writer = CutWriter::Never;
         }
-        if let Some(circle) = self.circles.load(chat, kv) {
-            circle.edit().screen.heed(account, access.later.wishes);
+        if let Some(member_list) = self.circles.load(chat, kv) {
+            member_list.edit().screen.heed(account, access.later.preferences);
         }
-        let is_unmuted = before.muted_at.is_some() && access.later.wishes.muted_at.is_none();
+        let is_unmuted = before.muted_at.is_some() && access.later.preferences.muted_at.is_none();
         // Devices' cursors have passed the conversation, so it must move again.
         if is_unmuted && let Some(log) = self.logs.load(chat, kv) {
             log.edit().index = index;
@@ -230,13 +230,13 @@ impl Chats {
         if let Consent::Stance(Taken { other, .. }) = consent
             && (before.is_accepted && access.later.cut_writer == CutWriter::Never)
             && !self.is_answered(chat, account, kv)
-            && let Some(circle) = self.circles.load(chat, kv)
+            && let Some(member_list) = self.circles.load(chat, kv)
         {
             // Only the acceptance had answered it, so it is a request again.
-            circle.edit().screen.unanswered.get_or_insert((other, Debt::default()));
+            member_list.edit().screen.unanswered.get_or_insert((other, Debt::default()));
         }
         // An inbox may hold entries that are no longer to be listed.
-        let is_muted = before.muted_at.is_none() && access.later.wishes.muted_at.is_some();
+        let is_muted = before.muted_at.is_none() && access.later.preferences.muted_at.is_some();
         (is_unmuted || is_muted && log_index > 0).then_some(Change::Registered(*account))
     }
 }

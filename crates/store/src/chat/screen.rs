@@ -19,7 +19,7 @@ pub(super) fn blocks(account: &AccountId, chat: &ChatId, other: &AccountId, kv: 
 
 /// The part of an [`Access`] that its account decides.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Wishes {
+pub(super) struct Preferences {
     pub(super) is_accepted: bool,
     /// Who last added it. Anyone can ask its leave to do so, but only the conversation knows who did.
     pub(super) added_by: Option<[u8; 8]>,
@@ -28,7 +28,7 @@ pub(super) struct Wishes {
     pub muted_at: Option<u64>,
 }
 
-impl Wishes {
+impl Preferences {
     /// A group starts anew each time, since whoever adds the account now may be welcome.
     pub fn join_group(
         &mut self,
@@ -65,9 +65,9 @@ impl Screen {
     }
 
     /// Takes the wishes of an account that joins, or that has changed them.
-    pub fn heed(&mut self, account: &AccountId, wishes: Wishes) {
+    pub fn heed(&mut self, account: &AccountId, preferences: Preferences) {
         self.muted.retain(|other| other != account);
-        self.muted.extend(wishes.muted_at.map(|_| *account));
-        self.unanswered.take_if(|(founder, _)| wishes.is_accepted && founder != account);
+        self.muted.extend(preferences.muted_at.map(|_| *account));
+        self.unanswered.take_if(|(founder, _)| preferences.is_accepted && founder != account);
     }
 }

@@ -9,7 +9,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Checkpoint, Entry, Head, LogHash, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
 
-use super::screen::{Screen, Wishes};
+use super::screen::{Preferences, Screen};
 use super::shelf::Shelf;
 use super::skips::Skips;
 use super::window::Window;
@@ -135,48 +135,48 @@ impl Cached for Log {
 
 /// A conversation's members, also in the order that look-ups and delivery want.
 #[derive(Clone, Serialize)]
-#[serde(into = "StoredCircle")]
-pub(super) struct Circle {
+#[serde(into = "StoredMemberList")]
+pub(super) struct MemberList {
     pub members: Members,
     pub sorted: Arc<[AccountId]>,
     pub screen: Screen,
 }
 
-impl Row for Circle {
+impl Row for MemberList {
     fn read(fields: &mut Fields) -> postcard::Result<Self> {
-        StoredCircle::read(fields).map(Self::from)
+        StoredMemberList::read(fields).map(Self::from)
     }
 }
 
 #[derive(Serialize)]
-pub(super) struct StoredCircle {
+pub(super) struct StoredMemberList {
     pub members: Members,
     #[serde(skip_serializing_if = "is_default")]
     pub screen: Screen,
 }
 
-impl Row for StoredCircle {
+impl Row for StoredMemberList {
     fn read(fields: &mut Fields) -> postcard::Result<Self> {
         Ok(Self { members: fields.take()?, screen: fields.added()? })
     }
 }
 
-impl Circle {
+impl MemberList {
     pub fn holds(&self, account: &AccountId) -> bool {
         self.sorted.binary_search(account).is_ok()
     }
 }
 
-impl From<StoredCircle> for Circle {
-    fn from(StoredCircle { members, screen }: StoredCircle) -> Self {
+impl From<StoredMemberList> for MemberList {
+    fn from(StoredMemberList { members, screen }: StoredMemberList) -> Self {
         let sorted = sorted(members.list.iter().map(|member| member.account));
         Self { members, sorted, screen }
     }
 }
 
-impl From<Circle> for StoredCircle {
-    fn from(circle: Circle) -> Self {
-        Self { members: circle.members, screen: circle.screen }
+impl From<MemberList> for StoredMemberList {
+    fn from(member_list: MemberList) -> Self {
+        Self { members: member_list.members, screen: member_list.screen }
     }
 }
 
@@ -187,7 +187,7 @@ pub(super) fn sorted(accounts: impl Iterator<Item = AccountId>) -> Arc<[AccountI
     accounts.into()
 }
 
-impl Cached for Circle {
+impl Cached for MemberList {
     type Id = ChatId;
 
     fn key(chat: &ChatId) -> Key {
@@ -289,7 +289,7 @@ impl Row for Access {
 pub(super) struct LaterAccess {
     /// The running hash at the end of the last stay.
     left_hash: LogHash,
-    pub wishes: Wishes,
+    pub preferences: Preferences,
     pub pace: Pace,
     /// The generation at the end of the last stay, or 0 if that was not recorded.
     pub left_generation: u64,
@@ -314,7 +314,7 @@ impl Row for LaterAccess {
     fn read(fields: &mut Fields) -> postcard::Result<Self> {
         Ok(Self {
             left_hash: fields.take()?,
-            wishes: fields.take()?,
+            preferences: fields.take()?,
             pace: fields.added()?,
             left_generation: fields.added()?,
             cut_writer: fields.added()?,

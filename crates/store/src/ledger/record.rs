@@ -58,7 +58,7 @@ pub(crate) struct GroupPart {
     pub chain_ends: Vec<Entry>,
     #[cbor(n(4), default)]
     pub endings: Vec<Ending>,
-    /// The devices that have written there, with their vouchers, and whose chain ends are to name facts.
+    /// The devices that have written there, with their membership indexes, and whose chain ends are to name facts.
     #[cbor(n(5), default)]
     pub authors: Vec<(Caller, u64)>,
 }

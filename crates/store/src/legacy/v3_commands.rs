@@ -21,7 +21,8 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
     }
     Ok(match (version, kind) {
         (1, 0) => {
-            let ((attempt, entry, seals, hints), hash, voucher, at_ms) = from_bytes(fields)?;
+            let ((attempt, entry, seals, hints), hash, membership_index, at_ms) =
+                from_bytes(fields)?;
             let key_record = LogHash::default();
             let append = Append {
                 attempt,
@@ -35,10 +36,10 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 file: None,
                 amends: None,
             };
-            Command::Append { append, hash, voucher, at_ms, uptime: None }
+            Command::Append { append, hash, membership_index, at_ms, uptime: None }
         }
         (2, 0) => {
-            let ((attempt, entry, seals, hints, key_record), hash, voucher, at_ms) =
+            let ((attempt, entry, seals, hints, key_record), hash, membership_index, at_ms) =
                 from_bytes(fields)?;
             let append = Append {
                 attempt,
@@ -52,13 +53,13 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 file: None,
                 amends: None,
             };
-            Command::Append { append, hash, voucher, at_ms, uptime: None }
+            Command::Append { append, hash, membership_index, at_ms, uptime: None }
         }
         (1, 9) => {
             read!(SetDeviceSets: shard, device_sets; bars: Vec::new(), sender_sessions: Vec::new())
         }
-        (_, 0) => read!(Append: append, hash, voucher, at_ms; uptime: None),
-        (_, 1) => read!(CancelAttempts: chat, caller, voucher, attempt),
+        (_, 0) => read!(Append: append, hash, membership_index, at_ms; uptime: None),
+        (_, 1) => read!(CancelAttempts: chat, caller, membership_index, attempt),
         (_, 2) => read!(Claim: claim, account),
         (_, 3) => read!(Create: account, fact, secrets),
         (_, 4) => read!(Submit: account, facts),

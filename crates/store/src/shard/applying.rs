@@ -100,7 +100,7 @@ impl Shard {
 
     /// Drops what is prepared, since the base of `claim` says whether the ledger has it. Members and devices
     /// stay barred until the replay has shown whether they are out. Lifting a bar now would also publish a
-    /// device set that is newer than every voucher, and yet lacks the links that are to be replayed.
+    /// device set that is newer than every membership index, and yet lacks the links that are to be replayed.
     fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);

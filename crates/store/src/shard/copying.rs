@@ -103,7 +103,7 @@ fn copy(
             let (account, chat) = (AccountId(rest.take()), ChatId(rest.take()));
             let who = Caller { account, device: DeviceId(rest.take()) };
             chats.chain_end_of(&who, chat, kv).map(chain_end).or_else(|| {
-                let authors = vec![(who, chats.uncut_voucher(&who, chat, kv)?)];
+                let authors = vec![(who, chats.uncut_membership_index(&who, chat, kv)?)];
                 Some(Part::Group(GroupPart { chat, authors, ..GroupPart::default() }))
             })
         }

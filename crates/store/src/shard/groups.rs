@@ -32,7 +32,7 @@ impl Shard {
         kv: &mut Kv,
     ) -> Ran {
         if self.queue.phase != Phase::Recording {
-            return Ok((Work::Ready(Ok(Outcome::Lull)), None));
+            return Ok((Work::Ready(Ok(Outcome::Throttled)), None));
         }
         let (append, facts, date) = match &command {
             Command::ChangeGroup { append, new, at_ms, .. } => {
@@ -155,7 +155,7 @@ impl Shard {
         let Some(part) = self.chats.judge_return((chat, facts, cuts), lost, occasion, kv) else {
             return Work::Ready(done);
         };
-        let is_busy = self.queue.has_changes_of(chat, kv).then_some(Outcome::Lull);
+        let is_busy = self.queue.has_changes_of(chat, kv).then_some(Outcome::Throttled);
         if let Some(refusal) = self.obstacle(&chat.0, kv).or(is_busy) {
             return Work::Ready(Ok(refusal));
         }

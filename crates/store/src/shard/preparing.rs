@@ -137,7 +137,7 @@ impl Shard {
             Subject::Nothing => return self.run(version, command, bytes, kv),
         };
         if self.queue.phase != Phase::Recording {
-            return Ok((Work::Ready(Ok(Outcome::Lull)), None));
+            return Ok((Work::Ready(Ok(Outcome::Throttled)), None));
         }
         let rules = Rules::of(version);
         // A device may have signed afresh what is prepared already, which must not seem refused.
@@ -277,7 +277,7 @@ impl Shard {
             return Some(Outcome::LedgerDown);
         }
         let is_open = self.queue.phase == Phase::Recording && self.queue.has_room(subject, kv);
-        (!is_open).then_some(Outcome::Lull)
+        (!is_open).then_some(Outcome::Throttled)
     }
 
     /// Holds `reply` until all that it may rest on has been applied.

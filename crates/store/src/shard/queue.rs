@@ -101,7 +101,7 @@ impl Prepared {
         }
     }
 
-    /// The device whose entry is to bring a group's facts, and its voucher.
+    /// The device whose entry is to bring a group's facts, and its membership index.
     pub fn author(&self) -> Option<(Caller, u64)> {
         self.group()?.1.entry.as_ref()?.group_author()
     }
@@ -223,7 +223,7 @@ impl Queue {
         counts.filter_map(|count| Some((count, load(count, kv)?))).collect()
     }
 
-    /// The devices of `account` that have prepared facts in groups here, with their vouchers.
+    /// The devices of `account` that have prepared facts in groups here, with their membership indexes.
     pub fn authors(&self, account: &AccountId, kv: &Kv) -> impl Iterator<Item = (Caller, u64)> {
         self.changes_of(&as_author(account), kv).into_iter().filter_map(|(_, it)| it.author())
     }

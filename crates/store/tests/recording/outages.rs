@@ -83,7 +83,7 @@ fn a_bar_passes_a_full_queue_and_covers_whom_its_target_has_let_in_unseen() {
         w.ledger.is_paused = true;
         let signers = Vec::from_iter(&ann.devices[1..]);
         let mut next = thief.fact(w, &signers, Change::DeviceAdded(keys.enrol(ann.id)));
-        while w.admit(&next) != Ok(Outcome::Lull) {
+        while w.admit(&next) != Ok(Outcome::Throttled) {
             thief.hold(&next);
             next = thief.by(w, 1, Change::EpochRotated);
         }
@@ -156,7 +156,7 @@ fn messages_pass_a_prepared_change_whose_facts_then_go_behind_a_marker() {
 }
 
 fn listeners(w: &mut World, who: &Pen) -> Vec<AccountId> {
-    let asker = Asker { device: who.caller.device, voucher: u64::MAX, quarantine: None };
+    let asker = Asker { device: who.caller.device, membership_index: u64::MAX, quarantine: None };
     match w.query(Query::Receipts { account: id(who), asker, chat: who.chat }) {
         Ok(Outcome::Listeners(listeners)) => listeners.accounts,
         other => panic!("{other:?}"),

@@ -279,7 +279,7 @@ fn a_new_claim_drops_what_was_prepared_and_lifts_its_bars() {
     saved(b.say(w));
 }
 
-/// Old disks have a removal prepared, and an index that is past every voucher in the ledger.
+/// Old disks have a removal prepared, and an index that is past every membership index in the ledger.
 fn bar_on_old_disks(w: &mut World) -> (Person, Pen) {
     let ([ann, ..], own) = story(w, 1);
     w.cut_ledger();

@@ -64,8 +64,9 @@ impl World {
         let fact: Fact = sign(pen, held(self, pen).state().heads(), change);
         let append = pen.draft(self, Body::Group { heads: vec![fact.id()] });
         let new = NewFacts { facts: vec![fact.bytes().clone()], ..NewFacts::default() };
-        let (hash, voucher, at_ms) = (append.entry.hash(), pen.voucher, self.now_ms);
-        Command::ChangeGroup { append, hash, voucher, at_ms, new }
+        let (hash, membership_index, at_ms) =
+            (append.entry.hash(), pen.membership_index, self.now_ms);
+        Command::ChangeGroup { append, hash, membership_index, at_ms, new }
     }
 }
 

@@ -67,7 +67,7 @@ fn a_backup_needs_no_upload_that_a_new_era_had_ended_before_its_message_came() {
             pieces,
         }),
         Command::File(FileCommand::Complete { chat, file, number: 5, at_ms: 2 }),
-        Command::Append { append, hash, voucher: 0, at_ms: 3, uptime: None },
+        Command::Append { append, hash, membership_index: 0, at_ms: 3, uptime: None },
     ];
     for (era, needed) in [(0, 1), (1 << ERA_SHIFT, 0)] {
         let mut files = SentFiles::default();

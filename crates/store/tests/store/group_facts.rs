@@ -70,8 +70,8 @@ pub fn post(
         limit,
         resigner: Some(Resigner { say: Say::Final, times: Default::default() }),
     };
-    let (hash, voucher, at_ms) = (append.entry.hash(), pen.voucher, w.now_ms);
-    let answer = w.run(Command::ChangeGroup { append, hash, voucher, at_ms, new })?;
+    let (hash, membership_index, at_ms) = (append.entry.hash(), pen.membership_index, w.now_ms);
+    let answer = w.run(Command::ChangeGroup { append, hash, membership_index, at_ms, new })?;
     if let Answer::Saved(saved) = answer {
         pen.tip = saved.tip;
     }
@@ -250,12 +250,12 @@ fn a_group_that_was_lost_whole_comes_back_with_the_accounts_that_are_there() {
 fn an_admin_who_never_pauses_holds_off_neither_its_removal_nor_a_leaving() {
     let (w, [a, b, c, _]) = &mut club(7);
     saved(change(w, a, Appoint(id(b))));
-    for (slow, wish) in [(c, Leave), (a, Remove(vec![id(b)]))] {
-        let late = sign(slow, held(w, slow).state().heads(), wish.clone());
+    for (slow, intent) in [(c, Leave), (a, Remove(vec![id(b)]))] {
+        let late = sign(slow, held(w, slow).state().heads(), intent.clone());
         saved(change(w, b, Appoint(id(b))));
         assert_eq!(stale(offer(w, slow, late, None)), StaleReason::Heads);
         assert!(matches!(stale(change(w, b, Appoint(id(b)))), StaleReason::TooSoon { .. }));
-        saved(change(w, slow, wish));
+        saved(change(w, slow, intent));
     }
 }
 

@@ -114,8 +114,8 @@ fn a_muted_conversation_is_neither_pushed_nor_listed_until_it_is_unmuted() {
     let w = &mut World::new(4);
     let [pest, ann] = [(); 2].map(|()| Person::new(w, 1));
     let (chat, account) = (ChatId::direct(&pest.id, &ann.id), ann.id);
-    let wish = |consent| Command::Consent { chat, is_direct: true, account, consent };
-    w.apply(wish(Consent::Stance(taken(pest.id, Stance::Blocked, 0)))).unwrap();
+    let intent = |consent| Command::Consent { chat, is_direct: true, account, consent };
+    w.apply(intent(Consent::Stance(taken(pest.id, Stance::Blocked, 0)))).unwrap();
     let key = first_key(w, chat, Origin::Direct, &[pest.id, account]);
     let (mut p, mut a) = (pest.pen(w, 0, chat), ann.pen(w, 0, chat));
     saved(p.write(w, key));
@@ -138,7 +138,7 @@ fn a_muted_conversation_is_neither_pushed_nor_listed_until_it_is_unmuted() {
     assert!(!is_pushed(w, &mut p, account));
     saved(other.say(w));
     assert!(device.heads(w).is_empty());
-    w.apply(wish(Consent::Stance(taken(pest.id, Stance::Stranger, 0)))).unwrap();
+    w.apply(intent(Consent::Stance(taken(pest.id, Stance::Stranger, 0)))).unwrap();
     assert_eq!(device.heads(w), [7]);
     assert!(is_pushed(w, &mut p, account));
 }
@@ -147,18 +147,22 @@ fn a_muted_conversation_is_neither_pushed_nor_listed_until_it_is_unmuted() {
 fn a_block_mutes_only_unanswered_groups_and_a_wish_opens_none() {
     let w = &mut World::new(5);
     let [pest, ann, outsider] = [(); 3].map(|()| Person::new(w, 1));
-    let wish =
+    let intent =
         |chat, account, consent| Command::Consent { chat, is_direct: false, account, consent };
     let [[mut unanswered, mut late], [mut accepted, _], [mut written, mut own]] =
         [(); 3].map(|()| group(w, [&pest, &ann]));
-    w.apply(wish(accepted.chat, ann.id, Consent::Accept)).unwrap();
+    w.apply(intent(accepted.chat, ann.id, Consent::Accept)).unwrap();
     own.generation = 1;
     saved(own.say(w));
-    w.apply(wish(unanswered.chat, ann.id, Consent::Stance(taken(outsider.id, Stance::Blocked, 0))))
-        .unwrap();
+    w.apply(intent(
+        unanswered.chat,
+        ann.id,
+        Consent::Stance(taken(outsider.id, Stance::Blocked, 0)),
+    ))
+    .unwrap();
     assert!(is_pushed(w, &mut unanswered, ann.id), "it was muted for one who did not add her");
     let heard = [&mut unanswered, &mut accepted, &mut written].map(|pen| {
-        w.apply(wish(pen.chat, ann.id, Consent::Stance(taken(pest.id, Stance::Blocked, 0))))
+        w.apply(intent(pen.chat, ann.id, Consent::Stance(taken(pest.id, Stance::Blocked, 0))))
             .unwrap();
         is_pushed(w, pen, ann.id)
     });
@@ -167,7 +171,7 @@ fn a_block_mutes_only_unanswered_groups_and_a_wish_opens_none() {
     saved(late.say(w));
     assert!(is_pushed(w, &mut unanswered, ann.id));
 
-    w.apply(wish(written.chat, outsider.id, Consent::Accept)).unwrap();
+    w.apply(intent(written.chat, outsider.id, Consent::Accept)).unwrap();
     let read = w.read(outsider.id, crate::world::everything(written.chat));
     assert_eq!(read, Err(Denial::NoSuchChat));
 }

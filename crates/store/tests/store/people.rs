@@ -113,10 +113,18 @@ impl Person {
 
     /// Signs a device in, to write in `chat`.
     pub fn pen(&self, world: &mut World, number: usize, chat: ChatId) -> Pen {
-        let voucher = self.session(world, &self.devices[number]).unwrap().index;
+        let membership_index = self.session(world, &self.devices[number]).unwrap().index;
         let caller = Caller { account: self.id, device: self.device(number) };
         let epoch = self.journal.heads()[0];
-        Pen { caller, voucher, epoch, chat, tip: Tip::default(), attempt: 0, generation: 1 }
+        Pen {
+            caller,
+            membership_index,
+            epoch,
+            chat,
+            tip: Tip::default(),
+            attempt: 0,
+            generation: 1,
+        }
     }
 }
 
@@ -124,7 +132,7 @@ impl Person {
 #[derive(Clone)]
 pub struct Pen {
     pub caller: Caller,
-    pub voucher: u64,
+    pub membership_index: u64,
     pub epoch: lanternpost_identity::EpochId,
     pub chat: ChatId,
     pub tip: Tip,
@@ -180,7 +188,7 @@ impl Pen {
         let command = Command::Append {
             append,
             hash,
-            voucher: self.voucher,
+            membership_index: self.membership_index,
             at_ms: world.now_ms,
             uptime: None,
         };
@@ -215,8 +223,10 @@ impl Pen {
 
     pub fn cancel_attempts(&mut self, world: &mut World) -> ChatState {
         self.attempt += 1;
-        let Self { chat, caller, voucher, attempt, .. } = *self;
-        chat_state(world.run(Command::CancelAttempts { chat, caller, voucher, attempt }).unwrap())
+        let Self { chat, caller, membership_index, attempt, .. } = *self;
+        chat_state(
+            world.run(Command::CancelAttempts { chat, caller, membership_index, attempt }).unwrap(),
+        )
     }
 
     /// The next key record, with the roster that the store would admit now.

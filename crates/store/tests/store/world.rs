@@ -286,12 +286,12 @@ fn answer(outcome: Outcome) -> Answer {
 
 fn as_of_0_2_0(command: &Command) -> bytes::Bytes {
     let bytes = match command {
-        Command::Append { append: it, hash, voucher, at_ms, .. } => {
+        Command::Append { append: it, hash, membership_index, at_ms, .. } => {
             let append = (it.attempt, &it.entry, &it.seals, &it.hints);
-            to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms))
+            to_bytes(&(1u8, 0u8, append, hash, membership_index, at_ms))
         }
-        Command::CancelAttempts { chat, caller, voucher, attempt } => {
-            to_bytes(&(1u8, 1u8, chat, caller, voucher, attempt))
+        Command::CancelAttempts { chat, caller, membership_index, attempt } => {
+            to_bytes(&(1u8, 1u8, chat, caller, membership_index, attempt))
         }
         Command::Claim { claim, account } => to_bytes(&(1u8, 2u8, claim, account)),
         Command::Create { account, fact, secrets } => to_bytes(&(1u8, 3u8, account, fact, secrets)),

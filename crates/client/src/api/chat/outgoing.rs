@@ -13,7 +13,7 @@ pub struct Outgoing {
     pub content: Content,
     /// What tells its tries from other messages.
     pub id: SendId,
-    /// Whether it carries on a try that was left open, and is no new wish of the caller's. It is then
+    /// Whether it carries on a try that was left open, and is no new request of the caller's. It is then
     /// not sent if that try has been told as refused.
     pub resumes: bool,
 }

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::names::{Halt, Intent, Names, Target};
 use crate::api::chat::{ChatCommand, ChatRef, Person};
-use crate::chat::sending::Wish;
+use crate::chat::sending::GroupRequest;
 use crate::{Ctx, Error};
 
 const MAX_TITLE_BYTES: usize = 256;
@@ -17,7 +17,11 @@ const MAX_ADMINS_AT_ONCE: usize = MAX_NEW_GROUP_FACTS - 1;
 
 impl Names<'_> {
     /// The group that `command` changes, and how.
-    pub fn wish(&mut self, cx: &mut Ctx, command: &ChatCommand) -> Result<(Target, Wish), Halt> {
+    pub fn group_request(
+        &mut self,
+        cx: &mut Ctx,
+        command: &ChatCommand,
+    ) -> Result<(Target, GroupRequest), Halt> {
         let me = cx.me().account;
         let target = match command {
             ChatCommand::CreateGroup { title, people } => {
@@ -31,27 +35,33 @@ impl Names<'_> {
                 self.group(cx, super::chat_of(command).expect("it names a group"), Intent::Write)?
             }
         };
-        let wish = match command {
-            ChatCommand::AddToGroup { people, .. } => Wish::Add(self.accounts(cx, people)?),
-            ChatCommand::RemoveFromGroup { people, .. } => Wish::Remove(self.accounts(cx, people)?),
-            ChatCommand::LeaveGroup(_) => Wish::Leave,
-            ChatCommand::AppointAdmins { people, .. } => Wish::Appoint(self.admins(cx, people)?),
-            ChatCommand::DemoteAdmins { people, .. } => Wish::Demote(self.admins(cx, people)?),
-            ChatCommand::HandOver { to, .. } => {
-                Wish::HandOver(self.accounts(cx, std::slice::from_ref(to))?[0])
+        let group_request = match command {
+            ChatCommand::AddToGroup { people, .. } => GroupRequest::Add(self.accounts(cx, people)?),
+            ChatCommand::RemoveFromGroup { people, .. } => {
+                GroupRequest::Remove(self.accounts(cx, people)?)
             }
-            ChatCommand::RenameGroup { title, .. } => Wish::Rename(new_title(cx, title)?),
+            ChatCommand::LeaveGroup(_) => GroupRequest::Leave,
+            ChatCommand::AppointAdmins { people, .. } => {
+                GroupRequest::Appoint(self.admins(cx, people)?)
+            }
+            ChatCommand::DemoteAdmins { people, .. } => {
+                GroupRequest::Demote(self.admins(cx, people)?)
+            }
+            ChatCommand::HandOver { to, .. } => {
+                GroupRequest::HandOver(self.accounts(cx, std::slice::from_ref(to))?[0])
+            }
+            ChatCommand::RenameGroup { title, .. } => GroupRequest::Rename(new_title(cx, title)?),
             _ => unreachable!("it changes no group"),
         };
-        match wish {
-            Wish::Remove(accounts) if accounts.contains(&me) => {
+        match group_request {
+            GroupRequest::Remove(accounts) if accounts.contains(&me) => {
                 Err(Error::invalid("you can't remove yourself from a group; leave it instead")
                     .into())
             }
-            Wish::HandOver(heir) if heir == me => {
+            GroupRequest::HandOver(heir) if heir == me => {
                 Err(Error::invalid("you can't hand a group over to yourself").into())
             }
-            wish => Ok((target, wish)),
+            group_request => Ok((target, group_request)),
         }
     }
 
@@ -61,7 +71,7 @@ impl Names<'_> {
         title: &str,
         people: &[Person],
         nonce: Option<[u8; 16]>,
-    ) -> Result<(Target, Wish), Halt> {
+    ) -> Result<(Target, GroupRequest), Halt> {
         let (title, creator) = (new_title(cx, title)?, cx.me().account);
         let mut others = self.accounts(cx, people)?;
         others.retain(|&account| account != creator);
@@ -70,7 +80,7 @@ impl Names<'_> {
         }
         let nonce = nonce.unwrap_or_else(|| cx.rng.random());
         let target = Target { chat: ChatId::group(&creator, &nonce), peer: None };
-        Ok((target, Wish::Create { nonce, title, others }))
+        Ok((target, GroupRequest::Create { nonce, title, others }))
     }
 
     fn admins(&self, cx: &mut Ctx, people: &[Person]) -> Result<Vec<AccountId>, Halt> {

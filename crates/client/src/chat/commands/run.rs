@@ -100,8 +100,8 @@ impl Runner<'_> {
             | ChatCommand::DemoteAdmins { .. }
             | ChatCommand::HandOver { .. }
             | ChatCommand::RenameGroup { .. } => {
-                let (target, wish) = self.names.wish(cx, &open.command)?;
-                return self.queue(cx, open, &target, None, Task::Change(wish));
+                let (target, group_request) = self.names.group_request(cx, &open.command)?;
+                return self.queue(cx, open, &target, None, Task::Change(group_request));
             }
             ChatCommand::Vouch { chat, people } => {
                 let target = self.names.group(cx, chat, Intent::Write)?;

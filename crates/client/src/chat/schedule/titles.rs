@@ -5,7 +5,7 @@ use lanternpost_wire::{ChatId, Origin};
 use crate::Ctx;
 use crate::chat::conversation::Conversation;
 use crate::chat::schedule::Scheduler;
-use crate::chat::sending::Wish;
+use crate::chat::sending::GroupRequest;
 use crate::chat::sending::job::Task;
 use crate::chat::wait::Waiter;
 
@@ -25,7 +25,9 @@ impl Conversation {
     /// The titles that this device's queued changes would give it.
     pub fn coming_titles(&self) -> impl Iterator<Item = &str> {
         self.outbox.iter().flat_map(|it| &it.jobs).filter_map(|job| match &job.task {
-            Task::Change(Wish::Create { title, .. } | Wish::Rename(title)) => Some(&*title.text),
+            Task::Change(GroupRequest::Create { title, .. } | GroupRequest::Rename(title)) => {
+                Some(&*title.text)
+            }
             _ => None,
         })
     }

@@ -1,11 +1,11 @@
-//! Turning a user's wish into signed facts, and the entry that brings them into the log (S5).
+//! Turning a user's request into signed facts, and the entry that brings them into the log (S5).
 
 use lanternpost_group::{Draft, Fact, Signer, State};
 use lanternpost_wire::{Body, Denial};
 
 use super::Sender;
 use super::compose::{Parts, Question, Stop};
-use super::job::{Job, Outcome, Task, Wish};
+use super::job::{GroupRequest, Job, Outcome, Task};
 use crate::Ctx;
 use crate::chat::wait::Waiter;
 
@@ -14,16 +14,16 @@ impl Sender<'_> {
     pub(super) fn change(
         &mut self,
         cx: &mut Ctx,
-        (index, wish): (usize, &Wish),
+        (index, group_request): (usize, &GroupRequest),
         signer: Signer,
         facts: &mut Vec<Fact>,
     ) -> Result<Parts, Stop> {
         if self.members.holds_any(&cx.db, &self.outbox.jobs[index].heads) {
             return Err(Stop::Needless);
         }
-        let (mut state, root) = self.starting_point(cx, wish)?;
+        let (mut state, root) = self.starting_point(cx, group_request)?;
         facts.extend(root);
-        for change in wish.changes(signer.account) {
+        for change in group_request.changes(signer.account) {
             let (chat, parents) = (self.chat, state.heads().to_vec());
             let era = cx.session_state.cluster_era;
             let at_ms = self.outbox.jobs[index].signed_ms.unwrap_or(cx.now_ms);
@@ -32,21 +32,23 @@ impl Sender<'_> {
             state.push(&fact).map_err(|invalid| self.deny_if_current(cx, invalid.into()))?;
             facts.push(fact);
         }
-        if let Wish::Create { title, .. } | Wish::Rename(title) = wish {
+        if let GroupRequest::Create { title, .. } | GroupRequest::Rename(title) = group_request {
             self.members.keep_title(&mut cx.db, title);
         }
         let heads = state.heads().to_vec();
-        let parts = match wish {
-            Wish::Leave => (Body::Group { heads }, Vec::new()),
-            Wish::Appoint(_) | Wish::Demote(_) | Wish::HandOver(_) => {
+        let parts = match group_request {
+            GroupRequest::Leave => (Body::Group { heads }, Vec::new()),
+            GroupRequest::Appoint(_) | GroupRequest::Demote(_) | GroupRequest::HandOver(_) => {
                 self.check_no_doubt(cx, &state)?;
                 (Body::Group { heads }, Vec::new())
             }
-            Wish::Create { .. } => {
+            GroupRequest::Create { .. } => {
                 self.group_record(cx, &state, &Vec::from_iter(state.members()))?
             }
-            Wish::Add(accounts) => self.group_record(cx, &state, accounts)?,
-            Wish::Remove(_) | Wish::Rename(_) => self.group_record(cx, &state, &[])?,
+            GroupRequest::Add(accounts) => self.group_record(cx, &state, accounts)?,
+            GroupRequest::Remove(_) | GroupRequest::Rename(_) => {
+                self.group_record(cx, &state, &[])?
+            }
         };
         let heads = &mut self.outbox.jobs[index].heads;
         if !heads.ends_with(state.heads()) {
@@ -56,8 +58,12 @@ impl Sender<'_> {
     }
 
     /// The state that new facts build on, and the first fact if that is to go with them.
-    fn starting_point(&mut self, cx: &mut Ctx, wish: &Wish) -> Result<(State, Option<Fact>), Stop> {
-        let &Wish::Create { nonce, .. } = wish else {
+    fn starting_point(
+        &mut self,
+        cx: &mut Ctx,
+        group_request: &GroupRequest,
+    ) -> Result<(State, Option<Fact>), Stop> {
+        let &GroupRequest::Create { nonce, .. } = group_request else {
             self.check_members(cx)?;
             return Ok(self.members.store_state(&cx.db).ok_or(Denial::NotAGroup)?);
         };

@@ -131,9 +131,9 @@ impl Sender<'_> {
             }
             Task::Renew { .. } => self.renew(cx, &mut group_facts)?,
             Task::Rekey { .. } | Task::Vouch(_) => self.rekey(cx, &mut group_facts)?,
-            Task::Change(wish) => self.change(
+            Task::Change(group_request) => self.change(
                 cx,
-                (index, &wish),
+                (index, &group_request),
                 Signer { account, device, epoch },
                 &mut group_facts,
             )?,

@@ -42,7 +42,7 @@ pub enum Task {
     Rekey {
         over: u64,
     },
-    Change(Wish),
+    Change(GroupRequest),
     /// A key record that seats these members although they are in doubt (D2).
     Vouch(Vec<AccountId>),
     /// As `Rekey`, but only if the store says that the generation is stale.
@@ -204,7 +204,7 @@ impl Job {
 
 /// What a user wants done to a group.
 #[derive(Clone, PartialEq, Eq)]
-pub enum Wish {
+pub enum GroupRequest {
     Create { nonce: [u8; 16], title: Title, others: Vec<AccountId> },
     Add(Vec<AccountId>),
     Remove(Vec<AccountId>),
@@ -215,7 +215,7 @@ pub enum Wish {
     Rename(Title),
 }
 
-impl Wish {
+impl GroupRequest {
     /// A change is signed even if it changes nothing, since it then overrides one that the store has lost.
     pub(super) fn changes(&self, me: AccountId) -> Vec<Change> {
         match self.clone() {

@@ -23,7 +23,7 @@ use lanternpost_wire::ChatId;
 
 use self::additions::Additions;
 pub use self::answer::SavedJob;
-pub use self::job::Wish;
+pub use self::job::GroupRequest;
 use self::outbox::Outbox;
 use self::own_ids::IdSearch;
 use self::settle::Unsettled;

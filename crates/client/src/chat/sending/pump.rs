@@ -8,7 +8,7 @@ use super::job::{Draft, Job, Outcome, Task};
 use super::outbox::{MAX_WINDOW, StoreView};
 use super::own_ids::is_unasked;
 use super::settle;
-use super::{Sender, Wish};
+use super::{GroupRequest, Sender};
 use crate::api::chat::{ChatReply, SendStatus, Sent};
 use crate::chat::calls;
 use crate::chat::common::tables::Table as ChatTable;
@@ -51,7 +51,7 @@ impl Sender<'_> {
             }
             settle::reopen(&mut cx.db, chat, id);
         }
-        if task == Task::Change(Wish::Leave) {
+        if task == Task::Change(GroupRequest::Leave) {
             self.recall_leaving(cx);
         }
         let mut job =
@@ -181,7 +181,7 @@ impl Sender<'_> {
             self.doubt(cx, job.id, &job.task);
         }
         self.close_departure(cx, &job, &outcome);
-        if job.task == Task::Change(Wish::Leave) {
+        if job.task == Task::Change(GroupRequest::Leave) {
             outcome = self.finish_leaving(cx, outcome);
         }
         if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
@@ -194,7 +194,7 @@ impl Sender<'_> {
         if job.task.may_be_repeat() {
             settle::supersede(&mut cx.db, chat, job.id);
         }
-        if matches!((&outcome, &job.task), (Outcome::Done, Task::Change(Wish::Add(_)))) {
+        if matches!((&outcome, &job.task), (Outcome::Done, Task::Change(GroupRequest::Add(_)))) {
             return self.additions.hold(cx, job.commands, job.deadline_ms);
         }
         let sent = |status| Ok(ChatReply::Sent(Sent { cause, ..Sent::new(job.id, chat, status) }));
@@ -336,7 +336,7 @@ impl Sender<'_> {
     }
 
     fn transmit(&mut self, cx: &mut Ctx, index: usize, draft: &Draft) {
-        if self.outbox.jobs[index].task == Task::Change(Wish::Leave) {
+        if self.outbox.jobs[index].task == Task::Change(GroupRequest::Leave) {
             let stay = self.stay(cx);
             cx.db.put(self.sent_leaving_key(), &stay);
         }

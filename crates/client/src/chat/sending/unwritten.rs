@@ -9,7 +9,7 @@ use lanternpost_wire::{ChatId, Failure, Outage};
 use serde::{Deserialize, Serialize};
 
 use super::Sender;
-use super::job::{Job, Outcome, Task, Wish};
+use super::job::{GroupRequest, Job, Outcome, Task};
 use super::pump::CHORE_MS;
 use crate::chat::common::tables::Table;
 use crate::storage::Db;
@@ -47,8 +47,8 @@ fn load(db: &Db, chat: ChatId) -> Vec<Departure> {
 
 fn going(job: &Job, me: AccountId) -> Vec<AccountId> {
     match &job.task {
-        Task::Change(Wish::Remove(accounts)) => accounts.clone(),
-        Task::Change(Wish::Leave) => vec![me],
+        Task::Change(GroupRequest::Remove(accounts)) => accounts.clone(),
+        Task::Change(GroupRequest::Leave) => vec![me],
         _ => Vec::new(),
     }
 }
@@ -117,7 +117,11 @@ impl Sender<'_> {
         let first = all.first().cloned();
         self.save_departures(cx, all);
         let Some(Departure { going, heads, signed_ms }) = first else { return };
-        let task = Task::Change(if going == [me] { Wish::Leave } else { Wish::Remove(going) });
+        let task = Task::Change(if going == [me] {
+            GroupRequest::Leave
+        } else {
+            GroupRequest::Remove(going)
+        });
         if self.outbox.jobs.iter().all(|job| job.task != task) {
             let (serial, id) = (self.shared.next_serial(), self.shared.next_id(cx));
             let job = Job::new(serial, id, task, None, (cx.now_ms, cx.now_ms + CHORE_MS));

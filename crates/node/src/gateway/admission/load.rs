@@ -1,4 +1,4 @@
-//! What a gateway has taken on. Bounds hold for a whole node, so each counts the other cores' too.
+//! What a gateway has taken on. Bounds hold for a whole node, so each counts the other workers' too.
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Load {

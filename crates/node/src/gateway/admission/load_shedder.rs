@@ -47,7 +47,7 @@ pub struct Visit<'a> {
 }
 
 impl LoadShedder {
-    /// For calls that have waited this long to be read, at a node that [is full](crate::Core::is_full) or not.
+    /// For calls that have waited this long to be read, at a node that [is full](crate::Worker::is_full) or not.
     pub fn visit(&mut self, now_ms: u64, waited_ms: u64, is_full: bool) -> Visit<'_> {
         self.refused_ms.take_if(|last_ms| now_ms >= *last_ms + MEMORY_MS);
         self.late_since_ms = self.late_since_ms.or(Some(now_ms)).filter(|_| waited_ms > TARGET_MS);

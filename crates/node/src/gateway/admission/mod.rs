@@ -33,7 +33,7 @@ const FIRST_FLOOR: usize = 2_048;
 const LAST_FLOOR: usize = 256;
 /// Each class may always have the window, divided by this, open.
 const SHARES: usize = 32;
-/// A core asks for no role unprompted while it waits for so many.
+/// A worker asks for no role unprompted while it waits for so many.
 const MOST_RECHECKS: usize = 32;
 /// Work that has queued for this long is refused. A device drops its link after 30 s.
 const OVERDUE_MS: u64 = 10_000;
@@ -120,7 +120,7 @@ pub(crate) struct Scheduler<T> {
     /// Reads of closed connections, which end without having started.
     abandoned: Vec<T>,
     most_open: usize,
-    /// What the node's other cores have taken on.
+    /// What the node's other workers have taken on.
     pub others: Load,
     ended: usize,
     period: Period,
@@ -166,7 +166,7 @@ impl<T> Scheduler<T> {
         (self.open_live() / 2).min(self.own_window() / 8)
     }
 
-    /// This core's part of the window, by its part of the open work.
+    /// This worker's part of the window, by its part of the open work.
     fn own_window(&self) -> usize {
         self.window * self.load().open_in_window / self.open_in_window().max(1)
     }
@@ -178,7 +178,7 @@ impl<T> Scheduler<T> {
         Load { open, open_in_window, writes, waiting, ended, ..Load::default() }
     }
 
-    /// On all cores.
+    /// On all workers.
     fn open_in_window(&self) -> usize {
         self.open() - self.queues[Class::Return as usize].open + self.others.open_in_window
     }

@@ -45,15 +45,15 @@ pub(crate) struct Turns<T> {
     /// They grow with the live calls that are open, so that those can't starve the line.
     least_places: usize,
     prompt_ms: u64,
-    /// Each core has a line and places of its own, and may borrow those that the others don't use.
-    cores: usize,
+    /// Each worker has a line and places of its own, and may borrow those that the others don't use.
+    workers: usize,
     pub spare_elsewhere: usize,
     /// Whether the node has processor time to spare. A line then doubles the places with each round of turns.
     pub has_headroom: bool,
 }
 
 impl<T> Turns<T> {
-    pub fn new(cores: usize) -> Self {
+    pub fn new(workers: usize) -> Self {
         Self {
             line: VecDeque::new(),
             told: 0,
@@ -61,9 +61,9 @@ impl<T> Turns<T> {
             open: BTreeMap::new(),
             last: 0,
             last_late: 0,
-            halves: 2 * SPARE_PLACES.div_ceil(cores),
-            least_places: LEAST_PLACES.div_ceil(cores),
-            cores,
+            halves: 2 * SPARE_PLACES.div_ceil(workers),
+            least_places: LEAST_PLACES.div_ceil(workers),
+            workers,
             spare_elsewhere: 0,
             has_headroom: false,
             prompt_ms: PROMPT_MS,
@@ -83,7 +83,7 @@ impl<T> Turns<T> {
     }
 
     fn share(&self, places: usize) -> usize {
-        places.div_ceil(self.cores)
+        places.div_ceil(self.workers)
     }
 
     fn is_eager(&self) -> bool {

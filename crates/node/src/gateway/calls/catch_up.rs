@@ -28,8 +28,8 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(cores: usize) -> Self {
-        Self { turns: Turns::new(cores), bytes: 0, called: None }
+    pub fn new(workers: usize) -> Self {
+        Self { turns: Turns::new(workers), bytes: 0, called: None }
     }
 
     /// The first call in line, if there is a place for it. It is let in if it comes back before

@@ -30,7 +30,6 @@ pub(crate) use self::{
 };
 use crate::{
     ConnId,
-    errand::ErrandId,
     gateway::{
         Checked, Context, Gateway, Leaders,
         admission::Turn,
@@ -38,6 +37,7 @@ use crate::{
         sessions::{Check, ShardSet},
     },
     outage::unavailable,
+    shard_task::ShardTaskId,
 };
 
 /// How much of one connection's calls may wait for a check on its session.
@@ -119,7 +119,7 @@ enum Verdict {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Owner {
     Call(Caller),
-    Errand(ErrandId),
+    ShardTask(ShardTaskId),
     /// The plan passes its result on by itself.
     Nobody,
 }

@@ -10,7 +10,6 @@ use super::{Arrival, Caller, Owner, Waiter};
 use crate::{
     ConnId,
     backup::Wait,
-    errand::ErrandId,
     gateway::{
         Context, Leaders,
         plan::{
@@ -20,6 +19,7 @@ use crate::{
         router::Router,
     },
     outage::unavailable,
+    shard_task::ShardTaskId,
 };
 
 /// A plan whose steps are being taken.
@@ -85,7 +85,7 @@ pub(crate) struct Plans {
     pub(super) shared_batch: Option<(ConnId, Box<Leaders>)>,
     awaiting_backup: AwaitingBackup,
     /// With whether each succeeded.
-    ended_errands: VecDeque<(ErrandId, bool)>,
+    ended_shard_tasks: VecDeque<(ShardTaskId, bool)>,
 }
 
 impl Plans {
@@ -166,7 +166,9 @@ impl Plans {
         match owner {
             Owner::Call(caller) => return Some((caller, Reply::Result(result))),
             Owner::Nobody => {}
-            Owner::Errand(errand) => self.ended_errands.push_back((errand, result.is_ok())),
+            Owner::ShardTask(shard_task) => {
+                self.ended_shard_tasks.push_back((shard_task, result.is_ok()))
+            }
         }
         None
     }
@@ -202,8 +204,8 @@ impl Plans {
         self.awaiting_backup.is_due = true;
     }
 
-    /// An errand that has ended, and whether it succeeded.
-    pub fn next_ended_errand(&mut self) -> Option<(ErrandId, bool)> {
-        self.ended_errands.pop_front()
+    /// A shard task that has ended, and whether it succeeded.
+    pub fn next_ended_shard_task(&mut self) -> Option<(ShardTaskId, bool)> {
+        self.ended_shard_tasks.pop_front()
     }
 }

@@ -156,7 +156,7 @@ impl Gateway {
         let user = self.sessions.user(conn).ok_or(Denial::NotSignedIn)?;
         // A removal that was pushed meanwhile is newer than any answer.
         let role = *user.role.get_or_insert(session.role);
-        (user.sign_in, user.voucher) = (SignInStage::Answered, session.index);
+        (user.sign_in, user.membership_index) = (SignInStage::Answered, session.index);
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
         if current && session.has_all_shards == Some(true) && user.has_missed_nothing() {

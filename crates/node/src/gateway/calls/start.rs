@@ -15,7 +15,7 @@ use crate::gateway::plan::{self, Adder, Plan, Planned, Step};
 use crate::gateway::router::{Freshness, Router, Task};
 use crate::gateway::sessions::Sessions;
 use crate::gateway::{Checked, Context, Gateway};
-use crate::message::{Barrier, Haste, Work};
+use crate::message::{Barrier, Urgency, Work};
 use crate::outage::unavailable;
 
 enum Start {
@@ -181,7 +181,7 @@ impl Gateway {
         let times = cx.cluster.times();
         let at_ms = cx.cluster.date()?;
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
-        let (account, key, voucher) = (user.account, user.key, user.voucher);
+        let (account, key, membership_index) = (user.account, user.key, user.membership_index);
         let who = store::Caller { account, device: DeviceId(key.0) };
         let member = user.role == Some(Role::Member);
         let (holder, asker) = (user.is_holder(), user.asker());
@@ -250,7 +250,7 @@ impl Gateway {
                 if cx.cluster.active_version() < Request::WITHDRAW_RESIGNATION_VERSION {
                     return Err(Denial::Unsupported.into());
                 }
-                Step::Do(Command::WithdrawResignation { chat, caller: who, voucher })
+                Step::Do(Command::WithdrawResignation { chat, caller: who, membership_index })
             }
             Request::Amendments { chat, after } => {
                 Step::current(Query::Amendments { account, asker, chat, after })
@@ -260,7 +260,8 @@ impl Gateway {
             {
                 let entry = append.entry.clone();
                 let uptime = cx.cluster.uptime();
-                let step = Step::Do(Command::Append { append, hash, voucher, at_ms, uptime });
+                let step =
+                    Step::Do(Command::Append { append, hash, membership_index, at_ms, uptime });
                 match &entry.body {
                     Body::Key(record) if !record.added.is_empty() => {
                         let adder = Adder { account, chat: entry.chat, at_ms };
@@ -281,7 +282,7 @@ impl Gateway {
                     .then_some(store::Resigner { say: store::Say::Final, times: <_>::default() });
                 let limit = self.meter.byte_limit(cx, &self.sessions, &account);
                 let new = NewFacts { facts, era: cx.cluster.era(), limit, resigner };
-                let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
+                let change = Command::ChangeGroup { append, hash, membership_index, at_ms, new };
                 return Ok(Start::Plan(match resigns {
                     true => plan::group::resign(change, (who, adder.chat.shard(shards)), times),
                     false => adder.add(&added, Step::Do(change)),
@@ -313,8 +314,12 @@ impl Gateway {
                 return Ok(Start::Plan(call.plan(facts, cx.config)));
             }
             Request::CancelAttempts { chat, attempt } => {
-                let cancel_attempts =
-                    Step::Do(Command::CancelAttempts { chat, caller: who, voucher, attempt });
+                let cancel_attempts = Step::Do(Command::CancelAttempts {
+                    chat,
+                    caller: who,
+                    membership_index,
+                    attempt,
+                });
                 match self.meter.byte_limit(cx, &self.sessions, &account) {
                     Some(limit) => {
                         return Ok(Start::Plan(plan::cancel_if_joined(
@@ -344,10 +349,10 @@ impl Gateway {
             }
             Request::Signals(all) => {
                 let has_time = self.router.scheduler.has_time_to_spare();
-                let haste =
-                    if self.read_index_batches.is_busy { Haste::Lazy } else { Haste::Urgent };
+                let urgency =
+                    if self.read_index_batches.is_busy { Urgency::Lazy } else { Urgency::Urgent };
                 let answer =
-                    take_signals(cx, &mut self.sessions, has_time, haste, (account, asker), all);
+                    take_signals(cx, &mut self.sessions, has_time, urgency, (account, asker), all);
                 return Ok(Start::Plan(answer.map(Plan::Answer)));
             }
             Request::WatchSignals(chat) => {

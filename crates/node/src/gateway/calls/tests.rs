@@ -8,7 +8,7 @@ use lanternpost_wire::{Body, ChatId, Entry, Notice, Saved};
 
 use super::*;
 use crate::{
-    Config, Core, Host, Node, Output, Time,
+    Config, Host, NodeLane, Output, Time, Worker,
     gateway::{
         Event,
         plan::Step,
@@ -20,7 +20,7 @@ use crate::{
 
 const ACCOUNT: AccountId = AccountId([1; 32]);
 
-struct Serving(Node, Core);
+struct Serving(NodeLane, Worker);
 
 impl Serving {
     fn gateway<R>(&mut self, act: impl FnOnce(&mut Gateway, &mut Context) -> R) -> R {
@@ -57,9 +57,9 @@ fn serving_shards(shards: u16) -> Serving {
         operator_key: Default::default(),
         limits: Default::default(),
     };
-    let (mut node, mut cores) = Node::new(config, host, 1);
+    let (mut node, mut workers) = NodeLane::new(config, host, 1);
     for steady_ms in 1..10_000 {
-        node.advance(Time { steady_ms, unix_ms: steady_ms }, &mut [&mut cores[0]]);
+        node.advance(Time { steady_ms, unix_ms: steady_ms }, &mut [&mut workers[0]]);
         while let Some(output) = node.next_output() {
             if let Output::Job(job) = output {
                 node.job_done(job.run());
@@ -67,12 +67,12 @@ fn serving_shards(shards: u16) -> Serving {
         }
     }
     assert_eq!(node.host().leader(0), Some(1));
-    Serving(node, cores.remove(0))
+    Serving(node, workers.remove(0))
 }
 
-fn run_for_half_a_second(Serving(node, core): &mut Serving) {
+fn run_for_half_a_second(Serving(node, worker): &mut Serving) {
     (1..=5).for_each(|sweep| {
-        node.advance(Time { steady_ms: 9_999 + 100 * sweep, unix_ms: 0 }, &mut [core])
+        node.advance(Time { steady_ms: 9_999 + 100 * sweep, unix_ms: 0 }, &mut [worker])
     });
 }
 
@@ -323,13 +323,13 @@ fn a_key_has_no_more_running_by_connecting_again() {
 }
 
 #[test]
-fn a_core_on_another_thread_hears_nothing_of_a_turn_until_its_outputs_are_taken() {
-    let Serving(mut node, mut core) = serving();
+fn a_worker_on_another_thread_hears_nothing_of_a_turn_until_its_outputs_are_taken() {
+    let Serving(mut node, mut worker) = serving();
     let now = Time { steady_ms: 10_100, unix_ms: 10_100 };
     node.advance(now, &mut []);
-    let mut has_swept = |node: &Node| {
-        core.wake();
-        core.advance(now);
+    let mut has_swept = |node: &NodeLane| {
+        worker.wake();
+        worker.advance(now);
         node.stuck_ms() == 0
     };
     assert!(!has_swept(&node));

@@ -1,4 +1,4 @@
-//! A core's part of the [leases on shards' feeds](crate::gateway::feed_lease).
+//! A worker's part of the [leases on shards' feeds](crate::gateway::feed_lease).
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -26,7 +26,7 @@ pub(crate) struct Leasing {
 }
 
 impl Leasing {
-    /// They come in line with the changes, so this core has passed on all that they speak of.
+    /// They come in line with the changes, so this worker has passed on all that they speak of.
     pub fn renew(&mut self, leases: FeedLeases) {
         self.leases.renew(&leases);
     }

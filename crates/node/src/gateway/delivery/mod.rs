@@ -153,7 +153,7 @@ pub(super) fn heed_device_set(
 ) {
     let is_out = |(_, user): &(_, &User)| {
         !matches!(user.role, Some(Role::Out | Role::Recovery))
-            && device_set.bars(&user.asker().device, user.voucher)
+            && device_set.bars(&user.asker().device, user.membership_index)
     };
     let conns: Vec<_> = sessions.of(account).filter(is_out).map(|it| it.0).collect();
     conns.into_iter().for_each(|conn| sessions.doubt(conn));

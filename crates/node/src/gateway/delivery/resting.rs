@@ -21,7 +21,7 @@ pub(super) const FEW: usize = 32;
 const GAP_MS: u64 = 32;
 /// A crowd also waits for the shards of the lost node to have new leaders.
 const SETTLE_MS: u64 = 500;
-/// A core calls in so many on one sweep. With their new standbys, that takes about an eighth of it.
+/// A worker calls in so many on one sweep. With their new standbys, that takes about an eighth of it.
 const CALLED_PER_SWEEP: usize = 12;
 /// It waits while so many of them have yet to be welcomed, but no longer than this for any.
 const MOST_CALLED: usize = 3 * CALLED_PER_SWEEP;

@@ -18,7 +18,7 @@ use crate::{
         router::{Freshness, Task},
         sessions::{Sessions, Trust, User},
     },
-    message::{Barrier, Haste, PeerMessage, Relayed, Work},
+    message::{Barrier, PeerMessage, Relayed, Urgency, Work},
     outage::unavailable,
 };
 
@@ -95,8 +95,8 @@ pub(crate) fn take_signals(
     cx: &mut Context,
     sessions: &mut Sessions,
     has_time_to_spare: bool,
-    haste: Haste,
-    (account, Asker { device, voucher, .. }): (AccountId, Asker),
+    urgency: Urgency,
+    (account, Asker { device, membership_index, .. }): (AccountId, Asker),
     signals: Vec<Signal>,
 ) -> Result<Answer, Failure> {
     if signals.iter().any(|it| (it.account, it.device) != (account, device)) {
@@ -113,8 +113,8 @@ pub(crate) fn take_signals(
         });
         match leader {
             Some(leader) if !sheds && rate.take(cx.now_ms, SIGNALS_PER_S, limits.burst_s) => {
-                let query = Query::Signal { signal, voucher, at_ms };
-                let work = Work::Query(query, Barrier::Passed(0, haste));
+                let query = Query::Signal { signal, membership_index, at_ms };
+                let work = Work::Query(query, Barrier::Passed(0, urgency));
                 cx.links
                     .of(shard)
                     .send(leader, PeerMessage::Ask { ticket: NO_TICKET, shard, work });

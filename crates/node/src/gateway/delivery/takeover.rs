@@ -25,7 +25,7 @@ use crate::{
 
 /// How far back the last moments reach. A frozen node is noticed in a fraction of that.
 const MOMENTS_MS: u64 = 1_500;
-/// About the most that a core keeps of them.
+/// About the most that a worker keeps of them.
 const MOST_BYTES: usize = 8 << 20;
 /// What an entry counts for besides a message's ciphertext, and what any other entry does.
 const MESSAGE_BYTES: usize = 1 << 10;

@@ -1,4 +1,4 @@
-//! A record of what one core has been fed, from which a returning device is answered.
+//! A record of what one worker has been fed, from which a returning device is answered.
 //!
 //! Each entry is appended once to a ring, encoded as devices get it. An *item* follows for each reader,
 //! with what is that reader's own, and a link to the account's item before. The inbox has no rules of access:

@@ -24,7 +24,7 @@ const REPEAT_MS: u64 = 10_000;
 /// News that is not urgent is spread over this many sweeps, or over more if it would come faster than this.
 const SWEEPS_TO_TELL: usize = 20;
 const MOST_PER_SWEEP: usize = 320;
-/// A node's urgent news goes to so many devices in the time of one's move. That takes a quarter of one core.
+/// A node's urgent news goes to so many devices in the time of one's move. That takes a quarter of one worker.
 const URGENT_PER_MOVE: u64 = 32;
 /// After those with news and so many more, it goes to a quarter as many. Such a crowd comes through fronts, which have it wait.
 const QUICKLY_TOLD: usize = 2_000;
@@ -51,12 +51,12 @@ pub(super) struct Avoid {
     /// While this node is doubted: when the next idle connection is told so, and those that are left.
     drain: Option<(u64, Vec<ConnId>)>,
     /// The node's, which share its paces.
-    cores: usize,
+    workers: usize,
 }
 
 impl Avoid {
-    pub fn new(cores: usize) -> Self {
-        Self { cores, ..Self::default() }
+    pub fn new(workers: usize) -> Self {
+        Self { workers, ..Self::default() }
     }
 
     /// Makes `conn` a standby for its device's connection to `watched`. That needs no sign-in: it
@@ -138,7 +138,7 @@ impl Avoid {
         // Devices must hear that a zone is back, or their standbys would go on avoiding it.
         let is_back = !self.told_to_all.is_subset(lost);
         self.repeats += u64::from(repeats);
-        self.quick = QUICKLY_TOLD / self.cores;
+        self.quick = QUICKLY_TOLD / self.workers;
         self.repeat_at_ms = now_ms + REPEAT_MS;
         let mut concerned = match changed.contains(&me) {
             true => sessions.matching(|_| true),
@@ -160,7 +160,7 @@ impl Avoid {
         if concerns_all || is_back || repeats {
             self.told_to_all = lost.clone();
             self.untold = sessions.matching(|session| is_back || session.watches.is_none());
-            let most = if repeats { usize::MAX } else { MOST_PER_SWEEP.div_ceil(self.cores) };
+            let most = if repeats { usize::MAX } else { MOST_PER_SWEEP.div_ceil(self.workers) };
             self.told_per_sweep = self.untold.len().div_ceil(SWEEPS_TO_TELL).min(most);
         }
     }
@@ -180,7 +180,7 @@ impl Avoid {
         let per_s = URGENT_PER_MOVE * u64::from(cx.config.limits.moves_per_s.max(1));
         let per_s = if self.quick > 0 { per_s } else { per_s / 4 };
         self.quick = self.quick.saturating_sub(1);
-        let gap_us = self.cores as u64 * 1_000_000 / per_s;
+        let gap_us = self.workers as u64 * 1_000_000 / per_s;
         self.urgent_at_us = self.urgent_at_us.max(cx.now_ms * 1_000) + gap_us;
         let is_lost = |conn| {
             sessions
@@ -215,7 +215,7 @@ impl Avoid {
             *left = sessions.matching(|it| !it.avoids_this_node);
         }
         // Half are standbys, which cost little.
-        let gap_us = self.cores as u64 * 500_000 / u64::from(cx.config.limits.moves_per_s.max(1));
+        let gap_us = self.workers as u64 * 500_000 / u64::from(cx.config.limits.moves_per_s.max(1));
         let count = (now_us - *at_us).min(1_000_000) / gap_us.max(1) + 1;
         *at_us = (*at_us).max(now_us - 1_000_000) + count * gap_us;
         left.split_off(left.len().saturating_sub(count as usize))

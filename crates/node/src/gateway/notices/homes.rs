@@ -142,7 +142,7 @@ impl Homes {
 
 impl Way {
     /// Other nodes invite too, so this one has only a share of the home's rate. That is its share of the
-    /// home's devices, of which each core has about as many as there are `residents` here.
+    /// home's devices, of which each worker has about as many as there are `residents` here.
     fn gap_us(&self, cx: &Context, residents: u64) -> u64 {
         let nodes = cx.cluster.map().into_iter().flat_map(|map| map.nodes.values());
         let senders = nodes.filter(|it| it.state.is_in_cluster()).count().max(2) as f64 - 1.0;

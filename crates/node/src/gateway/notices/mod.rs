@@ -33,10 +33,10 @@ pub(crate) struct Notices {
 }
 
 impl Notices {
-    pub fn new(cluster: ClusterView, cores: usize) -> Self {
+    pub fn new(cluster: ClusterView, workers: usize) -> Self {
         Self {
             addresses: Addresses::of(cluster.map(), cluster.retired()),
-            avoid: Avoid::new(cores),
+            avoid: Avoid::new(workers),
             homes: Homes::default(),
             leaving: Leaving::default(),
             silence: Silence::default(),

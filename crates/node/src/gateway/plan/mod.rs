@@ -5,11 +5,11 @@ mod account;
 mod ballots;
 mod changes;
 mod chat;
-mod errands;
 pub(crate) mod files;
 pub(crate) mod group;
 mod renewal;
 mod requests;
+mod shard_tasks;
 pub(crate) mod wakeups;
 
 pub(crate) use account::{
@@ -19,7 +19,7 @@ pub(crate) use ballots::{cast, return_ballots};
 pub(crate) use chat::{
     backed_up, cancel_if_joined, check_in, end_sender_sessions, last_entries, register,
 };
-pub(crate) use errands::errand;
+pub(crate) use shard_tasks::shard_task;
 
 pub(crate) use changes::{Records, is_cursor_in_inbox, is_in_inbox, moved};
 use lanternpost_replica::ShardId;
@@ -163,9 +163,9 @@ pub(crate) fn unexpected<T>() -> Result<T, Failure> {
 }
 
 impl Leaders {
-    /// Asks a replica that has come as far as `index`, with no more haste than the ReadIndex batch had.
+    /// Asks a replica that has come as far as `index`, with no more urgency than the ReadIndex batch had.
     pub fn ask_from(&self, index: u64, query: Query) -> Step {
-        Step::Ask(query, Freshness::AtLeast(index, self.haste))
+        Step::Ask(query, Freshness::AtLeast(index, self.urgency))
     }
 
     /// Asks for a current answer, if the ReadIndex batch has confirmed the shard's leader, or else as `otherwise`.

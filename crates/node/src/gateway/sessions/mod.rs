@@ -1,4 +1,4 @@
-//! The devices that are connected to one core, and what is known of their keys' roles.
+//! The devices that are connected to one worker, and what is known of their keys' roles.
 
 mod received;
 mod roles;
@@ -87,7 +87,7 @@ pub(crate) struct User {
     /// `None` until the store has answered the sign-in, or has pushed that the key is out.
     pub role: Option<Role>,
     /// The account's index at which `role` held.
-    pub voucher: u64,
+    pub membership_index: u64,
     /// The length of the account's journal, as last heard.
     pub facts: u64,
     pub trust: Trust,
@@ -136,7 +136,7 @@ impl User {
             key,
             sign_in: SignInStage::Asked,
             role: None,
-            voucher: 0,
+            membership_index: 0,
             facts: 0,
             trust: Trust::Asking,
             is_standing_by: false,
@@ -161,9 +161,9 @@ impl User {
 
     /// What follows a standby that signs in. Its pushes go on meanwhile, as far as their shards allow.
     pub fn signing_in_again(&self) -> Self {
-        let Self { account, key, voucher, quarantine, is_displaced, .. } = *self;
+        let Self { account, key, membership_index, quarantine, is_displaced, .. } = *self;
         let was_member = self.is_member();
-        Self { was_member, voucher, quarantine, is_displaced, ..Self::new(account, key) }
+        Self { was_member, membership_index, quarantine, is_displaced, ..Self::new(account, key) }
     }
 
     pub fn is_member(&self) -> bool {
@@ -181,7 +181,11 @@ impl User {
 
     /// What a shard needs to tell whether it is barred.
     pub fn asker(&self) -> Asker {
-        Asker { device: DeviceId(self.key.0), voucher: self.voucher, quarantine: self.quarantine }
+        Asker {
+            device: DeviceId(self.key.0),
+            membership_index: self.membership_index,
+            quarantine: self.quarantine,
+        }
     }
 
     pub fn is_holder(&self) -> bool {

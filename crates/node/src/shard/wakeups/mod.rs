@@ -21,8 +21,8 @@ pub(crate) use self::relay::Message as SavedMessage;
 use self::{relay::Relay, waker::Waker};
 use super::Context;
 use crate::{
-    errand::Errand,
     message::PeerMessage,
+    shard_task::ShardTask,
     wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
@@ -35,12 +35,16 @@ pub(crate) struct Wakeups {
     relay: Relay,
     /// For each shard that is kept here and has subscribers.
     wakers: BTreeMap<ShardId, Waker>,
-    pub errands: Vec<Errand>,
+    pub shard_tasks: Vec<ShardTask>,
 }
 
 impl Wakeups {
     pub fn new(has_subscribers: Arc<AtomicBool>) -> Self {
-        Self { relay: Relay::new(has_subscribers), wakers: BTreeMap::new(), errands: Vec::new() }
+        Self {
+            relay: Relay::new(has_subscribers),
+            wakers: BTreeMap::new(),
+            shard_tasks: Vec::new(),
+        }
     }
 
     /// The messages that were saved here, whose readers' shards may be in other lanes.
@@ -117,7 +121,7 @@ impl Wakeups {
     pub fn sweep(&mut self, cx: &mut Context) {
         self.relay.flush(cx);
         for (&shard, waker) in &mut self.wakers {
-            self.errands.extend(waker.sweep(cx, shard));
+            self.shard_tasks.extend(waker.sweep(cx, shard));
         }
         self.wakers.retain(|_, it| it.is_worth_keeping(now_ms(cx)));
     }
@@ -149,7 +153,7 @@ impl Wakeups {
             }
             _ => return,
         };
-        self.errands.push(Errand::Woken(to.who, change));
+        self.shard_tasks.push(ShardTask::Woken(to.who, change));
     }
 
     fn waker_of(&mut self, cx: &Context, account: &AccountId) -> Option<&mut Waker> {

@@ -16,9 +16,9 @@ use super::{
 };
 use crate::{
     Output,
-    errand::Errand,
     message::PeerMessage,
     shard::Context,
+    shard_task::ShardTask,
     wakeup::{RecipientCopy, Saved, WakeupMessage},
 };
 
@@ -172,7 +172,7 @@ impl Waker {
         *self = Self { recipients, replicas, round, ..Self::default() };
     }
 
-    pub fn sweep(&mut self, cx: &mut Context, shard: ShardId) -> Option<Errand> {
+    pub fn sweep(&mut self, cx: &mut Context, shard: ShardId) -> Option<ShardTask> {
         let now_ms = now_ms(cx);
         if self.unheard_until_ms.take_if(|ms| now_ms >= *ms).is_some() {
             self.link_down(UNHEARD);
@@ -192,7 +192,7 @@ impl Waker {
         self.question(shard, now_ms)
     }
 
-    fn question(&mut self, shard: ShardId, now_ms: u64) -> Option<Errand> {
+    fn question(&mut self, shard: ShardId, now_ms: u64) -> Option<ShardTask> {
         if !self.leads() || now_ms < self.next_question_ms || self.asked.is_some() {
             return None;
         }
@@ -212,7 +212,7 @@ impl Waker {
         self.asked = Some((now_ms, accounts.iter().map(|it| it.0).collect()));
         let with_alerts = !self.has_read_alerts;
         let added_by = Some(Default::default());
-        Some(Errand::WhomToWake(WakeupQuery { shard, accounts, with_alerts, added_by }, now_ms))
+        Some(ShardTask::WhomToWake(WakeupQuery { shard, accounts, with_alerts, added_by }, now_ms))
     }
 
     /// `None` if the question got no answer.

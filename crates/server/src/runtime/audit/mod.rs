@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use lanternpost_crypto::{Hash, Secret};
-use lanternpost_node::{InvitationKeys, Node};
+use lanternpost_node::{InvitationKeys, NodeLane};
 use rcgen::KeyPair;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -77,7 +77,7 @@ impl Audit {
     }
 
     /// Has the first lane go by the log, before its first turn.
-    pub fn bind(&self, node: &mut Node) {
+    pub fn bind(&self, node: &mut NodeLane) {
         let standing = self.watch();
         node.host_mut().require_signatures(Box::new(move |bytes, signature| {
             standing.borrow().has_signed(&change_digest(bytes), signature)
@@ -202,7 +202,7 @@ impl Audit {
     }
 }
 
-fn refuse_nodes(node: &mut Node, standing: &Standing) {
+fn refuse_nodes(node: &mut NodeLane, standing: &Standing) {
     if let Some(era) = node.host().map().map(|map| map.era) {
         node.learn_removals(&standing.revoked_in(era));
     }

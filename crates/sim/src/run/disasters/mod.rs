@@ -85,7 +85,7 @@ impl Story {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let (nodes, shards) = ([1, 3, 3, 4][rng.random_range(0..4)], rng.random_range(1..=6));
         let mut setup = Setup { nodes, shards, ..Setup::default() };
-        (setup.cores, setup.threads) = (1 + (seed % 4) as usize, seed % 3 == 1);
+        (setup.workers, setup.threads) = (1 + (seed % 4) as usize, seed % 3 == 1);
         if rng.random() {
             (setup.store.cache_bytes, setup.tuning.flush_every_ms) = (0, 200);
             setup.miss_rate = [0.0, 0.1, 1.0][rng.random_range(0..3)];

@@ -4,13 +4,13 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{Denial, Members, StaleReason};
 
 use super::{NewFacts, Step};
-use crate::chat::state::{Circle, Log, Writer};
+use crate::chat::state::{Log, MemberList, Writer};
 
 /// The conversation as an entry finds it.
 pub(in crate::chat) struct AdmissionContext<'a> {
     /// All zeros before the first entry.
     pub log: &'a Log,
-    pub circle: Option<&'a Circle>,
+    pub member_list: Option<&'a MemberList>,
     pub writer: &'a Writer,
     /// The chain that a chain end names.
     pub target: Option<&'a Writer>,

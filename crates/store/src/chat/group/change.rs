@@ -27,7 +27,7 @@ impl AdmissionContext<'_> {
         if step.facts.is_empty() {
             require(matches!(entry.body, Body::Key(_)), Denial::from(Invalid::Missing))?;
             require(is_on_heads, StaleReason::Heads)?;
-        } else if !step.only_shrinks(self.circle) {
+        } else if !step.only_shrinks(self.member_list) {
             self.new.limit.map_or(Ok(()), |limit| Err(Denial::Limit(limit)))?;
             Denial::check_limit("the size of the group's changes", bytes, MAX_GROUP_HISTORY_BYTES)?;
         }
@@ -39,14 +39,14 @@ impl AdmissionContext<'_> {
 
     fn is_timely(&self, fact: &Fact) -> bool {
         match fact.change() {
-            Change::Import { .. } if self.circle.is_none() => false,
-            change if change.is_root() => may_begin(fact, self.circle),
+            Change::Import { .. } if self.member_list.is_none() => false,
+            change if change.is_root() => may_begin(fact, self.member_list),
             _ => era_rank(fact.era()) <= era_rank(self.new.era),
         }
     }
 
     fn admit_members(&self, entry: &Entry, members: &Members) -> Result<(), Objection> {
-        let is_new = |account: &_| !self.circle.is_some_and(|it| it.holds(account));
+        let is_new = |account: &_| !self.member_list.is_some_and(|it| it.holds(account));
         let mut newcomers: Vec<_> =
             members.list.iter().map(|it| it.account).filter(is_new).collect();
         closure::check_open(&entry.account, &newcomers, self.kv)?;

@@ -72,7 +72,9 @@ impl Chats {
         let signers = LostSigners { credentials, ..LostSigners::default() };
         let step = self.merging(chat, facts, signers, None, kv);
         let change = step.and_then(|step| self.bring(step, when, kv));
-        authors.iter().for_each(|(who, voucher)| self.enrol_author(who, chat, *voucher, kv));
+        authors.iter().for_each(|(who, membership_index)| {
+            self.enrol_author(who, chat, *membership_index, kv)
+        });
         endings.iter().for_each(|it| it.keep(kv));
         for cut in chain_ends {
             let Body::ChainEnd { device, .. } = cut.body else { continue };
@@ -98,8 +100,13 @@ impl Chats {
         matches!(cut.body, Body::ChainEnd { last_fact: Some(_), .. }).then(|| Entry::clone(&cut))
     }
 
-    /// The voucher of `who`, if it has written in `chat`, and its chain there has no end yet.
-    pub(crate) fn uncut_voucher(&self, who: &Caller, chat: ChatId, kv: &Kv) -> Option<u64> {
+    /// The membership index of `who`, if it has written in `chat`, and its chain there has no end yet.
+    pub(crate) fn uncut_membership_index(
+        &self,
+        who: &Caller,
+        chat: ChatId,
+        kv: &Kv,
+    ) -> Option<u64> {
         let key = |space| writer_key(space, who, &chat);
         key(Space::Unbarred).get(kv).or_else(|| key(Space::Uncut).get(kv).map(|()| 0))
     }

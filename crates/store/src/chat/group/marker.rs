@@ -15,7 +15,9 @@ use super::{Newcomers, Step, fact_key, load_group, may_begin};
 use crate::chat::Chats;
 use crate::chat::record;
 use crate::chat::screen::Screen;
-use crate::chat::state::{Access, Circle, KeyState, Listing, Log, StoredCircle, Writer, sorted};
+use crate::chat::state::{
+    Access, KeyState, Listing, Log, MemberList, StoredMemberList, Writer, sorted,
+};
 use crate::cursor::Commit;
 use crate::rules::Rules;
 use crate::{Caller, Change, SavedEntry, closure};
@@ -64,9 +66,9 @@ impl Chats {
         occasion: Occasion,
         kv: &Kv,
     ) -> Option<Step> {
-        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
-        let mut step = self.merging(chat, facts, lost, circle.as_ref(), kv)?;
-        let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
+        let member_list = self.circles.load(&chat, kv).map(|it| MemberList::clone(it));
+        let mut step = self.merging(chat, facts, lost, member_list.as_ref(), kv)?;
+        let is_new = |account: &_| !member_list.as_ref().is_some_and(|it| it.holds(account));
         let newcomers = step.after.state.members().filter(is_new);
         // Reopening returns no seat, so neither does a joining from before the closing.
         let is_later = |it: &Closing| {
@@ -83,18 +85,18 @@ impl Chats {
         Some(step)
     }
 
-    /// Those of `facts` that are new and valid, whatever they cross. A first fact must fit `circle`.
+    /// Those of `facts` that are new and valid, whatever they cross. A first fact must fit `member_list`.
     pub(super) fn merging(
         &mut self,
         chat: ChatId,
         facts: Vec<Bytes>,
         LostSigners { credentials, unproven }: LostSigners,
-        circle: Option<&Circle>,
+        member_list: Option<&MemberList>,
         kv: &Kv,
     ) -> Option<Step> {
         let shelf = self.logs.load(&chat, kv).map(|log| log.shelf).unwrap_or_default();
         let facts = facts.into_iter().filter_map(|it| Fact::from_trusted(it).ok());
-        let mut new = connected(chat, facts, circle, kv);
+        let mut new = connected(chat, facts, member_list, kv);
         new.first()?;
         let mut step = Step::new(chat, kv);
         step.credentials.extend(credentials);
@@ -116,7 +118,7 @@ impl Chats {
                     break group;
                 }
                 let rest = new.into_iter().filter(|it| !awaited.contains(&it.id()));
-                new = connected(chat, rest, circle, kv);
+                new = connected(chat, rest, member_list, kv);
             };
             step.facts = group.facts().skip(held.len()).cloned().collect();
             step.after.state = group.state().clone();
@@ -132,7 +134,7 @@ impl Chats {
         kv: &mut Kv,
     ) -> Option<Change> {
         let chat = step.chat;
-        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
+        let member_list = self.circles.load(&chat, kv).map(|it| MemberList::clone(it));
         let admins = step.facts.iter().filter_map(|it| it.acting_admin().and(it.signer()));
         for Signer { account, device, .. } in BTreeSet::from_iter(admins) {
             self.enrol_signer(&Caller { account, device }, chat, kv);
@@ -142,8 +144,8 @@ impl Chats {
         }
         let newcomers = Rules::of(version)
             .holds_newcomers()
-            .then(|| Newcomers::after_return(&step, circle.as_ref(), occasion.at_ms, kv));
-        let (commit, change) = self.mark(step, circle, occasion, kv)?;
+            .then(|| Newcomers::after_return(&step, member_list.as_ref(), occasion.at_ms, kv));
+        let (commit, change) = self.mark(step, member_list, occasion, kv)?;
         newcomers.into_iter().for_each(|it| it.save(&chat, kv));
         self.growth.push(commit, chat);
         Some(change)
@@ -159,8 +161,10 @@ impl Chats {
     ) -> Vec<Change> {
         let mut marked = Vec::new();
         for chat in self.chats_of_closed(closed, kv) {
-            let Some((step, circle)) = self.unseating(chat, closed, occasion, kv) else { continue };
-            marked.extend(self.mark(step, Some(circle), occasion, kv).map(|it| (it, chat)));
+            let Some((step, member_list)) = self.unseating(chat, closed, occasion, kv) else {
+                continue;
+            };
+            marked.extend(self.mark(step, Some(member_list), occasion, kv).map(|it| (it, chat)));
         }
         self.grow(marked)
     }
@@ -179,15 +183,16 @@ impl Chats {
         closed: &[Closing],
         occasion: Occasion,
         kv: &Kv,
-    ) -> Option<(Step, Circle)> {
-        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it))?;
-        let going: Vec<_> = closed.iter().filter(|it| circle.holds(&it.account)).cloned().collect();
+    ) -> Option<(Step, MemberList)> {
+        let member_list = self.circles.load(&chat, kv).map(|it| MemberList::clone(it))?;
+        let going: Vec<_> =
+            closed.iter().filter(|it| member_list.holds(&it.account)).cloned().collect();
         let mut step = Step::new(chat, kv);
-        if let Some(import) = Fact::import(&circle.members).filter(|_| !going.is_empty()) {
+        if let Some(import) = Fact::import(&member_list.members).filter(|_| !going.is_empty()) {
             step.push(import);
         }
         step.unseat(going, occasion);
-        Some((step, circle))
+        Some((step, member_list))
     }
 
     /// Tells the members of `chats` that their keys are stale, so that they offer nothing under those.
@@ -202,12 +207,12 @@ impl Chats {
         let (mut marked, mut muted) = (Vec::new(), BTreeSet::new());
         for chat in chats {
             let before = self.logs.load(&chat, kv).map(|log| **log);
-            let circle = self.circles.load(&chat, kv);
-            muted.extend(circle.iter().flat_map(|it| it.screen.muted()).copied());
-            let Some((before, circle)) = before.zip(circle) else { continue };
+            let member_list = self.circles.load(&chat, kv);
+            muted.extend(member_list.iter().flat_map(|it| it.screen.muted()).copied());
+            let Some((before, member_list)) = before.zip(member_list) else { continue };
             let expelled = crate::chat::state::expelled(&chat, kv);
             let audience =
-                circle.sorted.iter().filter(|it| !expelled.contains(it)).copied().collect();
+                member_list.sorted.iter().filter(|it| !expelled.contains(it)).copied().collect();
             let entry = Arc::new(Entry::marker(chat, Vec::new()));
             let log = before.next(&entry, place, before.at_ms, &self.skips);
             self.logs.insert(chat, log);
@@ -243,7 +248,7 @@ impl Chats {
     fn mark(
         &mut self,
         step: Step,
-        circle: Option<Circle>,
+        member_list: Option<MemberList>,
         Occasion { index, shelf, restores, at_ms, .. }: Occasion,
         kv: &mut Kv,
     ) -> Option<(Commit, Change)> {
@@ -253,17 +258,17 @@ impl Chats {
         let before = self.logs.load(&chat, kv).map_or_else(Log::default, |log| **log);
         let at_ms = at_ms.max(before.at_ms);
         let mut log = before.shelved_at(shelf).next(&entry, (index, restores), at_ms, &self.skips);
-        if step.outdates_key(circle.as_ref()) {
+        if step.outdates_key(member_list.as_ref()) {
             log.key = KeyState::Stale;
         }
         self.logs.insert(chat, log);
 
-        let (earlier, screen) = match (circle, members.origin) {
-            (Some(circle), _) => (circle.sorted, circle.screen),
+        let (earlier, screen) = match (member_list, members.origin) {
+            (Some(member_list), _) => (member_list.sorted, member_list.screen),
             (None, Origin::Group { creator, .. }) => (Arc::default(), Screen::founded_by(creator)),
             (None, Origin::Direct) => Default::default(),
         };
-        let after = StoredCircle { members, screen }.into();
+        let after = StoredMemberList { members, screen }.into();
         let audience = self.regroup((&chat, &log), &earlier, after, |it| state.added_by(it), kv);
         // Their devices may believe that they are in, and must be able to see why they are not.
         let joiners = step.facts.iter().flat_map(|fact| fact.change().joiners());
@@ -298,7 +303,7 @@ impl Step {
 fn connected(
     chat: ChatId,
     facts: impl Iterator<Item = Fact>,
-    circle: Option<&Circle>,
+    member_list: Option<&MemberList>,
     kv: &Kv,
 ) -> Vec<Fact> {
     let mut taken = BTreeSet::new();
@@ -307,7 +312,7 @@ fn connected(
         let fits = fact.chat() == chat
             && !is_held(&fact.id())
             && fact.parents().iter().all(is_held)
-            && (!fact.change().is_root() || may_begin(fact, circle));
+            && (!fact.change().is_root() || may_begin(fact, member_list));
         fits && taken.insert(fact.id())
     };
     facts.filter(is_wanted).collect()

@@ -40,7 +40,7 @@ pub(super) use turns::take_turn;
 
 use super::device_set::last_fact_key;
 use super::shelf::Shelf;
-use super::state::{Circle, Log, sorted};
+use super::state::{Log, MemberList, sorted};
 use crate::closure::{AgedFact, Closure};
 use crate::keys::{Key, Space, decode};
 
@@ -119,19 +119,19 @@ impl Step {
     }
 
     /// Whether a key that fits the group `before` it must be replaced. A key record holds the title.
-    pub fn outdates_key(&self, before: Option<&Circle>) -> bool {
+    pub fn outdates_key(&self, before: Option<&MemberList>) -> bool {
         self.title_before != self.after.state.title()
             || before.is_none_or(|it| it.sorted != sorted(self.after.state.members()))
     }
 
     /// Whether someone goes, and no one comes. That can't be repeated, so no limit refuses it.
-    pub fn only_shrinks(&self, before: Option<&Circle>) -> bool {
+    pub fn only_shrinks(&self, before: Option<&MemberList>) -> bool {
         before.is_some_and(|it| self.after.state.members().len() < it.sorted.len())
             && self.facts.iter().all(|fact| fact.change().is_root() || fact.change().is_departure())
     }
 
     /// The members `before` it that are none after it.
-    pub fn going(&self, before: Option<&Circle>) -> Vec<AccountId> {
+    pub fn going(&self, before: Option<&MemberList>) -> Vec<AccountId> {
         let all = before.iter().flat_map(|it| it.sorted.iter().copied());
         all.filter(|it| !self.after.state.is_member(it)).collect()
     }
@@ -182,8 +182,8 @@ pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<AgedFact> {
 }
 
 /// Whether `root` may be the first fact of a conversation that has these members so far.
-fn may_begin(root: &Fact, circle: Option<&Circle>) -> bool {
-    circle.is_none_or(|old| Fact::import(&old.members).as_ref() == Some(root))
+fn may_begin(root: &Fact, member_list: Option<&MemberList>) -> bool {
+    member_list.is_none_or(|old| Fact::import(&old.members).as_ref() == Some(root))
 }
 
 fn fact_key(chat: &ChatId, fact: &FactId) -> Key {

@@ -15,7 +15,7 @@ use minicbor::{Decode, Encode};
 use super::Step;
 use crate::Caller;
 use crate::chat::device_set::held;
-use crate::chat::state::Circle;
+use crate::chat::state::MemberList;
 use crate::keys::Space;
 
 /// Why G9 refuses a resignation.
@@ -35,7 +35,7 @@ pub(in crate::chat) struct Newcomers {
     /// When someone was last put out.
     #[n(2)]
     removal_ms: Option<u64>,
-    /// The last resignation that was refused: its device and voucher, its heir, and its time.
+    /// The last resignation that was refused: its device and membership index, its heir, and its time.
     #[n(3)]
     refused: Option<((DeviceId, u64), AccountId, u64)>,
 }
@@ -59,7 +59,7 @@ impl Newcomers {
     }
 
     /// What to save with facts that are given back. They count from now, since a thief can misdate its own.
-    pub fn after_return(step: &Step, before: Option<&Circle>, at_ms: u64, kv: &Kv) -> Self {
+    pub fn after_return(step: &Step, before: Option<&MemberList>, at_ms: u64, kv: &Kv) -> Self {
         let senior = step.after.state.admins().first().copied();
         Self::load(&step.chat, at_ms, kv).with(step, before, senior, at_ms)
     }
@@ -67,7 +67,7 @@ impl Newcomers {
     fn with(
         mut self,
         step: &Step,
-        before: Option<&Circle>,
+        before: Option<&MemberList>,
         senior: Option<AccountId>,
         at_ms: u64,
     ) -> Self {
@@ -96,8 +96,8 @@ impl Newcomers {
     /// What to save with `step`, unless that takes a second device. It then remembers the first.
     pub fn after(
         step: &Step,
-        before: &Circle,
-        (by, voucher): (Caller, u64),
+        before: &MemberList,
+        (by, membership_index): (Caller, u64),
         at_ms: u64,
         kv: &mut Kv,
     ) -> Result<Self, Denial> {
@@ -112,16 +112,19 @@ impl Newcomers {
             return Ok(row);
         };
         let held = held(&by.account, kv);
-        let is_seconded = row.refused.is_some_and(|((first, its_voucher), its_heir, _)| {
-            let is_out = held.as_ref().is_some_and(|it| it.bars(&first, its_voucher));
-            its_heir == heir && first != by.device && !is_out
-        });
+        let is_seconded =
+            row.refused.is_some_and(|((first, its_membership_index), its_heir, _)| {
+                let is_out = held.as_ref().is_some_and(|it| it.bars(&first, its_membership_index));
+                its_heir == heir && first != by.device && !is_out
+            });
         // A later change than this shard has heard of may be a link.
-        let is_alone = held.is_some_and(|it| it.devices == [by.device] && voucher <= it.index);
+        let is_alone =
+            held.is_some_and(|it| it.devices == [by.device] && membership_index <= it.index);
         if is_seconded || is_alone {
             return Ok(Self { refused: None, ..row });
         }
-        Self { refused: Some(((by.device, voucher), heir, at_ms)), ..earlier }.save(&step.chat, kv);
+        Self { refused: Some(((by.device, membership_index), heir, at_ms)), ..earlier }
+            .save(&step.chat, kv);
         Err(Denial::Group(NEEDS_SECOND_DEVICE.into()))
     }
 

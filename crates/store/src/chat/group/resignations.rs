@@ -13,7 +13,7 @@ use minicbor::{Decode, Encode};
 
 use super::Step;
 use crate::chat::device_set::held;
-use crate::chat::state::Circle;
+use crate::chat::state::MemberList;
 use crate::keys::Space;
 use crate::{Asker, Caller, Resigner, Say};
 
@@ -42,7 +42,7 @@ struct Request {
     #[n(0)]
     device: DeviceId,
     #[n(1)]
-    voucher: u64,
+    membership_index: u64,
     #[n(2)]
     say: Say,
     #[n(3)]
@@ -77,7 +77,7 @@ impl Step {
     /// the request. `is_barred` tells of the devices that have asked before.
     pub(in crate::chat) fn judge(
         &mut self,
-        before: Option<&Circle>,
+        before: Option<&MemberList>,
         (account, asker, resigner): (AccountId, Asker, Option<Resigner>),
         is_barred: impl Fn(Asker) -> bool,
         at_ms: u64,
@@ -108,8 +108,8 @@ impl Step {
         let mut all = if earlier.heir == heir { earlier.all } else { Vec::new() };
         all.retain(|it| {
             times.waited_ms(it.asked_ms) < LAPSE_MS
-                && !devices.as_ref().is_some_and(|set| set.bars(&it.device, it.voucher))
-                && !is_barred(Asker::new(it.device, it.voucher))
+                && !devices.as_ref().is_some_and(|set| set.bars(&it.device, it.membership_index))
+                && !is_barred(Asker::new(it.device, it.membership_index))
         });
         let waited_ms = all.iter().map(|it| times.waited_ms(it.asked_ms)).max().unwrap_or(0);
         let is_seconded = say == Say::Settled
@@ -118,10 +118,10 @@ impl Step {
             key.delete(kv);
             return Ok(());
         }
-        let Asker { device, voucher, .. } = asker;
+        let Asker { device, membership_index, .. } = asker;
         match all.iter_mut().find(|it| it.device == device) {
             Some(own) => own.say = say,
-            None => all.push(Request { device, voucher, say, asked_ms: times.now_ms }),
+            None => all.push(Request { device, membership_index, say, asked_ms: times.now_ms }),
         }
         key.put(kv, &Tagged(Requests { heir, all, withdrawn: earlier.withdrawn }));
         Err(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS - waited_ms })

@@ -62,8 +62,8 @@ struct Backoff {
 impl Backoff {
     /// Takes a turn, if one is due. A long lull starts the doubling over.
     fn take(&mut self, now_ms: u64) -> bool {
-        let Some(lull_ms) = now_ms.checked_sub(self.next_ms) else { return false };
-        let gap_ms = if lull_ms < MAX_GAP_MS { 2 * self.gap_ms } else { 0 };
+        let Some(pause_ms) = now_ms.checked_sub(self.next_ms) else { return false };
+        let gap_ms = if pause_ms < MAX_GAP_MS { 2 * self.gap_ms } else { 0 };
         self.gap_ms = gap_ms.clamp(FIRST_GAP_MS, MAX_GAP_MS);
         self.next_ms = now_ms + self.gap_ms;
         true

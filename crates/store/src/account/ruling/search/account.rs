@@ -30,7 +30,7 @@ fn ids(set: Set) -> Vec<DeviceId> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub enum Wish {
+pub enum Intent {
     Link,
     Policy(Policy),
     Remove(Set),
@@ -39,7 +39,7 @@ pub enum Wish {
 /// A change with the signatures that it has so far. Any member can add its own and submit it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Waiting {
-    pub wish: Wish,
+    pub intent: Intent,
     signers: Set,
     /// Whether no device has been removed since it was proposed.
     follows_removals: bool,
@@ -85,15 +85,15 @@ impl Account {
     }
 
     /// J1.
-    pub fn needs(&self, wish: Wish) -> u32 {
-        let is_removal = matches!(wish, Wish::Remove(_));
+    pub fn needs(&self, intent: Intent) -> u32 {
+        let is_removal = matches!(intent, Intent::Remove(_));
         let number = if is_removal { self.policy.revoke } else { self.policy.grant };
         u32::from(number).min(self.members.count_ones() - 1).max(1)
     }
 
     /// `device` asks for a change on today's heads.
-    pub fn ask(&mut self, device: u8, wish: Wish) {
-        self.advance(device, Waiting { wish, signers: 0, follows_removals: true, voids: 0 });
+    pub fn ask(&mut self, device: u8, intent: Intent) {
+        self.advance(device, Waiting { intent, signers: 0, follows_removals: true, voids: 0 });
     }
 
     pub fn sign(&mut self, device: u8, at: usize) {
@@ -122,10 +122,10 @@ impl Account {
 
     /// The shares remove every member but `keeper`.
     pub fn use_shares(&mut self, keeper: u8) -> Result<(), Refusal> {
-        let wish = Wish::Remove(self.members & !(1 << keeper));
+        let intent = Intent::Remove(self.members & !(1 << keeper));
         self.submit(
             SHARES,
-            Waiting { wish, signers: 1 << SHARES, follows_removals: true, voids: 0 },
+            Waiting { intent, signers: 1 << SHARES, follows_removals: true, voids: 0 },
         )
     }
 
@@ -172,10 +172,11 @@ impl Account {
 
     fn advance(&mut self, device: u8, mut waiting: Waiting) {
         waiting.signers |= 1 << device;
-        let leaves = waiting.wish == Wish::Remove(1 << device);
-        let is_signed = (waiting.signers & self.members).count_ones() >= self.needs(waiting.wish);
+        let leaves = waiting.intent == Intent::Remove(1 << device);
+        let is_signed = (waiting.signers & self.members).count_ones() >= self.needs(waiting.intent);
         let stays = !(is_signed || leaves)
-            || (self.submit(device, waiting).is_err() && !matches!(waiting.wish, Wish::Remove(_)));
+            || (self.submit(device, waiting).is_err()
+                && !matches!(waiting.intent, Intent::Remove(_)));
         if stays {
             self.waiting.push(waiting);
         }
@@ -185,10 +186,10 @@ impl Account {
         let (mut members, mut policy) = (self.members, self.policy);
         // The rules tell one grant from another only by its effect.
         let mut change = Change::PolicyChanged { policy, recovery: None };
-        match fact.wish {
-            Wish::Link => members |= 1 << NEW,
-            Wish::Policy(new) => policy = new,
-            Wish::Remove(targets) => {
+        match fact.intent {
+            Intent::Link => members |= 1 << NEW,
+            Intent::Policy(new) => policy = new,
+            Intent::Remove(targets) => {
                 members &= !(targets | fact.voids);
                 change = Change::remove(ids(targets));
             }
@@ -211,15 +212,17 @@ impl Account {
             return Err(refusal);
         }
         (self.members, self.policy, self.dispute) = (members, policy, ruling.dispute);
-        if fact.wish == Wish::Link {
+        if fact.intent == Intent::Link {
             self.approvers = fact.signers;
         }
         self.waiting.retain_mut(|other| {
-            other.follows_removals &= !matches!(fact.wish, Wish::Remove(_));
-            match (other.wish, fact.wish) {
-                (Wish::Link, Wish::Link) | (Wish::Policy(_), Wish::Policy(_)) => return false,
-                (Wish::Remove(targets), _) if targets & members == 0 => return false,
-                (Wish::Remove(targets), Wish::Link) if targets & fact.signers != 0 => {
+            other.follows_removals &= !matches!(fact.intent, Intent::Remove(_));
+            match (other.intent, fact.intent) {
+                (Intent::Link, Intent::Link) | (Intent::Policy(_), Intent::Policy(_)) => {
+                    return false;
+                }
+                (Intent::Remove(targets), _) if targets & members == 0 => return false,
+                (Intent::Remove(targets), Intent::Link) if targets & fact.signers != 0 => {
                     other.voids = 1 << NEW;
                 }
                 _ => {}

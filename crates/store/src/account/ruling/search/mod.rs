@@ -12,7 +12,7 @@ use std::thread;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::Policy;
 
-use self::account::{Account, NEW, Set, Wish};
+use self::account::{Account, Intent, NEW, Set};
 use self::story::{Budget, Flaw, Move, Story};
 use super::Rules;
 
@@ -81,7 +81,7 @@ fn a_thief_gets_round_no_rule_by_completing_an_abandoned_link() {
 fn a_thief_gains_nothing_by_an_abandoned_link_that_it_did_not_approve() {
     for policy in [DEFAULT, STRICT] {
         let mut account = Account::new(3, policy, Rules::V5);
-        account.ask(1, Wish::Link);
+        account.ask(1, Intent::Link);
         account.sign(2, 0);
         assert_eq!(account.approvers, 0b110);
         assert_eq!(search(Story::new(account, 1 << NEW, changes(0)), |_| true), None);
@@ -125,7 +125,7 @@ fn the_search_finds_each_way_round_the_rules_of_version_4_and_version_5_closes_i
     let by_proposal = find(3, DEFAULT, changes(1), Flaw::OwnerLoses);
     assert!(by_proposal.iter().any(|it| matches!(it, Move::Sign(..))));
     let by_retired_device = find(4, DEFAULT, changes(1), Flaw::OwnerLoses);
-    assert!(matches!(by_retired_device[..2], [Move::Ask(_, Wish::Remove(_)), Move::Steal]));
+    assert!(matches!(by_retired_device[..2], [Move::Ask(_, Intent::Remove(_)), Move::Steal]));
     let by_outage = find(3, DEFAULT, Budget { outages: 1, ..changes(0) }, Flaw::OwnerLoses);
     assert!(by_outage.contains(&Move::Outage));
     find(3, DEFAULT, changes(0), Flaw::AnswerIsOverridden);
@@ -139,12 +139,12 @@ fn a_bar_late_in_a_dispute_gets_its_whole_wait_even_if_it_is_lifted_and_set_agai
     for spared in [0, 0b100] {
         let members = [Rules::V4, Rules::V5].map(|rules| {
             let mut account = Account::new(3, DEFAULT, rules);
-            account.ask(0, Wish::Remove(0b010));
+            account.ask(0, Intent::Remove(0b010));
             account.serve(68 * HOUR_MS);
-            account.ask(0, Wish::Remove(0b100));
+            account.ask(0, Intent::Remove(0b100));
             account.serve(6 * HOUR_MS);
             account.spare(0, spared);
-            account.ask(0, Wish::Remove(0b100));
+            account.ask(0, Intent::Remove(0b100));
             account.members
         });
         assert_eq!(members, [0b001, 0b101]);
@@ -155,8 +155,8 @@ fn a_bar_late_in_a_dispute_gets_its_whole_wait_even_if_it_is_lifted_and_set_agai
 fn a_thief_who_helps_a_new_device_to_remove_its_approver_is_not_left_in_sole_charge() {
     let mut account = Account::new(2, DEFAULT, Rules::V5);
     account.restore();
-    account.ask(1, Wish::Link);
-    [NEW, 0].into_iter().for_each(|device| account.ask(device, Wish::Remove(0b10)));
-    account.ask(0, Wish::Remove(1 << NEW));
+    account.ask(1, Intent::Link);
+    [NEW, 0].into_iter().for_each(|device| account.ask(device, Intent::Remove(0b10)));
+    account.ask(0, Intent::Remove(1 << NEW));
     assert_eq!(account.members, 1 | 1 << NEW);
 }

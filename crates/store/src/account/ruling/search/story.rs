@@ -4,7 +4,7 @@ use lanternpost_identity::Policy;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::Serialize;
 
-use super::account::{Account, NEW, Set, Wish, each, id};
+use super::account::{Account, Intent, NEW, Set, each, id};
 use crate::account::dispute::{Standing, takes_two};
 use crate::keys::encode;
 
@@ -15,7 +15,7 @@ const STEPS: u8 = 2;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Move {
     Steal,
-    Ask(u8, Wish),
+    Ask(u8, Intent),
     Sign(u8, usize),
     Decline(usize),
     Bar(Set),
@@ -96,11 +96,11 @@ impl Story {
         let is_free = |device: &u8| account.standing(*device) == Standing::Free;
         for device in each(usable).filter(is_free).filter(|_| plot.budget.changes > 0) {
             let revoke = 3 - account.policy.revoke;
-            let wishes = each(others & !(1 << device))
-                .map(|target| Wish::Remove(1 << target))
-                .chain([Wish::Policy(Policy { revoke, ..account.policy })])
-                .chain((account.approvers == 0).then_some(Wish::Link));
-            moves.extend(wishes.map(|wish| Move::Ask(device, wish)));
+            let preferences = each(others & !(1 << device))
+                .map(|target| Intent::Remove(1 << target))
+                .chain([Intent::Policy(Policy { revoke, ..account.policy })])
+                .chain((account.approvers == 0).then_some(Intent::Link));
+            moves.extend(preferences.map(|intent| Move::Ask(device, intent)));
             moves.extend(waiting.clone().map(|at| Move::Sign(device, at)));
         }
         if !plot.is_stolen {
@@ -110,9 +110,9 @@ impl Story {
         moves.extend(each(plot.hers & !plot.answered).map(Move::Answer));
         moves.extend(waiting.flat_map(|at| [Move::Sign(STOLEN, at), Move::Decline(at)]));
         moves.extend(each(others).map(|it| 1 << it).chain([0]).map(Move::Spare));
-        if account.needs(Wish::Remove(others)) == 1 {
+        if account.needs(Intent::Remove(others)) == 1 {
             let sets = (1..=others).filter(|set| set & !others == 0);
-            moves.extend(sets.map(|set| Move::Ask(STOLEN, Wish::Remove(set))));
+            moves.extend(sets.map(|set| Move::Ask(STOLEN, Intent::Remove(set))));
             moves.extend(each(others).map(|it| Move::Bar(1 << it)));
         }
         moves
@@ -143,7 +143,7 @@ impl Story {
                 plot.is_promised = takes_two(account.policy.grant, each(account.members).count())
                     && (!account.dispute.is_open() || each(account.members).all(votes));
             }
-            Move::Ask(device, wish) => account.ask(device, wish),
+            Move::Ask(device, intent) => account.ask(device, intent),
             Move::Sign(device, at) => account.sign(device, at),
             Move::Decline(at) => account.decline(STOLEN, at),
             Move::Bar(targets) => account.vote(1 << STOLEN, targets),
@@ -151,10 +151,10 @@ impl Story {
             Move::Answer(device) => {
                 plot.answered |= 1 << device;
                 let signers = plot.answered & account.members;
-                match (account.standing(device), account.needs(Wish::Remove(1 << STOLEN))) {
+                match (account.standing(device), account.needs(Intent::Remove(1 << STOLEN))) {
                     (Standing::Gone, _) => {}
                     (Standing::Ousted, _) => account.vote(1 << device, 1 << STOLEN),
-                    (_, 1) => account.ask(device, Wish::Remove(1 << STOLEN)),
+                    (_, 1) => account.ask(device, Intent::Remove(1 << STOLEN)),
                     (_, needed) if signers.count_ones() < needed => {}
                     _ => account.vote(signers, 1 << STOLEN),
                 }
@@ -176,11 +176,11 @@ impl Story {
             Move::CheckIn => account.check_in(),
         }
         match step {
-            Move::Bar(_) | Move::Ask(_, Wish::Remove(_)) if is_thiefs => {
+            Move::Bar(_) | Move::Ask(_, Intent::Remove(_)) if is_thiefs => {
                 plot.steps.get_or_insert(0);
             }
-            Move::Ask(_, Wish::Remove(targets)) => plot.lost |= targets,
-            Move::Ask(_, Wish::Link) => plot.replaced = plot.hers & !account.members,
+            Move::Ask(_, Intent::Remove(targets)) => plot.lost |= targets,
+            Move::Ask(_, Intent::Link) => plot.replaced = plot.hers & !account.members,
             _ => {}
         }
     }
@@ -218,7 +218,7 @@ impl Story {
             Move::Decline(_) if account.standing(STOLEN) == Standing::Barred => {
                 fail_if(next.account.waiting != account.waiting, Flaw::BarredDeviceDeclines)?;
             }
-            Move::Sign(_, at) if let Wish::Remove(named) = account.waiting[at].wish => {
+            Move::Sign(_, at) if let Intent::Remove(named) = account.waiting[at].intent => {
                 fail_if(put_out & !named != 0, Flaw::RemovalOversteps)?;
             }
             _ => {}

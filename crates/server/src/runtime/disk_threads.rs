@@ -1,4 +1,4 @@
-//! The threads that wait for the disk, so that the core never does.
+//! The threads that wait for the disk, so that a lane never does.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ type Jobs<J> = Arc<Queue<(u8, J)>>;
 
 /// One lane's ways to the disk. The node bounds these queues: one job in each of the first three, the
 /// reads that its replicas are yet to apply, and its limit on open reads.
-pub(super) struct Workers {
+pub(super) struct DiskThreads {
     lane: u8,
     log: Jobs<Job>,
     state: Jobs<Job>,
@@ -26,7 +26,7 @@ pub(super) struct Workers {
     pages: Jobs<ReadJob>,
 }
 
-impl Workers {
+impl DiskThreads {
     /// Returns those of each lane. All share the threads that only read.
     pub fn start(shared: &Arc<Shared>, readers: usize, pagers: usize) -> io::Result<Vec<Self>> {
         let disk = |shared: &Shared, job: Job| Input::JobDone(run(shared, job));

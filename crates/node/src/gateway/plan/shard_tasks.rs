@@ -1,4 +1,4 @@
-//! The steps of each errand that a shard's leader has for other shards.
+//! The steps of each shard task that a shard's leader has for other shards.
 
 use std::ops::Range;
 
@@ -9,23 +9,23 @@ use lanternpost_wire::{Answer, Failure};
 
 use super::renewal::{Pair, compare, renew};
 use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
-use crate::{Invitation, errand::Errand};
+use crate::{Invitation, shard_task::ShardTask};
 
-pub(crate) fn errand(errand: Errand) -> Planned {
-    match errand {
-        Errand::Carry { tell, told, .. } => Step::Do(*tell).then(|_| Step::Do(*told).last()),
-        Errand::WhomToWake(query, number) => super::wakeups::whom_to_wake(query, number),
-        Errand::Woken(who, change) => Step::Do(Command::Wakeups(who, change)).last(),
-        Errand::Check { shard, shards, index_jump } => {
+pub(crate) fn shard_task(shard_task: ShardTask) -> Planned {
+    match shard_task {
+        ShardTask::Carry { tell, told, .. } => Step::Do(*tell).then(|_| Step::Do(*told).last()),
+        ShardTask::WhomToWake(query, number) => super::wakeups::whom_to_wake(query, number),
+        ShardTask::Woken(who, change) => Step::Do(Command::Wakeups(who, change)).last(),
+        ShardTask::Check { shard, shards, index_jump } => {
             let pairs = (0..shards).map(|home| Pair { holder: shard, home });
             compare(pairs, shards, move |failed| {
                 Check { shard, by: index_jump.by, has_failed: !failed.is_empty() }.claims(None)
             })
         }
-        Errand::Renew { shard, shards } => renew(shard, shards),
-        Errand::Assure { shard, shards, index_jump } => assure(shard, index_jump, 0..shards),
-        Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
-        Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms, None),
+        ShardTask::Renew { shard, shards } => renew(shard, shards),
+        ShardTask::Assure { shard, shards, index_jump } => assure(shard, index_jump, 0..shards),
+        ShardTask::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
+        ShardTask::Expire { shard, at_ms } => super::files::expire(shard, at_ms, None),
     }
 }
 

@@ -1,7 +1,7 @@
-//! A node's cores. Each runs within its first lane's turn, or by itself as if on another thread, or not
+//! A node's workers. Each runs within its first lane's turn, or by itself as if on another thread, or not
 //! at all for a while. The lanes run in any order, and stall too.
 
-use lanternpost_node::{ConnId, Core, Departure, Node, Output, Time};
+use lanternpost_node::{ConnId, Departure, NodeLane, Output, Time, Worker};
 use lanternpost_wire::NodeId;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -12,9 +12,9 @@ use super::World;
 /// The chance that a thread loses its processor before a turn, and the longest that it then waits.
 const STALLS: [(f64, u64); 2] = [(0.002, 40), (0.1, 2)];
 
-pub(super) struct Cores {
-    pub all: Vec<Core>,
-    /// Until when each core does not run, and then each lane.
+pub(super) struct Workers {
+    pub all: Vec<Worker>,
+    /// Until when each worker does not run, and then each lane.
     stalled_until_ms: Vec<u64>,
     /// The lanes that have had input since their last turns.
     woken: Vec<bool>,
@@ -24,15 +24,15 @@ pub(super) struct Cores {
 
 #[derive(Default)]
 pub(super) struct Turn {
-    /// Each with its core or its lane.
+    /// Each with its worker or its lane.
     pub outputs: Vec<(usize, Output)>,
-    /// The connections that have moved, each with its new core.
+    /// The connections that have moved, each with its new worker.
     pub moves: Vec<(ConnId, usize)>,
     pub wake_ms: u64,
 }
 
-impl Cores {
-    pub fn new(all: Vec<Core>, lanes: usize, seed: Option<u64>) -> Self {
+impl Workers {
+    pub fn new(all: Vec<Worker>, lanes: usize, seed: Option<u64>) -> Self {
         let scheduler = seed.map(ChaCha8Rng::seed_from_u64);
         Self {
             stalled_until_ms: vec![0; all.len() + lanes],
@@ -47,7 +47,7 @@ impl Cores {
     }
 
     /// On one thread, a connection that moves loses no time by that, nor does mail for another lane.
-    pub fn advance(&mut self, lanes: &mut [Node], now: Time) -> Turn {
+    pub fn advance(&mut self, lanes: &mut [NodeLane], now: Time) -> Turn {
         let mut turn = Turn::default();
         loop {
             let (outputs, wake_ms) = self.run_each(lanes, now);
@@ -62,7 +62,7 @@ impl Cores {
         }
     }
 
-    /// Whether a lane that is not stalled has been woken, or the first has mail for a core to take.
+    /// Whether a lane that is not stalled has been woken, or the first has mail for a worker to take.
     fn can_go_on(&self, now: Time) -> bool {
         let stalls = &self.stalled_until_ms;
         let has_mail =
@@ -71,44 +71,44 @@ impl Cores {
     }
 
     /// Gives each part a turn, unless it is stalled. Later lanes take one only when it is due.
-    fn run_each(&mut self, lanes: &mut [Node], now: Time) -> (Vec<(usize, Output)>, u64) {
+    fn run_each(&mut self, lanes: &mut [NodeLane], now: Time) -> (Vec<(usize, Output)>, u64) {
         let (first, now_ms) = (self.all.len(), now.steady_ms);
         self.draw_stalls(now_ms);
         let runs = |part: usize| self.stalled_until_ms[part] <= now_ms;
-        let mut cores = Vec::from_iter(self.all.iter_mut().filter(|core| runs(core.index())));
-        let (mut cuts, mut order) = ([0, cores.len()], Vec::from_iter(0..lanes.len()));
+        let mut workers = Vec::from_iter(self.all.iter_mut().filter(|worker| runs(worker.index())));
+        let (mut cuts, mut order) = ([0, workers.len()], Vec::from_iter(0..lanes.len()));
         if let Some(rng) = &mut self.scheduler {
-            cores.shuffle(rng);
-            cuts = cuts.map(|_| rng.random_range(0..=cores.len()));
+            workers.shuffle(rng);
+            cuts = cuts.map(|_| rng.random_range(0..=workers.len()));
             cuts.sort_unstable();
             order.shuffle(rng);
         }
-        cores[..cuts[0]].iter_mut().for_each(|core| core.advance(now));
+        workers[..cuts[0]].iter_mut().for_each(|worker| worker.advance(now));
         let mut outputs = Vec::new();
         for at in order {
             let lane = &mut lanes[at];
             if runs(first + at) && (at == 0 || self.woken[at] || lane.wake_at_ms() <= now_ms) {
                 self.woken[at] = false;
-                lane.advance(now, if at == 0 { &mut cores[cuts[0]..cuts[1]] } else { &mut [] });
+                lane.advance(now, if at == 0 { &mut workers[cuts[0]..cuts[1]] } else { &mut [] });
             }
             outputs.extend(std::iter::from_fn(|| Some((at, lane.next_output()?))));
         }
-        cores[cuts[1]..].iter_mut().for_each(|core| core.advance(now));
+        workers[cuts[1]..].iter_mut().for_each(|worker| worker.advance(now));
 
-        for core in &mut self.all {
-            outputs.extend(std::iter::from_fn(|| Some((core.index(), core.next_output()?))));
+        for worker in &mut self.all {
+            outputs.extend(std::iter::from_fn(|| Some((worker.index(), worker.next_output()?))));
         }
         for (_, output) in &outputs {
             match output {
-                Output::WakeCore(core) => self.all[*core].wake(),
+                Output::WakeWorker(worker) => self.all[*worker].wake(),
                 Output::WakeLane(lane) => self.woken[usize::from(*lane)] = true,
                 _ => {}
             }
         }
-        let due_ms = |(at, lane): (usize, &Node)| {
+        let due_ms = |(at, lane): (usize, &NodeLane)| {
             if runs(first + at) && !self.woken[at] { lane.wake_at_ms() } else { 0 }
         };
-        let dues_ms = self.all.iter().filter_map(Core::wake_at_ms);
+        let dues_ms = self.all.iter().filter_map(Worker::wake_at_ms);
         (outputs, lanes.iter().enumerate().map(due_ms).chain(dues_ms).min().unwrap_or(0))
     }
 
@@ -121,11 +121,11 @@ impl Cores {
         }
     }
 
-    /// Moves the connections that are due to. Returns the new core of each.
+    /// Moves the connections that are due to. Returns the new worker of each.
     fn move_connections(&mut self) -> Vec<(ConnId, usize)> {
         let next = || {
             let (conn, departure @ Departure { to, .. }) =
-                self.all.iter_mut().find_map(Core::next_departure)?;
+                self.all.iter_mut().find_map(Worker::next_departure)?;
             self.all[to].adopt(conn, departure);
             Some((conn, to))
         };
@@ -136,14 +136,14 @@ impl Cores {
 impl World {
     /// Keeps one of a running node's lanes from running for `ms`.
     pub fn stall_lane(&mut self, id: NodeId, lane: u8, ms: u64) {
-        self.stall_core(id, Some(self.setup.cores + usize::from(lane)), ms);
+        self.stall_worker(id, Some(self.setup.workers + usize::from(lane)), ms);
     }
 
-    /// Keeps one of a running node's cores, or with `None` its first lane, from running for `ms`.
-    pub fn stall_core(&mut self, id: NodeId, core: Option<usize>, ms: u64) {
+    /// Keeps one of a running node's workers, or with `None` its first lane, from running for `ms`.
+    pub fn stall_worker(&mut self, id: NodeId, worker: Option<usize>, ms: u64) {
         let until_ms = self.now_ms + ms;
-        if let Some(cores) = self.slot(id).process.as_mut().map(|process| &mut process.cores) {
-            cores.stalled_until_ms[core.unwrap_or(cores.all.len())] = until_ms;
+        if let Some(workers) = self.slot(id).process.as_mut().map(|process| &mut process.workers) {
+            workers.stalled_until_ms[worker.unwrap_or(workers.all.len())] = until_ms;
         }
     }
 }

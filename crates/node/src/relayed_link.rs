@@ -1,6 +1,6 @@
 //! Links that go through a third node, for a node that could not reach some shard's leader otherwise.
 //!
-//! A *detour* stands in only while the runtime has no link, and the next one replaces it. Like any link, it
+//! A *relayed link* stands in only while the runtime has no link, and the next one replaces it. Like any link, it
 //! delivers in order or breaks: its frames are numbered, and a gap ends it. The third node keeps no state.
 //!
 //! No certificate proves who is at the far end, so all three nodes must be in the cluster by this node's map.
@@ -11,9 +11,9 @@ use bytes::Bytes;
 use lanternpost_wire::NodeId;
 
 use crate::Channel;
-use crate::message::{DetourBody as Body, DetourPacket as Packet};
+use crate::message::{RelayedLinkBody as Body, RelayedLinkPacket as Packet};
 
-/// How long an offer waits for its answer, and how long a detour may stay silent.
+/// How long an offer waits for its answer, and how long a relayed link may stay silent.
 const OFFER_MS: u64 = 2_000;
 const SILENCE_MS: u64 = 5_000;
 
@@ -25,7 +25,7 @@ pub(crate) enum Arrival {
     Down,
 }
 
-struct Detour {
+struct RelayedLink {
     via: NodeId,
     id: u64,
     is_open: bool,
@@ -35,22 +35,22 @@ struct Detour {
 }
 
 #[derive(Default)]
-pub(crate) struct Detours {
+pub(crate) struct RelayedLinks {
     me: NodeId,
     direct: BTreeSet<NodeId>,
     /// The nodes of the cluster. A removed one keeps its links for a while.
     pub members: BTreeSet<NodeId>,
-    all: BTreeMap<NodeId, Detour>,
+    all: BTreeMap<NodeId, RelayedLink>,
     /// Each with the peer to hand it to.
     pub outgoing: VecDeque<(NodeId, Packet)>,
 }
 
-impl Detours {
+impl RelayedLinks {
     pub fn new(me: NodeId) -> Self {
         Self { me, ..Self::default() }
     }
 
-    /// Takes the runtime's word on its own link to `peer`, which ends any detour. Says whether one was open.
+    /// Takes the runtime's word on its own link to `peer`, which ends any relayed link. Says whether one was open.
     pub fn set_direct(&mut self, peer: NodeId, is_up: bool) -> bool {
         _ = if is_up { self.direct.insert(peer) } else { self.direct.remove(&peer) };
         self.close(peer)
@@ -60,8 +60,10 @@ impl Detours {
     pub fn offer(&mut self, peer: NodeId, via: NodeId, id: u64, now_ms: u64) {
         if !self.direct.contains(&peer) && !self.all.contains_key(&peer) {
             let ends_ms = now_ms + OFFER_MS;
-            self.all
-                .insert(peer, Detour { via, id, is_open: false, ends_ms, sent: 0, received: 0 });
+            self.all.insert(
+                peer,
+                RelayedLink { via, id, is_open: false, ends_ms, sent: 0, received: 0 },
+            );
             self.send(peer, via, id, Body::Offer);
         }
     }
@@ -75,18 +77,18 @@ impl Detours {
         peers
     }
 
-    /// The packet for a frame, and the peer to hand it to, if the link to `to` is a detour.
+    /// The packet for a frame, and the peer to hand it to, if the link to `to` is a relayed link.
     pub fn wrap(
         &mut self,
         to: NodeId,
         channel: Channel,
         frame: &Bytes,
     ) -> Option<(NodeId, Packet)> {
-        let detour = self.all.get_mut(&to).filter(|it| it.is_open)?;
-        detour.sent += 1;
-        let (number, is_for_replicas) = (detour.sent, channel == Channel::Replica);
+        let relayed_link = self.all.get_mut(&to).filter(|it| it.is_open)?;
+        relayed_link.sent += 1;
+        let (number, is_for_replicas) = (relayed_link.sent, channel == Channel::Replica);
         let body = Body::Frame { number, is_for_replicas, frame: frame.clone() };
-        Some((detour.via, Packet { from: self.me, to, id: detour.id, body }))
+        Some((relayed_link.via, Packet { from: self.me, to, id: relayed_link.id, body }))
     }
 
     /// Takes a packet that `via` has handed over.
@@ -108,8 +110,10 @@ impl Detours {
                 None
             }
             (Body::Offer, _) => {
-                self.all
-                    .insert(from, Detour { via, id, is_open: true, ends_ms, sent: 0, received: 0 });
+                self.all.insert(
+                    from,
+                    RelayedLink { via, id, is_open: true, ends_ms, sent: 0, received: 0 },
+                );
                 self.send(from, via, id, Body::Accept);
                 Some(Arrival::Up)
             }
@@ -142,7 +146,9 @@ impl Detours {
 
     /// Says whether it was open.
     fn close(&mut self, peer: NodeId) -> bool {
-        let Some(Detour { via, id, is_open, .. }) = self.all.remove(&peer) else { return false };
+        let Some(RelayedLink { via, id, is_open, .. }) = self.all.remove(&peer) else {
+            return false;
+        };
         self.send(peer, via, id, Body::Close);
         is_open
     }
@@ -159,9 +165,9 @@ mod tests {
     use super::*;
 
     /// Nodes 1 and 2, which both reach node 3, once they have made offers at the same time.
-    fn linked() -> [Detours; 2] {
+    fn linked() -> [RelayedLinks; 2] {
         let [mut one, mut two] = [1, 2].map(|me| {
-            let mut node = Detours { members: [1, 2, 3].into(), ..Detours::new(me) };
+            let mut node = RelayedLinks { members: [1, 2, 3].into(), ..RelayedLinks::new(me) };
             node.set_direct(3, true);
             node.offer(3 - me, 3, me.into(), 0);
             node
@@ -172,7 +178,7 @@ mod tests {
         [one, two]
     }
 
-    fn pass(from: &mut Detours, to: &mut Detours) -> Vec<Arrival> {
+    fn pass(from: &mut RelayedLinks, to: &mut RelayedLinks) -> Vec<Arrival> {
         from.outgoing.drain(..).filter_map(|(via, it)| Some(to.take(via, it, 0)?.1)).collect()
     }
 
@@ -204,7 +210,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_of_a_detour_arrives_once_there_is_a_link() {
+    fn nothing_of_a_relayed_link_arrives_once_there_is_a_link() {
         let [mut one, mut two] = linked();
         let packet = one.wrap(2, Channel::Replica, &"late".into());
         one.outgoing.extend(packet);

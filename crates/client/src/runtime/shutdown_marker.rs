@@ -11,15 +11,15 @@ use lanternpost_crypto::Secret;
 
 const MEMORY: &str = "/dev/shm";
 
-pub(super) struct Witness {
+pub(super) struct ShutdownMarker {
     path: PathBuf,
     /// Locked while this process lives.
     file: File,
     noted: Option<u64>,
 }
 
-impl Witness {
-    /// Takes the place of the last process's witness, and gives that one's note. The caller has locked `home`.
+impl ShutdownMarker {
+    /// Takes the place of the last process's shutdown marker, and gives that one's note. The caller has locked `home`.
     pub fn succeed(home: &Path, key: &Secret) -> Option<(Self, Option<u64>)> {
         let home = home.canonicalize().ok()?;
         let name = key.derive("lanternpost witness", &[home.as_os_str().as_encoded_bytes()]);
@@ -49,7 +49,7 @@ impl Witness {
     }
 }
 
-impl Drop for Witness {
+impl Drop for ShutdownMarker {
     fn drop(&mut self) {
         fs::remove_file(&self.path).ok();
     }

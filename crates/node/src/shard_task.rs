@@ -6,7 +6,7 @@ use lanternpost_store::{Caller, Command, IndexJump, Times, WakeupChange, WakeupQ
 /// A shard, and one that it owes.
 pub(crate) type Debt = (ShardId, ShardId);
 
-pub(crate) enum Errand {
+pub(crate) enum ShardTask {
     /// Has the shard that is owed do `tell`, and then gives the debtor its receipt, `told`.
     Carry { debt: Debt, tell: Box<Command>, told: Box<Command> },
     /// Asks a shard, and brings the answer back under this number.
@@ -25,9 +25,9 @@ pub(crate) enum Errand {
     Expire { shard: ShardId, at_ms: u64 },
 }
 
-/// Only one errand with each id is under way at a time.
+/// Only one shard task with each id is under way at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum ErrandId {
+pub(crate) enum ShardTaskId {
     Carry(Debt),
     /// Any number of these are, and nothing waits for their ends.
     Wakeups,
@@ -38,16 +38,16 @@ pub(crate) enum ErrandId {
     Expire(ShardId),
 }
 
-impl Errand {
-    pub fn id(&self) -> ErrandId {
+impl ShardTask {
+    pub fn id(&self) -> ShardTaskId {
         match *self {
-            Self::Carry { debt, .. } => ErrandId::Carry(debt),
-            Self::WhomToWake(..) | Self::Woken(..) => ErrandId::Wakeups,
-            Self::Check { shard, .. } => ErrandId::Check(shard),
-            Self::Renew { shard, .. } => ErrandId::Renew(shard),
-            Self::Assure { shard, .. } => ErrandId::Assure(shard),
-            Self::Tick { shard, .. } => ErrandId::Tick(shard),
-            Self::Expire { shard, .. } => ErrandId::Expire(shard),
+            Self::Carry { debt, .. } => ShardTaskId::Carry(debt),
+            Self::WhomToWake(..) | Self::Woken(..) => ShardTaskId::Wakeups,
+            Self::Check { shard, .. } => ShardTaskId::Check(shard),
+            Self::Renew { shard, .. } => ShardTaskId::Renew(shard),
+            Self::Assure { shard, .. } => ShardTaskId::Assure(shard),
+            Self::Tick { shard, .. } => ShardTaskId::Tick(shard),
+            Self::Expire { shard, .. } => ShardTaskId::Expire(shard),
         }
     }
 }

@@ -1,30 +1,30 @@
-//! The cores that one thread has for the time being.
+//! The workers that one thread has for the time being.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use lanternpost_node::{Core, Gate};
+use lanternpost_node::{Gate, Worker};
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
 
-use super::devices::{BATCH_BYTES, MAX_CORES, Sockets};
+use super::devices::{BATCH_BYTES, MAX_WORKERS, Sockets};
 use super::gathering::Gathering;
 use super::mailbox::MAIL;
 use super::{Shared, process};
 
-/// A core's token in a thread's poll is this plus its number.
-const FIRST_TOKEN: usize = MAIL.0 - MAX_CORES;
+/// A worker's token in a thread's poll is this plus its number.
+const FIRST_TOKEN: usize = MAIL.0 - MAX_WORKERS;
 /// How many sockets are written before anything else has its turn.
 const WRITES_PER_ROUND: usize = 1024;
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
-/// A round is [`Shift::take_in`], a turn of the cores, and [`Shift::give_out`].
-pub(super) struct Shift {
+/// A round is [`WorkerThread::take_in`], a turn of the workers, and [`WorkerThread::give_out`].
+pub(super) struct WorkerThread {
     shared: Arc<Shared>,
     thread: usize,
-    /// By the core's number.
+    /// By the worker's number.
     sets: Vec<Option<Sockets>>,
     gathering: Gathering,
     /// When the last round ended, and how many frames it had for devices.
@@ -32,53 +32,53 @@ pub(super) struct Shift {
     frames: usize,
 }
 
-/// Starts a thread for each of the polls of [`Crew::new`](super::crew::Crew::new).
+/// Starts a thread for each of the polls of [`WorkerPool::new`](super::pool::WorkerPool::new).
 pub(super) fn start(shared: &Arc<Shared>, polls: Vec<Poll>) -> io::Result<()> {
     (1..).zip(polls).try_for_each(|(thread, poll)| {
-        let shift = Shift::new(shared.clone(), thread);
+        let worker_thread = WorkerThread::new(shared.clone(), thread);
         process::spawn("core", move || {
             process::yield_cpu(process::FEEDER_NICENESS);
-            shift.run(poll)
+            worker_thread.run(poll)
         })
     })
 }
 
-impl Shift {
+impl WorkerThread {
     pub fn new(shared: Arc<Shared>, thread: usize) -> Self {
-        let (sets, ended) = ((0..shared.crew.cores()).map(|_| None).collect(), Instant::now());
+        let (sets, ended) = ((0..shared.pool.workers()).map(|_| None).collect(), Instant::now());
         Self { shared, thread, sets, gathering: Gathering::new(ended), ended, frames: 0 }
     }
 
     fn run(mut self, mut poll: Poll) -> io::Result<()> {
-        let (shared, mut events) = (self.shared.clone(), Events::with_capacity(MAX_CORES + 1));
+        let (shared, mut events) = (self.shared.clone(), Events::with_capacity(MAX_WORKERS + 1));
         let mut began = Instant::now();
         loop {
             let round = Duration::from_micros(shared.round_us.load(Relaxed));
             let due_in = self.due_in(self.ended);
             let rest = (began + round - self.ended).max(self.gathering.read_pause()).min(due_in);
             std::thread::sleep(rest);
-            let bell = &shared.crew.bells[self.thread - 1];
+            let bell = &shared.pool.bells[self.thread - 1];
             bell.wait(&mut poll, &mut events, due_in - rest, &mut Vec::new())?;
             began = Instant::now();
             events.iter().for_each(|event| _ = self.note(event));
             self.take_in(poll.registry(), began)?;
             let time = shared.time();
-            self.sets.iter_mut().flatten().for_each(|set| set.core.advance(time));
+            self.sets.iter_mut().flatten().for_each(|set| set.worker.advance(time));
             self.give_out(began);
         }
     }
 
-    /// False if the event is not for a core.
+    /// False if the event is not for a worker.
     pub fn note(&mut self, event: &Event) -> bool {
-        let Some(core) = event.token().0.checked_sub(FIRST_TOKEN) else { return false };
-        self.sets.get_mut(core).into_iter().flatten().for_each(|set| set.has_events = true);
+        let Some(worker) = event.token().0.checked_sub(FIRST_TOKEN) else { return false };
+        self.sets.get_mut(worker).into_iter().flatten().for_each(|set| set.has_events = true);
         true
     }
 
-    /// Gives the cores all that has come. Their calls' signatures are checked together.
+    /// Gives the workers all that has come. Their calls' signatures are checked together.
     pub fn take_in(&mut self, registry: &Registry, began: Instant) -> io::Result<()> {
         self.gathering.note(began, began - self.ended, self.frames);
-        self.follow_crew(registry)?;
+        self.follow_pool(registry)?;
         let (bytes, mut calls) = (BATCH_BYTES / self.count(), Vec::new());
         for set in self.sets.iter_mut().flatten() {
             set.take_in(began, bytes, &mut calls)?;
@@ -89,11 +89,11 @@ impl Shift {
         Ok(())
     }
 
-    pub fn cores(&mut self) -> Vec<&mut Core> {
-        self.sets.iter_mut().flatten().map(|set| &mut set.core).collect()
+    pub fn workers(&mut self) -> Vec<&mut Worker> {
+        self.sets.iter_mut().flatten().map(|set| &mut set.worker).collect()
     }
 
-    /// Carries out what the cores ask, and ends the round. Returns the time.
+    /// Carries out what the workers ask, and ends the round. Returns the time.
     pub fn give_out(&mut self, began: Instant) -> Instant {
         self.frames = self.sets.iter_mut().flatten().map(Sockets::carry_out).sum();
         let is_due = self.gathering.left(began).is_zero();
@@ -103,7 +103,7 @@ impl Shift {
         if is_due && !self.sets.iter().flatten().any(Sockets::has_writes) {
             self.gathering.written(self.ended);
         }
-        self.shared.crew.note_work(self.thread, self.ended - began);
+        self.shared.pool.note_work(self.thread, self.ended - began);
         self.ended
     }
 
@@ -114,22 +114,22 @@ impl Shift {
         dues.fold(LONGEST_SLEEP, Duration::min)
     }
 
-    /// How many cores share a round.
+    /// How many workers share a round.
     fn count(&self) -> usize {
         self.sets.iter().flatten().count().max(1)
     }
 
-    fn follow_crew(&mut self, registry: &Registry) -> io::Result<()> {
-        for (core, place) in self.sets.iter_mut().enumerate() {
-            let is_own = self.shared.crew.thread_of(core) == self.thread;
+    fn follow_pool(&mut self, registry: &Registry) -> io::Result<()> {
+        for (worker, place) in self.sets.iter_mut().enumerate() {
+            let is_own = self.shared.pool.thread_of(worker) == self.thread;
             if let Some(set) = place.take_if(|_| !is_own) {
                 set.deregister(registry)?;
                 self.shared.pass_on(set);
             } else if is_own && place.is_none() {
-                *place = self.shared.crew.take_over(core);
+                *place = self.shared.pool.take_over(worker);
                 place
                     .iter_mut()
-                    .try_for_each(|it| it.register(registry, Token(FIRST_TOKEN + core)))?;
+                    .try_for_each(|it| it.register(registry, Token(FIRST_TOKEN + worker)))?;
             }
         }
         Ok(())

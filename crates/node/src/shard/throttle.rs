@@ -1,12 +1,12 @@
-//! Lulls in an account's changes (S3).
+//! Pauses in an account's changes (S3).
 //!
 //! Each new epoch outdates the key of every conversation of its account. One that changed faster than
 //! a sender's round trip would keep all its groups from sending. So an account that keeps changing
-//! takes none for two seconds in every three. There is no turn for a thief to take: between lulls
+//! takes none for two seconds in every three. There is no turn for a thief to take: between pauses
 //! all changes pass, and a bar never waits.
 //!
 //! Many accounts can do the same harm together, so a conversation whose senders are being outrun asks
-//! for lulls in all its members' changes.
+//! for pauses in all its members' changes.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{ChatId, Stale, StaleReason, to_bytes};
 
-/// So many changes in a row meet no lull, nor does one in each lull's length after them.
+/// So many changes in a row meet no pause, nor does one in each pause's length after them.
 const BURST: u64 = 16;
-const LULL_MS: u64 = 2_000;
-/// It is the same for all accounts, so that several in one group leave a common lull.
+const PAUSE_MS: u64 = 2_000;
+/// It is the same for all accounts, so that several in one group leave a common pause.
 const PERIOD_MS: u64 = 3_000;
-/// A conversation asks for lulls once one entry has been outdated so often, with no more than
+/// A conversation asks for pauses once one entry has been outdated so often, with no more than
 /// [`ASKED_MS`] between two times.
 const OUTRUN: u32 = 3;
 /// How long such a request holds.
@@ -43,10 +43,10 @@ pub(super) struct Admitted {
 
 /// For each account that has changed lately, when its burst will be whole again. A new leader starts afresh.
 #[derive(Debug, Default)]
-pub(super) struct Lulls {
+pub(super) struct ChangeThrottle {
     rested_ms: BTreeMap<(AccountId, Author), u64>,
     swept_ms: u64,
-    /// The accounts for which lulls have been asked, until which steady time.
+    /// The accounts for which pauses have been asked, until which steady time.
     asked_until_ms: BTreeMap<AccountId, u64>,
     /// By conversation, and the end of the sender's chain there.
     outdated: BTreeMap<(ChatId, Hash), Outdated>,
@@ -60,13 +60,13 @@ struct Outdated {
     until_ms: u64,
 }
 
-impl Lulls {
+impl ChangeThrottle {
     /// Lets a change of `account` pass at this running time of the cluster, unless it must wait.
     pub fn admit(&self, account: AccountId, by: Author, now_ms: u64) -> Option<Admitted> {
         let owed_ms = self.rested_ms.get(&(account, by)).map_or(0, |it| it.saturating_sub(now_ms));
-        let has_lulls = owed_ms >= BURST * LULL_MS
+        let is_throttled = owed_ms >= BURST * PAUSE_MS
             || by == Author::Any && self.asked_until_ms.contains_key(&account);
-        let must_wait = has_lulls && now_ms % PERIOD_MS < LULL_MS;
+        let must_wait = is_throttled && now_ms % PERIOD_MS < PAUSE_MS;
         (!must_wait).then_some(Admitted { account, by, now_ms })
     }
 
@@ -96,14 +96,14 @@ impl Lulls {
 
     /// Counts a change that the shard has made. Anyone can offer one that it refuses or already has.
     pub fn count(&mut self, Admitted { account, by, now_ms }: Admitted) {
-        if now_ms.abs_diff(self.swept_ms) > BURST * LULL_MS {
+        if now_ms.abs_diff(self.swept_ms) > BURST * PAUSE_MS {
             self.rested_ms.retain(|_, rested_ms| *rested_ms > now_ms);
             self.swept_ms = now_ms;
         }
         let rested_ms = self.rested_ms.entry((account, by)).or_default();
         let owed_ms = rested_ms.saturating_sub(now_ms);
-        // A debt has to outlast one lull, and no more.
-        *rested_ms = now_ms + owed_ms.min((BURST + 1) * LULL_MS) + LULL_MS;
+        // A debt has to outlast one pause, and no more.
+        *rested_ms = now_ms + owed_ms.min((BURST + 1) * PAUSE_MS) + PAUSE_MS;
     }
 }
 
@@ -113,10 +113,11 @@ mod tests {
 
     #[test]
     fn the_recovery_key_has_one_burst_of_its_own() {
-        let mut lulls = Lulls::default();
+        let mut throttle = ChangeThrottle::default();
         for by in [Author::Any, Author::RecoveryKey] {
-            let admitted = (0..100)
-                .filter_map(|_| lulls.admit(AccountId([1; 32]), by, 0).map(|it| lulls.count(it)));
+            let admitted = (0..100).filter_map(|_| {
+                throttle.admit(AccountId([1; 32]), by, 0).map(|it| throttle.count(it))
+            });
             assert_eq!(admitted.count() as u64, BURST);
         }
     }

@@ -1,4 +1,4 @@
-//! One of a node's cores: the gateway of some of its devices, which any thread may run.
+//! One of a node's workers: the gateway of some of its devices, which any thread may run.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,24 +8,24 @@ use lanternpost_wire::{Answer, Failure, Request, Version, limits::MAX_CALLS_IN_F
 
 use crate::{
     Checked, Config, ConnId, Output, Time,
-    errand::ErrandId,
+    channels::{self, Channels, Progress, ToLane, ToWorker, lock},
     gateway::{self, Common, Event, Gateway, Leaders, Load, Session, WAITING_BYTES},
     links::Routes,
     message::PeerMessage,
-    post::{self, Post, Progress, ToCore, ToLane, lock},
+    shard_task::ShardTaskId,
     time::{Moment, QUIET_MS},
     view::{ClusterView, Snapshot},
 };
 
-/// How soon a core looks again at whether it may take the calls that wait.
+/// How soon a worker looks again at whether it may take the calls that wait.
 const DOUBT_POLL_MS: u64 = 5;
 
-/// A core. Feed it any number of inputs, have it advance, then take every output and every departure.
+/// A worker. Feed it any number of inputs, have it advance, then take every output and every departure.
 ///
-/// A connection may begin on any core. It moves to its account's when it signs in.
-pub struct Core {
+/// A connection may begin on any worker. It moves to its account's when it signs in.
+pub struct Worker {
     index: usize,
-    post: Arc<Post>,
+    channels: Arc<Channels>,
     gateway: Gateway,
     config: Config,
     common: Arc<Common>,
@@ -38,7 +38,7 @@ pub struct Core {
     /// Each lane's parts of the ReadIndex batches for which another's are yet to come.
     leaders: Vec<VecDeque<Leaders>>,
     now_ms: u64,
-    /// Its own part of the bulletin's load.
+    /// Its own part of the published view's load.
     load: Load,
     progress: Progress,
     /// For each report of usage that the hub awaits, the gateway's mark.
@@ -46,37 +46,43 @@ pub struct Core {
     /// Whether it has had input since its last turn.
     has_input: bool,
     calls: VecDeque<(ConnId, Checked)>,
-    /// Connections that move once their open calls have ended, each with its new core and later calls.
+    /// Connections that move once their open calls have ended, each with its new worker and later calls.
     leaving: BTreeMap<ConnId, (usize, Vec<Checked>)>,
     departures: VecDeque<(ConnId, Departure)>,
     outputs: VecDeque<Output>,
-    mail: Vec<ToCore>,
+    mail: Vec<ToWorker>,
     to_lane: Vec<ToLane>,
 }
 
-/// A connection on its way to another core.
+/// A connection on its way to another worker.
 pub struct Departure {
-    /// The core to [adopt](Core::adopt) it.
+    /// The worker to [adopt](Worker::adopt) it.
     pub to: usize,
     session: Box<Session>,
     calls: Vec<Checked>,
 }
 
-impl Core {
-    pub(crate) fn new(index: usize, config: Config, post: Arc<Post>, common: Arc<Common>) -> Self {
-        let desks = post.routing_lanes();
-        let snapshots = Vec::from_iter(desks.iter().map(|it| lock(&it.bulletin).snapshot.clone()));
+impl Worker {
+    pub(crate) fn new(
+        index: usize,
+        config: Config,
+        channels: Arc<Channels>,
+        common: Arc<Common>,
+    ) -> Self {
+        let desks = channels.routing_lanes();
+        let snapshots =
+            Vec::from_iter(desks.iter().map(|it| lock(&it.published_view).snapshot.clone()));
         let moment = Moment::default();
         let cluster = ClusterView::new(&snapshots, &moment);
         Self {
             index,
-            links: Routes::new(config.me, post.lane_count),
+            links: Routes::new(config.me, channels.lane_count),
             leaders: vec![VecDeque::new(); desks.len()],
-            gateway: Gateway::new(&config, (index, post.cores.len()), cluster),
+            gateway: Gateway::new(&config, (index, channels.workers.len()), cluster),
             config,
             common,
             stats: Default::default(),
-            post,
+            channels,
             snapshots,
             moment,
             now_ms: 0,
@@ -93,7 +99,7 @@ impl Core {
         }
     }
 
-    /// Its number among its node's cores.
+    /// Its number among its node's workers.
     pub fn index(&self) -> usize {
         self.index
     }
@@ -114,7 +120,7 @@ impl Core {
         self.gateway(|it, cx| it.adopt(cx, conn, Session::default()));
     }
 
-    /// Takes over a connection from another core. Its number may be a new one.
+    /// Takes over a connection from another worker. Its number may be a new one.
     pub fn adopt(&mut self, conn: ConnId, Departure { session, calls, .. }: Departure) {
         self.gateway(|it, cx| it.adopt(cx, conn, *session));
         calls.into_iter().for_each(|call| self.call(conn, call));
@@ -144,13 +150,13 @@ impl Core {
         self.gateway(|it, cx| it.step_done(cx, ticket, 0, result.map(Outcome::Answer)));
     }
 
-    /// Takes an [`Output::WakeCore`].
+    /// Takes an [`Output::WakeWorker`].
     pub fn wake(&mut self) {
         self.has_input = true;
     }
 
-    /// Acts on all input since the last turn, and on timers. A core that is at hand for
-    /// [`Node::advance`](crate::Node::advance) needs no other turn.
+    /// Acts on all input since the last turn, and on timers. A worker that is at hand for
+    /// [`NodeLane::advance`](crate::NodeLane::advance) needs no other turn.
     pub fn advance(&mut self, now: Time) {
         if self.is_due(now) {
             self.turn(now, None);
@@ -162,7 +168,7 @@ impl Core {
         self.outputs.pop_front()
     }
 
-    /// A connection that this core has given up, behind all its outputs.
+    /// A connection that this worker has given up, behind all its outputs.
     pub fn next_departure(&mut self) -> Option<(ConnId, Departure)> {
         self.departures.pop_front()
     }
@@ -179,7 +185,7 @@ impl Core {
         dues_ms.into_iter().flatten().min()
     }
 
-    /// The cluster's active version, which is no older than any that this core has told a device of.
+    /// The cluster's active version, which is no older than any that this worker has told a device of.
     pub fn active_version(&self) -> Version {
         ClusterView::new(&self.snapshots, &self.moment).active_version()
     }
@@ -192,7 +198,7 @@ impl Core {
     /// Whether a message would be refused for load, so that its signature need not be checked.
     pub fn is_full(&mut self) -> bool {
         if self.gateway.router.scheduler.is_full() {
-            let all = lock(&self.post.bulletin).load;
+            let all = lock(&self.channels.published_view).load;
             self.gateway.set_others_load(all.combine(self.load, usize::wrapping_sub));
         }
         self.gateway.router.scheduler.is_full()
@@ -228,8 +234,8 @@ impl Core {
     pub(crate) fn turn(&mut self, now: Time, within: Option<u8>) {
         self.has_input = false;
         let mut mail = std::mem::take(&mut self.mail);
-        std::mem::swap(&mut mail, &mut lock(&self.post.cores[self.index].mail));
-        self.read_bulletin(now);
+        std::mem::swap(&mut mail, &mut lock(&self.channels.workers[self.index].mail));
+        self.read_published_view(now);
         for item in mail.drain(..) {
             self.hear(item);
             // An answer must reach its session before the pushes that follow it.
@@ -245,12 +251,12 @@ impl Core {
         self.report(within);
     }
 
-    fn read_bulletin(&mut self, now: Time) {
-        let bulletin = *lock(&self.post.bulletin);
-        self.moment = bulletin.moment.unwrap_or_default().run_on(now);
+    fn read_published_view(&mut self, now: Time) {
+        let published_view = *lock(&self.channels.published_view);
+        self.moment = published_view.moment.unwrap_or_default().run_on(now);
         self.gateway.read_index_batches.is_busy = false;
-        for (desk, snapshot) in self.post.lanes.iter().zip(&mut self.snapshots) {
-            let lane = lock(&desk.bulletin);
+        for (desk, snapshot) in self.channels.lanes.iter().zip(&mut self.snapshots) {
+            let lane = lock(&desk.published_view);
             if !Arc::ptr_eq(snapshot, &lane.snapshot) {
                 *snapshot = lane.snapshot.clone();
             }
@@ -258,20 +264,22 @@ impl Core {
             self.moment.holds_calls |= now.steady_ms > lane.at_ms + QUIET_MS;
         }
         self.now_ms = self.now_ms.max(self.moment.at.steady_ms);
-        self.gateway.set_others_load(bulletin.load.combine(self.load, usize::wrapping_sub));
-        self.gateway.set_headroom(bulletin.has_headroom);
+        self.gateway.set_others_load(published_view.load.combine(self.load, usize::wrapping_sub));
+        self.gateway.set_headroom(published_view.has_headroom);
     }
 
-    fn hear(&mut self, mail: ToCore) {
+    fn hear(&mut self, mail: ToWorker) {
         match mail {
-            ToCore::Answer { from, ticket, ended } => {
+            ToWorker::Answer { from, ticket, ended } => {
                 self.gateway.router.answered(from, ticket, ended, self.now_ms)
             }
-            ToCore::Delivery(at, delivery) => self.gateway(|it, cx| it.deliver(cx, at, &delivery)),
-            ToCore::Signal(reader, relayed) => {
+            ToWorker::Delivery(at, delivery) => {
+                self.gateway(|it, cx| it.deliver(cx, at, &delivery))
+            }
+            ToWorker::Signal(reader, relayed) => {
                 self.gateway(|it, cx| it.handle(cx, Event::Signal(reader, relayed)))
             }
-            ToCore::ReadIndexBatch(lane, leaders) => {
+            ToWorker::ReadIndexBatch(lane, leaders) => {
                 self.leaders[usize::from(lane)].push_back(leaders);
                 if self.leaders.iter().all(|parts| !parts.is_empty())
                     && let Some(all) = self
@@ -283,16 +291,16 @@ impl Core {
                     self.gateway(|it, cx| it.read_index_batch_ended(cx, &all))
                 }
             }
-            ToCore::Sweep => {
+            ToWorker::Sweep => {
                 self.progress.sweeps += 1;
                 self.gateway(Gateway::sweep_shards);
                 self.gateway(Gateway::sweep_sessions);
             }
-            ToCore::ReportUsage => {
+            ToWorker::ReportUsage => {
                 let mark = self.gateway(|it, cx| it.meter.report_usage(cx, &mut it.router));
                 self.usage_marks.push_back(mark);
             }
-            ToCore::Act(act) => self.gateway(act),
+            ToWorker::Act(act) => self.gateway(act),
         }
     }
 
@@ -307,9 +315,9 @@ impl Core {
                 }
             }
             (None, Ok(Request::SignIn(proof) | Request::SignInStandby(proof)))
-                if self.post.core_of(&proof.account) != self.index =>
+                if self.channels.worker_of(&proof.account) != self.index =>
             {
-                self.leaving.insert(conn, (self.post.core_of(&proof.account), vec![call]));
+                self.leaving.insert(conn, (self.channels.worker_of(&proof.account), vec![call]));
             }
             _ => self.gateway(|it, cx| it.admit(cx, conn, call)),
         }
@@ -328,40 +336,43 @@ impl Core {
 
     /// Presence is among its messages to each lane, so those go ahead of what they must precede.
     fn post_to_lanes(&mut self, within: Option<u8>) {
-        let (core, calls) = (self.index, self.gateway.read_index_batches.ask());
-        let ended = Vec::from_iter(std::iter::from_fn(|| self.gateway.plans.next_ended_errand()));
-        let ended = || ended.iter().filter(|it| it.0 != ErrandId::Wakeups);
-        for (lane, desk) in (0..).zip(&self.post.lanes) {
+        let (worker, calls) = (self.index, self.gateway.read_index_batches.ask());
+        let ended =
+            Vec::from_iter(std::iter::from_fn(|| self.gateway.plans.next_ended_shard_task()));
+        let ended = || ended.iter().filter(|it| it.0 != ShardTaskId::Wakeups);
+        for (lane, desk) in (0..).zip(&self.channels.lanes) {
             let mail = &mut self.to_lane;
-            if lane < self.post.lane_count {
+            if lane < self.channels.lane_count {
                 let links = self.links.lane(lane);
                 mail.extend(std::iter::from_fn(|| links.next_own()).map(ToLane::Message));
                 mail.extend(links.take_frames().map(ToLane::Frames));
-                mail.extend(calls.map(|calls| ToLane::ReadIndexBatch { core, calls }));
+                mail.extend(calls.map(|calls| ToLane::ReadIndexBatch { worker, calls }));
             }
-            mail.extend(ended().map(|&(errand, is_done)| ToLane::ErrandEnded(errand, is_done)));
+            mail.extend(
+                ended().map(|&(shard_task, is_done)| ToLane::ShardTaskEnded(shard_task, is_done)),
+            );
             let can_wait =
                 |it: &ToLane| matches!(it, ToLane::Message(PeerMessage::Presence { .. }));
             if within != Some(lane) && !mail.iter().all(can_wait) {
                 self.outputs.push_back(Output::WakeLane(lane));
             }
             if !mail.is_empty() {
-                post::append(&desk.mail, mail);
+                channels::append(&desk.mail, mail);
             }
         }
     }
 
     fn report(&mut self, within: Option<u8>) {
         self.post_to_lanes(within);
-        let Self { gateway, progress, post, .. } = self;
+        let Self { gateway, progress, channels, .. } = self;
         while self.usage_marks.pop_front_if(|mark| gateway.meter.has_reported(*mark)).is_some() {
             progress.usage_reports += 1;
         }
         progress.stats = gateway.stats(self.stats);
-        *lock(&post.cores[self.index].progress) = *progress;
+        *lock(&channels.workers[self.index].progress) = *progress;
         let before = std::mem::replace(&mut self.load, gateway.load());
         let growth = self.load.combine(before, usize::wrapping_sub);
-        let mut bulletin = lock(&post.bulletin);
-        bulletin.load = bulletin.load.combine(growth, usize::wrapping_add);
+        let mut published_view = lock(&channels.published_view);
+        published_view.load = published_view.load.combine(growth, usize::wrapping_add);
     }
 }
