@@ -69,6 +69,11 @@ That run had 60 sends a second, on shared cores, once for each build. It shows t
 
 In the phases of the two short freezes, the nodes took 26 and 22 ms of CPU for each send before, and take 14 and 12 now. Calm phases took 11 to 19, so that figure is rough.
 
+## Lanes share their proofs
+
+With three lanes, the story of a delayed node had 101 late messages for its first node, where its limit is 100 and one lane gives 54. An earlier build gave 89, 46 and 77 for its three nodes.
+Each lane proved the delay alone, from a third of the frames, so the verdict took 210 or 240 ms by the heartbeats' phase. A lane now passes its proof to the others, which gives 91, 39 and 63. That is still near the limit.
+
 ## Not built
 
 - **Asking peers before a closed link counts.** A death is the case that must be quickest, so one node's closed link still moves the devices that stand by there.

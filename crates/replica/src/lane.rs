@@ -43,6 +43,8 @@ pub(crate) struct Board {
     pub lanes: Vec<LaneState>,
     /// For each lane: the longest round trip to each node that the others have timed in its window.
     trips_ms: BTreeMap<u8, BTreeMap<NodeId, u64>>,
+    /// The same, for the links that they have proved to be delayed.
+    delays_ms: BTreeMap<u8, BTreeMap<NodeId, u64>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -99,6 +101,21 @@ impl Lane {
     pub(crate) fn take_trips(&self) -> impl Iterator<Item = (HostId, u64)> {
         let trips_ms = self.board().trips_ms.remove(&self.index).unwrap_or_default();
         trips_ms.into_iter().map(|(node, ms)| (host_id(node, self.index), ms))
+    }
+
+    /// Tells the other lanes of the delays that this one has proved, and adds those that they have. Each
+    /// alone has so few frames that its proof may wait for a heartbeat.
+    pub(crate) fn share_delays(&self, delays_ms: &mut Vec<(HostId, u64)>) {
+        if self.running == 1 {
+            return;
+        }
+        let mut board = self.board();
+        for lane in (0..self.running).filter(|lane| *lane != self.index && !delays_ms.is_empty()) {
+            let own = delays_ms.iter().map(|&(host, ms)| (node_of_host(host), ms));
+            board.delays_ms.entry(lane).or_default().extend(own);
+        }
+        let theirs = board.delays_ms.remove(&self.index).into_iter().flatten();
+        delays_ms.extend(theirs.map(|(node, ms)| (host_id(node, self.index), ms)));
     }
 
     pub(crate) fn board(&self) -> MutexGuard<'_, Board> {

@@ -29,7 +29,7 @@ impl NodeControl {
         let nodes = self.hosts.as_ref().map(|map| &map.nodes);
         let zone = |node| nodes.and_then(|it| it.get(&node)).map_or("", |it| &it.info.zone);
         let is_settled = |node| self.links.up(node).is_some_and(|peer| peer.has_caught_up);
-        if self.speeds.find_delays(zone, is_settled) {
+        if self.speeds.find_delays(zone, is_settled, |it| self.lane.share_delays(it)) {
             (cx.shared.news, cx.shared.must_review) = (true, true);
         }
         if is_over {

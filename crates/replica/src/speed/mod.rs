@@ -243,11 +243,12 @@ impl Speeds {
     }
 
     /// Suspects each settled peer whose link is delayed, if most other links are quick, and one to
-    /// its own zone. Says whether a vote has changed.
+    /// its own zone. `share` adds those that the node's other lanes have found. Says whether a vote has changed.
     pub(crate) fn find_delays<'a>(
         &mut self,
         zone: impl Fn(NodeId) -> &'a str,
         is_settled: impl Fn(NodeId) -> bool,
+        share: impl FnOnce(&mut Vec<(NodeId, u64)>),
     ) -> bool {
         let stands_out = |(&node, peer): (&NodeId, &Watched)| {
             let LinkTiming { delay, vitals, .. } = &peer.timing;
@@ -269,7 +270,9 @@ impl Speeds {
             is_alone.then_some((node, delay.trip_ms))
         };
         let mut is_news = false;
-        for (node, took_ms) in Vec::from_iter(self.peers.iter().filter_map(stands_out)) {
+        let mut delays_ms = Vec::from_iter(self.peers.iter().filter_map(stands_out));
+        share(&mut delays_ms);
+        for (node, took_ms) in delays_ms.into_iter().filter(|(node, _)| is_settled(*node)) {
             is_news |= self.peers.entry(node).or_default().suspicion.note_delay(node, took_ms);
         }
         is_news

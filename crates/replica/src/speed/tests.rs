@@ -137,6 +137,6 @@ fn a_stream_of_late_frames_makes_no_suspect_of_a_peer_that_was_busy_a_moment_ago
                 peer.timing.delay.note(speeds.now_ms, trip_ms, 1);
             }
         }
-        assert_eq!(speeds.find_delays(|_| "", |_| true), is_suspect);
+        assert_eq!(speeds.find_delays(|_| "", |_| true, |_| {}), is_suspect);
     }
 }
