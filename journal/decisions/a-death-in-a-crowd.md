@@ -49,6 +49,16 @@ So every session is still distrusted, and the argument for removals is unchanged
 Only an account on that shard can have missed word of its own, and only one with a conversation there an entry. A sign-in already brings the account's shards, so a session keeps them in 32 bytes, and forgets them when the account registers at another, or a gap may have hidden that. We had missed the second case, and a model reader found it.
 Those devices are told as promptly as before. With 256 shards they are a few percent of a node's, or an eighth if the shard is one that the node leads.
 
+### Who may rest for long
+
+The first version let every idle device rest for up to five minutes. A model reader found that a message which the takeover had missed then waited as long, and we wrote that into P4 as an exception. No gain may weaken a promise, so the exception is gone again.
+
+Each standby now keeps one time: when it last passed over an entry, a change of its account or a registration, or had a gap in one of its shards, or else when it signed in.
+If that is later than 10 s before its node noticed the failure, the device may lack something. Its place on the timetable is then folded into the first 18 s, and it is called in before the others.
+A node that holds a push back for over 10 s and is not even doubted is in a severe overload, which P4 already excepts. A device that already rests is told to sign in at once after a gap, a change of its account or a registration.
+
+This has stories in the simulator, but came after the runs below, and has not been timed.
+
 ## On one machine
 
 Three nodes of one core had 13,500 devices each, which is the full size's density for a core. Six fronts had six cores, the generators five, and there were 207 sends a second, with the data in memory.
@@ -76,7 +86,7 @@ What stands in the way is the CPU of a move: 2.3 ms at a front and over 1 ms at 
 - **An idle device is not current for longer.** It shows its messages, and says that it rests. That lasts a minute with 6,600 to each worker, and up to five on a node with no headroom.
 - **A second failure finds more devices with no standby,** for up to two minutes in place of 25 s. They dial at once, as they did before.
 - **If only one front loses a node, no standby takes over unasked.** Its devices wait for up to 10 s on a node with 80,000 connections, and then ask and catch up. Fronts could tell the two cases apart by what the other nodes say, which we did not build.
-- **What a takeover has missed is fetched later too.** That is an entry which the failed node had owed for over 1.5 s, or one that a gap hid from the standby's node just then. It shows when the device is called in.
+- **Devices that may lack something come whatever the headroom.** At the peak that is up to a fifth of them, or 85 a second more on a worker with 6,600. If all standbys are new, it is all of them, as before.
 - **After a gap, each device's next message takes one more round trip.**
 
 ## Not built

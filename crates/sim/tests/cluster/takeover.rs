@@ -384,3 +384,45 @@ fn a_device_whose_front_alone_has_lost_its_node_fetches_what_came_while_it_waite
     world.run_for(10_000);
     assert_eq!(world.shown(bob), ["before", "meanwhile"]);
 }
+
+/// So many on one node that the last of them rest for over 30 s. Those who came first are the last.
+fn long_timetable() -> (World, Vec<Who>) {
+    let mut world = World::with(1, Setup { shards: 1, workers: 1, ..Setup::default() });
+    world.run_for(10_000);
+    let all = Vec::from_iter((0..1_000).map(|nth| world.sign_up(&format!("user{nth}")).0));
+    (world, all)
+}
+
+#[test]
+fn a_device_whose_node_may_have_held_something_back_rests_for_under_20_s() {
+    let (mut world, all) = long_timetable();
+    let [reader, joined, idle, writer] = [all[0], all[1], all[2], all[999]];
+    world.say(writer, "@user0", "before");
+    world.run_for(20_000);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == reader => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.say(writer, "@user0", "held back");
+    world.link(&[joined]);
+    world.run_for(7_000);
+    world.filter(|_, _| Verdict::Pass);
+    world.kill_node(world.nodes_of(reader)[0]);
+    world.run_for(20_000);
+    let current = [reader, joined, idle].map(|who| is_current(&mut world, who));
+    assert_eq!(current, [true, true, false]);
+    assert_eq!(world.shown(reader), ["before", "held back"]);
+}
+
+#[test]
+fn a_device_whose_standby_is_new_rests_for_under_20_s() {
+    let (mut world, all) = long_timetable();
+    world.run_for(20_000);
+    all.iter().for_each(|who| world.disconnect(*who));
+    world.run_for(9_000);
+    world.kill_node(world.nodes_of(all[0])[0]);
+    world.run_for(1_000);
+    assert!(all.iter().filter(|who| is_current(&mut world, **who)).count() < 100);
+    world.run_for(19_000);
+    assert_eq!(all.iter().filter(|who| is_current(&mut world, **who)).count(), all.len());
+}

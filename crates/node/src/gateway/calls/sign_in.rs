@@ -158,6 +158,7 @@ impl Gateway {
         let role = *user.role.get_or_insert(session.role);
         (user.sign_in, user.membership_index) = (SignInStage::Answered, session.index);
         user.facts = user.facts.max(session.facts);
+        user.news_ms = cx.now_ms;
         user.epochs.extend(session.epoch);
         if current && session.has_all_shards == Some(true) && user.has_missed_nothing() {
             user.shards = ShardSet::of(session.shards.iter().copied());

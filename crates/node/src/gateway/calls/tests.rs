@@ -451,3 +451,68 @@ fn a_gap_costs_a_session_that_it_does_not_concern_nothing_until_its_next_push_wh
         assert_eq!([1, 2].map(|conn| gateway.sessions.owes_resync(conn)), [true, false]);
     });
 }
+
+/// Connects a member's standby, whose account is on the shard `own` of four, with a conversation on `used`.
+fn stand_by(
+    gateway: &mut Gateway,
+    cx: &mut Context,
+    conn: ConnId,
+    own: u16,
+    used: u16,
+) -> AccountId {
+    let account = (0..).map(|it| AccountId([it; 32])).find(|it| it.shard(4) == own).unwrap();
+    let mut user = User::new(account, DeviceId::default().key());
+    (user.role, user.trust, user.is_standing_by) = (Some(Role::Member), Trust::Watched, true);
+    (user.sign_in, user.shards) = (SignInStage::Answered, ShardSet::of([used]));
+    gateway.adopt(cx, conn, Default::default());
+    gateway.sessions.set_user(conn, Some(user), cx.links);
+    account
+}
+
+/// Which of three standbys, at the end of a long timetable, are to sign in within 20 s. The first has its
+/// account on shard 0, and the second a conversation. `event` comes before they take over, or `after`.
+fn back_soon(event: fn(&mut Gateway, &mut Context, AccountId), after: bool) -> [bool; 3] {
+    serving_shards(4).gateway(|gateway, cx| {
+        let take_over = |gateway: &mut Gateway, cx: &mut Context, conn| {
+            gateway.pushes.takeovers.begin(cx, &mut gateway.sessions, &mut gateway.router, conn)
+        };
+        let [first, ..] = [(1, 0, 1), (2, 1, 0), (3, 2, 1)]
+            .map(|(conn, own, used)| stand_by(gateway, cx, conn, own, used));
+        cx.now_ms += 60_000;
+        if !after {
+            event(gateway, cx, first);
+            gateway.sessions.lose_track();
+            gateway.sweep_sessions(cx);
+        }
+        cx.now_ms += 5_000;
+        for conn in 10..1_010 {
+            stand_by(gateway, cx, conn, 3, 3);
+            take_over(gateway, cx, conn);
+        }
+        (1..=3).for_each(|conn| take_over(gateway, cx, conn));
+        if after {
+            event(gateway, cx, first);
+            gateway.sessions.lose_track();
+        }
+        [1, 2, 3].map(|conn| {
+            let turn_ms = gateway.sessions.user(conn).and_then(|it| it.turn_ms);
+            turn_ms < Some(cx.now_ms + 20_000) || gateway.sessions.owes_resync(conn)
+        })
+    })
+}
+
+#[test]
+fn a_gap_shortens_the_rest_of_those_whom_it_concerns() {
+    for after in [false, true] {
+        let soon = back_soon(|gateway, cx, _| gateway.handle(cx, Event::Gap(0)), after);
+        assert_eq!(soon, [true, true, false], "after: {after}");
+    }
+}
+
+#[test]
+fn an_account_that_comes_to_use_a_further_shard_does_not_rest_for_long() {
+    let register = |gateway: &mut Gateway, cx: &mut Context, account| {
+        gateway.deliver(cx, (0, 1), &Delivery::Registered(account))
+    };
+    assert_eq!([false, true].map(|after| back_soon(register, after)), [[true, false, false]; 2]);
+}

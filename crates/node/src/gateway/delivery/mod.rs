@@ -201,6 +201,7 @@ pub(super) fn push_account(
     if !change.out.is_empty() || !change.bars.is_empty() {
         doubt_quota(sessions, &change.account);
     }
+    sessions.note_news(cx.now_ms, &change.account);
     for conn in sessions.conns_of(&change.account) {
         let Some(user) = sessions.user(conn) else { continue };
         user.facts = change.facts;
@@ -232,9 +233,10 @@ pub(super) fn heed_registration(
     account: &AccountId,
 ) {
     sessions.note_missed_news(account);
+    sessions.note_news(cx.now_ms, account);
     for conn in sessions.conns_of(account) {
         sessions.user(conn).into_iter().for_each(|user| user.shards = ShardSet::ALL);
-        if sessions.user(conn).is_some_and(|user| user.expects_pushes) {
+        if sessions.user(conn).is_some_and(|user| user.expects_pushes || user.turn_ms.is_some()) {
             sessions.resync(conn);
         }
         // Reconciling may have opened a removal again.

@@ -2,6 +2,7 @@
 //!
 //! They are shown their messages meanwhile, so nothing waits for them. Each is given a time on a timetable
 //! that even a busy node can keep, and is called in sooner while its node has time to spare.
+//! That can take minutes, so one that may lack something has an early time, and is called in first.
 
 use std::collections::VecDeque;
 
@@ -19,6 +20,8 @@ use crate::{
 pub(super) const FEW: usize = 32;
 /// The timetable has them this far apart. If a crowd does not fit, the same times are given again.
 const GAP_MS: u64 = 32;
+/// The latest time of a device that may lack something. It has to be in step within 30 s of the failure.
+const LONGEST_LACK_MS: u64 = 18_000;
 /// A crowd also waits for the shards of the lost node to have new leaders.
 const SETTLE_MS: u64 = 500;
 /// A worker calls in so many on one sweep. With their new standbys, that takes about an eighth of it.
@@ -45,13 +48,20 @@ impl Resting {
     }
 
     /// Gives `conn` its time, unless it need not wait.
-    pub(super) fn join(&mut self, now_ms: u64, conn: ConnId) -> Option<u64> {
+    pub(super) fn join(&mut self, now_ms: u64, conn: ConnId, may_lack: bool) -> Option<u64> {
         let few_ms = FEW as u64 * GAP_MS;
         let ahead_ms = match (self.last_turn_ms + GAP_MS).saturating_sub(now_ms) {
             ahead_ms if ahead_ms > LONGEST_REST_MS => SETTLE_MS + few_ms,
             ahead_ms => ahead_ms,
         };
         self.last_turn_ms = now_ms + ahead_ms;
+        if may_lack && ahead_ms > LONGEST_LACK_MS {
+            // These are scattered over the timetable, so folding it spreads them evenly.
+            let first_ms = SETTLE_MS + few_ms;
+            let turn_ms = now_ms + first_ms + ahead_ms % (LONGEST_LACK_MS - first_ms);
+            self.line.push_front((conn, turn_ms));
+            return Some(turn_ms);
+        }
         let turn_ms = (ahead_ms > few_ms).then_some(self.last_turn_ms)?;
         self.line.push_back((conn, turn_ms));
         Some(turn_ms)

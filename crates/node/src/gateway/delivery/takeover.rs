@@ -6,7 +6,7 @@
 //! When a node is lost, each standby takes over with its next news, or else in its turn. Those that have
 //! just had news go first. So no message waits for idle devices. While it is only doubted, they have no turn.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
@@ -25,6 +25,8 @@ use crate::{
 
 /// How far back the last moments reach. A frozen node is noticed in a fraction of that.
 const MOMENTS_MS: u64 = 1_500;
+/// Short of a severe overload, a node had passed on all that came this long before it was seen to fail.
+const HELD_BACK_MS: u64 = 10_000;
 /// About the most that a worker keeps of them.
 const MOST_BYTES: usize = 8 << 20;
 /// What an entry counts for besides a message's ciphertext, and what any other entry does.
@@ -59,8 +61,8 @@ pub(crate) struct Takeovers {
     /// The number of the oldest.
     first: u64,
     bytes: usize,
-    /// The nodes whose standbys here have taken over.
-    lost: BTreeSet<NodeId>,
+    /// The nodes whose standbys here have taken over, and since when.
+    lost: BTreeMap<NodeId, u64>,
     pub resting: Resting,
 }
 
@@ -79,6 +81,7 @@ impl Takeovers {
                 self.begin_if_lost(cx, sessions, router, conn);
             }
         }
+        sessions.note_news(cx.now_ms, &reader);
         let Some(local) = sessions.local_mut(&reader) else { return };
         let previous = local.last_moment.replace(self.first + self.moments.len() as u64);
         let moment = Moment { at_ms: cx.now_ms, reader, at, stored, previous, is_void: false };
@@ -112,8 +115,9 @@ impl Takeovers {
         sessions: &Sessions,
         lost: BTreeSet<NodeId>,
     ) -> Vec<ConnId> {
-        let new = &lost - &self.lost;
-        self.lost = lost;
+        self.lost.retain(|node, _| lost.contains(node));
+        let new = BTreeSet::from_iter(lost.into_iter().filter(|it| !self.lost.contains_key(it)));
+        self.lost.extend(new.iter().map(|node| (*node, cx.now_ms)));
         if new.is_empty() {
             return Vec::new();
         }
@@ -133,13 +137,14 @@ impl Takeovers {
         router: &mut Router<impl From<Check>>,
         conn: ConnId,
     ) {
-        if self.watches_lost(sessions, conn) {
+        if self.lost_at_ms(sessions, conn).is_some() {
             self.begin(cx, sessions, router, conn);
         }
     }
 
-    fn watches_lost(&self, sessions: &Sessions, conn: ConnId) -> bool {
-        sessions.get(conn).and_then(|it| it.watches).is_some_and(|it| self.lost.contains(&it))
+    /// When the node that `conn` watches was lost, if it is.
+    fn lost_at_ms(&self, sessions: &Sessions, conn: ConnId) -> Option<u64> {
+        self.lost.get(&sessions.get(conn)?.watches?).copied()
     }
 
     /// Has `conn` take over, if it stands by for a member.
@@ -151,17 +156,18 @@ impl Takeovers {
         conn: ConnId,
     ) {
         let is_ready = |it: &&mut User| it.is_standing_by && it.is_member() && !it.is_signing_in();
-        let is_lost = self.watches_lost(sessions, conn);
+        sessions.lose_track();
+        let lost_at_ms = self.lost_at_ms(sessions, conn);
         let watched = sessions.get(conn).and_then(|it| it.watches);
         let Some(user) = sessions.user(conn).filter(is_ready) else { return };
         let shard = cx.cluster.shards().ok().map(|shards| user.account.shard(shards));
         let home = shard.and_then(|shard| presence::first_choice(shard, cx.cluster));
-        (user.is_standing_by, user.is_displaced) = (false, is_lost || home != watched);
-        user.turn_ms = self.resting.join(cx.now_ms, conn);
+        (user.is_standing_by, user.is_displaced) = (false, lost_at_ms.is_some() || home != watched);
+        let may_lack = user.news_ms + HELD_BACK_MS >= lost_at_ms.unwrap_or(cx.now_ms);
+        user.turn_ms = self.resting.join(cx.now_ms, conn, may_lack);
         let wait_ms = user.turn_ms.map_or(0, |turn_ms| turn_ms - cx.now_ms);
         let (account, may_read) = (user.account, user.quarantine.is_none());
         sessions.announce(&account, cx.links);
-        sessions.lose_track();
         cx.notify(conn, Notice::TakenOver { wait_ms: wait_ms as u32 });
         if may_read && !sessions.is_suspended(&account) {
             let moment = |number: u64| self.moments.get(number.checked_sub(self.first)? as usize);

@@ -93,6 +93,8 @@ pub(crate) struct User {
     pub trust: Trust,
     /// Whether it is a standby that has yet to take over.
     pub is_standing_by: bool,
+    /// When there last was, or may have been, news that it got only by its device's other connection.
+    pub news_ms: u64,
     /// When it was told to sign in, if it has taken over and was told to wait.
     pub turn_ms: Option<u64>,
     /// Whether it is here because its home was lost, or was no home just then.
@@ -140,6 +142,7 @@ impl User {
             facts: 0,
             trust: Trust::Asking,
             is_standing_by: false,
+            news_ms: 0,
             turn_ms: None,
             is_displaced: false,
             was_member: false,
@@ -256,6 +259,7 @@ pub(crate) struct Sessions {
     withheld: withhold::Withheld,
     /// The shards with gaps that the sessions have yet to be doubted for, and how many shards there are.
     gaps: Option<(ShardSet, u16)>,
+    last_gap_ms: u64,
     guests_checked_ms: u64,
     accounts_served: u64,
 }

@@ -56,6 +56,7 @@ impl Sessions {
     /// Changes of `shard` may have been missed.
     pub fn hear_gap(&mut self, cx: &Context, shard: ShardId) {
         let known = cx.cluster.shards().ok();
+        self.last_gap_ms = cx.now_ms;
         let new = known.map_or(ShardSet::ALL, |_| ShardSet::of([shard]));
         self.gaps = Some((self.gaps.map_or(new, |(old, _)| old.with(new)), known.unwrap_or(1)));
     }
@@ -73,6 +74,14 @@ impl Sessions {
     pub fn note_missed_news(&mut self, account: &AccountId) {
         for conn in self.conns_of(account) {
             self.user(conn).into_iter().for_each(|it| it.has_missed_news |= it.is_signing_in());
+        }
+    }
+
+    /// The account has news that its standbys pass over.
+    pub fn note_news(&mut self, now_ms: u64, account: &AccountId) {
+        for conn in self.by_account.get(account).into_iter().flat_map(|local| &local.conns) {
+            let user = self.by_conn.get_mut(conn).and_then(|it| it.user.as_mut());
+            user.into_iter().for_each(|it| it.news_ms = now_ms);
         }
     }
 
@@ -141,7 +150,11 @@ impl Sessions {
                 // Word that the account uses a further shard comes in this feed too.
                 user.shards = ShardSet::ALL;
             }
-            if is_own || user.takes_pushes() && gaps.meets(user.shards) {
+            let is_concerned = gaps.meets(user.shards);
+            if is_concerned {
+                user.news_ms = self.last_gap_ms;
+            }
+            if is_own || is_concerned && user.takes_pushes() {
                 self.resyncs.insert(conn);
             } else if !user.watched_chats.is_empty() {
                 // Signals wait for no one.
@@ -163,6 +176,7 @@ impl Sessions {
             let Some(conn) = self.resyncs.pop_first() else { break };
             let Some(user) = self.user(conn) else { continue };
             let is_lapsed = user.trust == Trust::Lapsed;
+            user.news_ms = cx.now_ms;
             // A device counts on hearing of its account's changes from its sign-in on.
             if user.is_holder() && !user.is_signing_in() && !user.is_standing_by {
                 cx.stats.resyncs += 1;
