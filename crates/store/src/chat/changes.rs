@@ -45,9 +45,6 @@ impl Growth {
         if commit.hash == LogHash::default() {
             return;
         }
-        if self.0.len() == GROWTH_ENTRIES {
-            self.0.pop_front();
-        }
         // One command may add to several conversations.
         let later = self.0.iter().rev().take_while(|(it, _)| *it > commit).count();
         self.0.insert(self.0.len() - later, (commit, chat));
@@ -55,6 +52,11 @@ impl Growth {
 
     pub fn last_chat(&self) -> Option<ChatId> {
         self.0.back().map(|(_, chat)| *chat)
+    }
+
+    /// Forgets the oldest entries. That waits until nothing can be undone, which might need them.
+    pub fn keep(&mut self) {
+        self.0.drain(..self.0.len().saturating_sub(GROWTH_ENTRIES));
     }
 
     /// Forgets the entries after `index`.

@@ -119,6 +119,7 @@ impl Chats {
         self.circles.keep(kv);
         self.writers.keep(kv);
         self.bars.keep();
+        self.growth.keep();
         self.kept_skips = None;
     }
 

@@ -96,6 +96,21 @@ fn time_of_a_rotation_in_many_conversations() {
 }
 
 #[test]
+fn a_dry_run_of_a_rotation_in_thousands_of_conversations_keeps_the_last_entry() {
+    let w = &mut World::new(3);
+    let mut ann = Person::new(w, 1);
+    for _ in 0..2_300 * usize::from(SHARDS) {
+        group(w, [&ann]);
+    }
+    ann.change(w, Change::EpochRotated);
+    let telling = w.pending().pop().unwrap();
+    let before = w.replica(telling.at).0.last_entry();
+    // Each command is first run dry on one replica, which must then equal the others.
+    w.apply(telling.tell).unwrap();
+    assert!(w.replica(telling.at).0.last_entry() > before);
+}
+
+#[test]
 fn a_batch_may_cause_only_so_much_work_and_its_facts_still_get_in() {
     let w = &mut World::new(4);
     let mut ann = Person::new(w, 3);
