@@ -850,3 +850,19 @@ Every Rust test that [that list](scripts-with-no-verdict.md) names exists. The r
 
 - **A gap could hide that an account had begun to use a further shard.** A later gap in that shard then told its devices nothing, so they stayed current without a message. That was fixed, with a test, before it landed.
 - **A device that rests can lack a message until it is called in.** That takes a gap at its standby's node before the takeover, or a first node that was over 1.5 s behind. It does not say that it is current. But in a crowd it now rests for longer than the 30 s of P4, which is a [known issue](../../docs/known-issues.md#at-a-large-size).
+
+## A model review of the changes since `7c821df9`
+
+A model that wrote none of them read `6ff2224a`, `f39d00fd` and `6a4a0d65`. It did not run their tests or undo any fix. No test became looser, and it agrees with the verdict above on `idle_standbys_take_over_in_turn_…`.
+
+| Test | Verdict |
+|---|---|
+| `a_stream_of_late_frames_makes_no_suspect_…` | As strict. It only passes a new argument, which shares nothing. So a story with three lanes is all that tests the sharing of proofs. |
+| The two new tests of rests in `calls/tests.rs` | Sound. Each also has a standby that must go on resting. After a takeover they ask that a resync is owed, and not that it is sent. |
+| The two new stories of rests in `takeover.rs` | Sound. Each shows that the timetable was long, and the first that the held message is shown once. |
+| `a_dry_run_of_a_rotation_in_thousands_…` | Sound. It passes the limit of 2,048 entries, and relies on the harness to compare the replicas. |
+
+The reading found no fault that loses a message or answers wrongly. It left two remarks, and neither was reproduced.
+
+- A shared proof of a delay has no time. A lane that has stalled takes an old one as new, which can cost one wrong vote.
+- If a node's peers never miss it, the 10 s of a held push count back from the device's own request. A crowd whose lines are silent for longer, and are then reset before their pings, could so rest without a message. An unanswered ping does not lead there, since the device then signs in at once.
