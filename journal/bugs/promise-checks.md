@@ -635,3 +635,28 @@ An epoch now counts as fetched only once its own links have come, or if the clus
 
 It needs no fault, only secrets of several pages and of uneven sizes. It seldom showed, because a rotation gives every active chat a new key, which links to the earlier ones. Our first test passed for that reason, and failed once its chat had been idle for 15 days.
 The two placeholders of the earlier run fit this cause, but that run's homes are gone.
+
+### The soaks of `75186461`
+
+Each had five nodes with three lanes, and three fronts behind a balancer. The build had no LTO, and the load average was 20 to 120. No run was repeated.
+
+| Seed | Faults | Saved | Shown | Held | Broken |
+|---|---|---|---|---|---|
+| 101 | Churn, three kinds of kill, a pause, two cuts, `takeover`, `kill_front`, `majority_returns`, `clock_jump`, `rolling_restart` and `unfinished_removal` | 34,011 | 373,721 | 59 | None |
+| 102 | Churn with a bucket, its three stories, `restore_late_removal`, two kinds of kill, a pause, a split, an empty and an old disk, and `revoke_operator` | 21,742 | 251,380 | 63 | None |
+| 103 | Steady load with `idle`, `brief_visits` and `rewind_slow_shard` | 32,934 | 380,682 | 43 | None |
+| 104 | Churn, `twin`, `overload`, `line`, `grow_and_drain`, `old_disk_partition`, `rollback_beside_follower`, `rolling_upgrade`, `rewind_home`, `reused_key` and the three stories of groups | 28,226 | 252,563 | 57 | None |
+
+Together they exercised 75 of the judge's 76 promises, which is all but U1. No run had a rollback or a restore without a ledger, which break promises in the ways that the known issues list.
+After a heal, devices disagreed for 14 s at most. While a node was away, idle devices showed each message within 0.1 s of its saving, and while a front was away, within 0.5 s. That is eight devices, and says nothing of a crowd.
+
+### The scripted cases at `75186461`
+
+Of the 269 that stage no listed open bug, 263 held at once.
+
+| Cases | What happened |
+|---|---|
+| Three that build a program on the library | Our folder for builds was a symbolic link, so they did not build. With a plain folder they held. |
+| One that speaks the protocol itself | It speaks version 4, which a new cluster refuses. It held with version 5. |
+| A group's removal under 0.3.0 is lost in a restore, and the cluster is upgraded | It failed, as it does on `5e351984`. [The manual](../../docs/upgrading.md#old-data) states this limit. |
+| A browser fails to attach a file, and must go on | It could not be judged, here and on `5e351984`: the page did not show its last sent text within 40 s. A third run held. We have not traced this. |
