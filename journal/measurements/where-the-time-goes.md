@@ -206,6 +206,38 @@ We did not pin the nodes to 48 vCPUs, since they used 70. Rolling restarts, fron
 With 2 million accounts, a ledger, a backup and old history in a bucket, what do the open calls wait for after a death, why are live nodes called silent or slow, and what does a restart cost?
 One machine has neither 57,000 devices on each of 36 nodes, nor the links of 320 fronts, nor room for a backup of 90 GB. The run has only the faults that answer this: one death, and two restarts.
 
+## The third run: one gap is the whole tail
+
+The programs were `5e351984` without link-time optimisation, and logged each worker's queues twice a second. The machines were as in the second run, but their hosts withheld 26 to 34 of the nodes' 216 vCPUs.
+There were 2 million accounts, which took 9 minutes to make and 4.7 GB on each node, and 2,061,984 devices were online. Groups were larger than before, so that a send still had 4.5 live deliveries.
+
+**All phases are void,** with a p99 lag of 20 to 28 ms. **The run is not judged either,** since we cut its drain short. It was waiting for removals to reach a ledger that we had retired.
+
+| Times in ms | Shown: p50; p99 | p99 of the worst 10 s | Bare round trip: p50; p99 |
+|---|---|---|---|
+| Healthy | 55; 404 | 597 | 7.9; 96 |
+| A node dies, and returns | 75; 1,483 | 10,417 | 9.8; 123 |
+| Two nodes restart, 35 s apart | 75; 2,097 | 9,553 | 10; 140 |
+
+**The death itself was mild.** In each of its first five seconds the p99 was 340 to 500 ms. The ten seconds came from this chain:
+
+1. A node whose host withheld half of its time had long been demoted. Its 73,000 connections then left within a second, which had nothing to do with the death. The same happened three more times with no fault.
+2. Six of its neighbours each got 10,000 to 25,000 calls in that second, and one of them was called silent.
+3. Another node then had a gap in the feed of one shard. It doubted all its 136,000 sessions, and put 125,000 checks of their roles in the queue of sign-ins. **Those were the open calls.** Every send that needed a check waited behind them for 10 s.
+
+The first restart had the same chain, with gaps on two nodes. There were five gaps in 200 s, and the three that we looked at came within a second of a live leader's silence.
+
+We first guessed that the feed's 3.5 s of kept changes were too few, and then that a new leader had yet to apply its log. The logs show no stall that long, and a leader serves only once it has applied the earlier terms.
+What does give such a gap in the simulator is this. While a leader is silent, nodes follow another replica, which may apply sooner, since the leader's commands wait for its disk. Back at the leader, their cursor is ahead of it, and it took that for another history.
+The simulator had never slowed those reads. The run did not log the gaps' reasons, so it does not prove that this was the cause. Nodes now log them.
+
+| What else it showed | |
+|---|---|
+| Demotions | Seven or eight nodes were demoted even with no device, for round trips of 27 to 40 ms. |
+| A starved node's line | One node kept 3,000 to 4,000 returning devices in line for 30 s. The slowest messages, of 25 to 36 s, were due in that time. |
+| A restart | SIGTERM took 21.5 s. `cluster wait` had not returned 80 s later. |
+| The first backup | Garage keeps a bucket's index on one server, and read 1,000 of its rows for every listing. That server sent 130 to 260 MB a second, and the ledger counted as down, so sign-ups were refused. After 5.5 minutes the bucket had 65 GB, and no shard's ledger was whole, so we gave it up. |
+
 ## The question for a fourth run
 
 With the causes that the third run found removed, what does each of the target's faults cost at the full load, beside a ledger, a backup and old history? Is the backup whole afterwards?
