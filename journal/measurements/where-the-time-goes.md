@@ -9,7 +9,7 @@ It also has what an eighth lacks: each node has a link to each of 320 fronts, an
 
 Before it, a few machines at the same density are to say how many packets a machine can pass, since that decides their size.
 
-[The second run](#the-second-run-it-holds-and-a-death-costs-ten-seconds) has where we stand. Each run was played once, so none of its figures has a spread.
+[The fourth run](#the-fourth-run-the-whole-target) has where we stand. Each run was played once, so none of its figures has a spread.
 
 ## How it was run
 
@@ -241,3 +241,107 @@ The simulator had never slowed those reads. The run did not log the gaps' reason
 ## The question for a fourth run
 
 With the causes that the third run found removed, what does each of the target's faults cost at the full load, beside a ledger, a backup and old history? Is the backup whole afterwards?
+
+## The fourth run: the whole target
+
+The programs were a release build of `7c821df9`. **2,061,984 devices of 2 million accounts were online, and the checker found no violation in 65.5 million shows.** Every send was saved, and all 9,097 changes to accounts and groups ended.
+1,165 offers were refused on the way, all in the storm. **Every goal for delay is still missed.**
+
+**The set-up changed again, so the gains are not the code's alone, and no change was timed by itself here.** We tried 56 machines for 20 s, and gave the nodes the 36 whose hosts withheld least. That made them quieter than in the third run, and noisier than in the second.
+Two later changes were not in it: `f39d00fd` calls more of a dead node's idle devices in early, and `6ff2224a` demotes a late node sooner.
+
+| The target has | This run had |
+|---|---|
+| 48 vCPUs of nodes | 216, on 36 machines |
+| Accounts of 73 KB | 29 KB on each replica, and 4.9 GB on each node |
+| Returns that have missed fifty messages | A few |
+| A year of history | 1.4 GB in the bucket at the start, and 1.8 GB at the end. It left the disks after 20 s, in place of a day. |
+| A bucket that loses nothing | Garage on nine machines, with one copy and no syncs. It had the ledger and the backup too, and ended with 162 GB in 469,000 objects. |
+| Fronts on machines of their own | Two beside each two generators |
+| A death of any node | That of a node with 111,000 connections. **Noise had demoted it shortly before, so it led two shards in place of seven.** |
+| A restart of one node after another | One node alone, and later all 36, zone by zone and 5 s apart. By the manual, that would have taken an hour or so. |
+
+### Single sends and returns
+
+Every phase had the full load. The limit is three bare round trips and a sync, which under that load is **12 ms** for a typical message. With one of the three at its p99, it is about **55 ms**.
+Times are in ms. † marks a void phase, with the generators' p99 lag. The others' lag was 6.3 to 9.7 ms, so they are valid by little.
+
+| Phase | Saved: p50; p99 | Shown: p50; p99 | Shown: p99 of the worst 10 s | That in the second run | Goal | A return: p50; p99 | Bare round trip: p50; p99 |
+|---|---|---|---|---|---|---|---|
+| The limit | 8; 53 | 12; 55 | | | | 15; 60 | |
+| The warm-up | 30; 371 | 36; 371 | 502 | 3,683 | | 143; 844 | 3.9; 126 |
+| **Healthy** | 26; 185 | **31; 194** | **274** | 387 | 25 | 131; 524 | 3.8; 48 |
+| **A node dies and returns** | 24; 178 | 26; 178 | **460** | 9,553 | 50 | 120; 548 | 3.3; 32 |
+| A node is 150 ms late | 22; 251 | 25; 240 | 355 | 7,366 at half the load | 100 | 131; 680 | 3.1; 61 |
+| 35,000 sends a second | 51; 741 | 60; 710 | 921 | 2,287 at half | 250 | 262; 4,194 | 5.5; 75 |
+| One node restarts | 22; 163 | 26; 170 | 262 | | 50 | 120; 481 | 3.1; 31 |
+| A zone is cut off | 78; 1,360 | 97; 1,420 | 2,494 | 41,670 at half | 300 | 326; 4,016 | |
+| All return at once †3,377 | 110; 39,903 | 211; 49,554 | 56,432 | 25,874 at half | | 572; 51,748 | 6.6; 79 |
+| All nodes restart †10.6 | 85; 809 | 106; 1,095 | 12,937 | | 50 | 422; 8,760 | 6.8; 58 |
+
+A healthy message takes 2.6 times its limit, and the slowest 1% take 3.5 times theirs. It is saved after five sixths of its time. A return takes nine times its limit.
+
+A death now has no second wave: its worst second had a p99 of 710 ms, and 10 s later 6,900 calls were open. Feeds had gaps only for the nodes of the lost zone, when it came back.
+The restart of all nodes began 100 s after the storm, while a third of the connections, which were standbys, had yet to be made again. Four or five nodes were stopping at any time, and each took 21 s.
+
+Beside the crowd, 600 real devices each caught up on 2.5 MB of old history from the bucket. That took 0.8 s, and 4.7 s at p99, with no violation. Their generator lagged by 30 ms, so those times are void.
+
+### Phases
+
+These are seconds. Setup and the drain are counted by generators' machines, and the rest by devices.
+
+| Phase | Limit | Half | 90% | The last | Why it was last |
+|---|---|---|---|---|---|
+| Reading each account's conversations | | 77 | 78 | 86 | We did not find out. |
+| Connecting | 129, the lab's pace | 129 | 131 | 138 | The same machine, which had begun late |
+| The death, until about 68,000 devices are current again | 0.4 | 4.6 | | 35 at p99 | Idle devices wait for their node's spare time, and get their messages meanwhile. |
+| The zone, for about 600,000 | 3.8 | 30 to 40 | | Over 76 | The same. The storm came before the last had their turn. |
+| The storm, for 2.05 million | 13 | 28 | 54 | **64, against a goal of 60** | All waited alike. A tenth of the nodes' machines was idle. |
+| The drain | | 67 | 69 | 83 | |
+
+The limits are 300 µs on 48 cores for each device that had to move. Making the accounts took under 7 minutes, with `5e351984`.
+
+### What the machines did
+
+| Cores of the nodes' 216 | No sends | Healthy | The death's first 10 s | The storm's first 30 s |
+|---|---|---|---|---|
+| Links to fronts | 4.1 | 7.8 | 8.9 | 18.5 |
+| Gateways' workers | 0 | 4.8 | 5.7 | 16.8 |
+| Shards; the first lane also runs idle gateways | 9.4 | 22.5 | 23.1 | 24.6 |
+| Handshakes | 0.7 | 3.5 | 4.4 | 16.4 |
+| Reading, log, flushes | 0.2 | 7.2 | 5.7 | 9.5 |
+| **Those together; the limit is 4.4** | **15** | **46** | **47** | **79** |
+| The same in the second run | 40 | 70 | 79 | 102 |
+| The bucket's threads, at low priority | 40 | 41 | 38 | 33 |
+| **The nodes' processes** | **55** | **87** | **85** | **112** |
+| Sending: the machines' tunnel and its helpers | 27 | 43 | 45 | 57 |
+| Withheld by the hosts | 23 | 21 | 17 | 18 |
+| Waiting for the disk | 0.2 | 1.8 | 1.3 | 0.3 |
+| Idle | 111 | 65 | 67 | 21 |
+| Packets a second, in and out, thousands | 377 | 861 | 946 | 1,980 |
+| Calls a second, thousands | 2 | 46 | 61 | 171 |
+| Cache misses a second, thousands | 2 | 52 | 57 | 125 |
+| **Besides: the fronts** | **23** | **51** | **64** | **155** |
+
+"Those together" is the processes' time less the bucket's threads'. The rows above it are read from single threads, and add up to a little more or less.
+
+**The bucket's threads took a whole core on every node.** A profile shows them seeking in the store. They took 1 to 3 cores in all until old history was switched on, and a leader looks through all of a shard for history to move once in each wait.
+So we take this for the price of our 20 s, which a wait of a day should not have. We did not run that.
+
+### The backup
+
+With `05c59b40`, the first backup ran at about 550 MB a second, and the ledger was not seen down. That was 90 to 240 in the third run, before listings asked for few names, but the bucket's machines were larger now too.
+231 shards were whole after two minutes. **Three never ended their copy,** and after two minutes more `cluster history` gave up. No node gave a cause, and we found none in the code. They were whole 15 s after all nodes had restarted.
+
+During the phases we read the status ten times. Eight times a restore would have lost 1.0 to 1.9 s, and twice one shard had yet to catch up.
+When the zone came back, its former leaders logged 14 times that their disks lack changes that the ledger has. They had been deposed, and no shard stopped.
+
+`verify` had read 122 GB in ten minutes, and had yet to end.
+
+### What stands in the way
+
+1. **These machines can't show the goals.** One bare round trip has a p99 of twice the healthy goal, and the hosts withheld a tenth of the nodes' time.
+2. **Calm is still not calm.** Six to eight nodes were demoted at any time. Their crowds now leave slowly, but 3,300 devices a second changed their node with no fault. We did not count how much of the p99 is theirs.
+3. **The state is cold.** A healthy second has 52,000 cache misses, and commands wait for the disk 27,000 times. That is more than twice for each send.
+4. **A storm is bound by the nodes' CPU,** at 33,000 devices a second. Messages of devices that are not yet back wait for them.
+5. **The restart of all nodes** had its worst seconds 40 s after it began, and a p99 of 8 s again in the second zone. We did not trace those.
