@@ -609,7 +609,7 @@ While a barred member keeps its seat, only a device that writes an edit or a del
 
 ## The last checks of 0.6.0
 
-A model that had written none of the product ran these. It first gave the soak several fronts behind a balancer, settings for the nodes, a bucket, and seven stories. They judge eleven more promises:
+A model that had written none of the product ran these. It first gave the soak several fronts behind a balancer, settings for the nodes, a bucket, and seven stories. They judge ten more promises:
 takeovers, a lost front, a silent line, the ledger's outage, a restore from a bucket, old history that is out of reach, the backup's wholeness, revocations and the audit log. [The list](../../check/promises.md) now has 129 rows. The soak judges 86 of them, at least in part, and nothing here checks 19.
 
 ### Trials of the extended soak
@@ -647,7 +647,7 @@ Each had five nodes with three lanes, and three fronts behind a balancer. The bu
 | 103 | Steady load with `idle`, `brief_visits` and `rewind_slow_shard` | 32,934 | 380,682 | 43 | None |
 | 104 | Churn, `twin`, `overload`, `line`, `grow_and_drain`, `old_disk_partition`, `rollback_beside_follower`, `rolling_upgrade`, `rewind_home`, `reused_key` and the three stories of groups | 28,226 | 252,563 | 57 | None |
 
-Together they exercised 75 of the judge's 76 promises, which is all but U1. No run had a rollback or a restore without a ledger, which break promises in the ways that the known issues list.
+Together they exercised 74 of the judge's 75 promises, which is all but U1. No run had a rollback or a restore without a ledger, which break promises in the ways that the known issues list.
 After a heal, devices disagreed for 14 s at most. While a node was away, idle devices showed each message within 0.1 s of its saving, and while a front was away, within 0.5 s. That is eight devices, and says nothing of a crowd.
 
 ### The scripted cases at `75186461`
