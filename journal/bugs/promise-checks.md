@@ -659,4 +659,17 @@ Of the 269 that stage no listed open bug, 263 held at once.
 | Three that build a program on the library | Our folder for builds was a symbolic link, so they did not build. With a plain folder they held. |
 | One that speaks the protocol itself | It speaks version 4, which a new cluster refuses. It held with version 5. |
 | A group's removal under 0.3.0 is lost in a restore, and the cluster is upgraded | It failed, as it does on `5e351984`. [The manual](../../docs/upgrading.md#old-data) states this limit. |
-| A browser fails to attach a file, and must go on | It could not be judged, here and on `5e351984`: the page did not show its last sent text within 40 s. A third run held. We have not traced this. |
+| A browser fails to attach a file, and must go on | It held in one of four runs, and could not be judged in the others or on `5e351984`. Its last step sends a text after 2,000 have come, and the page did not show that within 40 s. In the two runs that we read, the chat list had the text, and the chat was not scrolled to its end. We have not traced this. |
+
+### After the last fixes, at `f2abfc51`
+
+We repeated the first three soaks once, with the same set-up and faults, and new seeds. The load average was 35 to 85 when we looked.
+
+| Seed | Faults as for seed | Saved | Shown | Held | Broken |
+|---|---|---|---|---|---|
+| 201 | 101 | 31,209 | 314,161 | 59 | None |
+| 202 | 102 | 24,011 | 235,521 | 62 | None |
+| 203 | 103 | 26,702 | 295,691 | 43 | None |
+
+Together they exercised 71 of the 75 promises, and left out B7, L2, U1 and U2. After a heal, devices disagreed for 2.1 s at most. The faults of seed 104 and the scripted cases were not repeated.
+The open bug of [a deletion that a barred member never gets](#a-deletion-that-a-barred-member-never-gets) did not come up, though seeds 102 and 202 had the ledger's outage.
