@@ -1,7 +1,7 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
 import { tellOfActs } from "./acts.js";
-import { all, hasFailed, inBrowser, listProposals, one, usable } from "./api.js";
+import { all, DiskFailed, hasFailed, inBrowser, listProposals, one, usable } from "./api.js";
 import {
   ask,
   button,
@@ -196,7 +196,9 @@ export function devicesPane() {
       Object.assign(action, { repeat: run, error });
       const areOut = () => removes.every((id) => !model.me.members.includes(id));
       if (removes.length > 0) doubtUntil(error, areOut);
-      if (hasFailed(error)) report(action, "failed", `Failed. ${describe(error)}`);
+      // The storage can fail after the cluster has taken the change.
+      const isOver = hasFailed(error) && !(error instanceof DiskFailed);
+      if (isOver) report(action, "failed", `Failed. ${describe(error)}`);
       else report(action, "unconfirmed", `Not confirmed. ${describe(error)}`);
       throw error;
     } finally {
@@ -407,9 +409,9 @@ export function devicesPane() {
   const refresh = coalesce(async () => {
     // Only what is read after an action's answer says anything about that action.
     const [action, status] = [latest, latest?.status];
-    const me = await loadStatus();
+    const me = await withReserve(loadStatus);
     previews.draw();
-    const devices = await drawDevices();
+    const devices = await withReserve(drawDevices);
     const isOut = (/** @type {string} */ id) => devices.every((it) => it.device !== id);
     for (const [question, removes] of questions) {
       if (removes.every(isOut) && !question.querySelector("[aria-busy]")) question.close();

@@ -18,7 +18,7 @@ const LABELS = {
   unkept: "Not sent yet, and only in this tab, which keeps trying.",
 };
 
-const LACKS_ROOM = "Waiting: not saved yet. It goes as soon as this device can store it.";
+const LACKS_ROOM = "Waiting until this device has room.";
 
 /** @param {Unsent} item */
 function stopTrying(item) {

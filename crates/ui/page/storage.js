@@ -4,8 +4,10 @@ import { DiskFailed, inBrowser } from "./api.js";
 
 /** The device tries again sooner than this, so a failure that is not repeated by then has ended. */
 const QUIET_MS = 10_000;
+const REPEAT_MS = 500;
 const RESERVE = "reserve";
-const RESERVE_BYTES = 4 << 20;
+/** SQLite's log passes 4 MiB before it is reused, and Chromium gives files room in powers of two. */
+const RESERVE_BYTES = 16 << 20;
 
 /** Fires `change` when the storage has begun or ceased to fail. */
 export const storageEvents = new EventTarget();
@@ -29,22 +31,27 @@ export async function keepReserve() {
   if (!inBrowser) return;
   const root = await navigator.storage.getDirectory();
   const file = await root.getFileHandle(RESERVE, { create: true });
-  if ((await file.getFile()).size > 0) return;
+  if ((await file.getFile()).size >= RESERVE_BYTES) return;
   const writer = await file.createWritable();
   await writer.write(new Uint8Array(RESERVE_BYTES));
   await writer.close();
 }
 
 /**
- * Runs a change that must not wait for free space, such as the removal of a stolen device.
+ * Runs a step that must not wait for free space, such as the removal of a stolen device.
  * @template T
- * @param {() => Promise<T>} change It is safe to repeat.
+ * @param {() => Promise<T>} step It is safe to repeat.
  */
-export function withReserve(change) {
-  return change().catch(async (error) => {
-    if (!inBrowser || !(error instanceof DiskFailed)) throw error;
+export async function withReserve(step) {
+  for (let waitedMs = 0; ; waitedMs += REPEAT_MS) {
+    try {
+      return await step();
+    } catch (error) {
+      if (!inBrowser || !(error instanceof DiskFailed) || waitedMs >= QUIET_MS) throw error;
+    }
     const root = await navigator.storage.getDirectory();
-    await root.removeEntry(RESERVE).catch(() => Promise.reject(error));
-    return change();
-  });
+    // An earlier step may have freed it. The device fails until it has tried its own writes again.
+    await root.removeEntry(RESERVE).catch(() => {});
+    await new Promise((resolve) => setTimeout(resolve, REPEAT_MS));
+  }
 }

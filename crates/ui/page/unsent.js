@@ -1,6 +1,7 @@
 // Drafts, and messages that are not saved yet. The device keeps both, for every tab and every start.
 
 import { all, leave, NoAnswer, stream, Unreachable } from "./api.js";
+import { storage, storageEvents } from "./storage.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Unsent} Unsent */
@@ -29,6 +30,7 @@ let retry = 0;
  */
 export const unsentEvents = new EventTarget();
 const announce = () => unsentEvents.dispatchEvent(new Event("change"));
+storageEvents.addEventListener("change", announce);
 
 /**
  * A browser may reorder requests, so these go one at a time.
@@ -43,8 +45,15 @@ function inTurn(work) {
   return ended;
 }
 
+/** @returns {Unsent[]} */
 export function unsent() {
-  return [...kept, ...handing.filter((item) => !kept.some((it) => it.id === item.id))];
+  // A device that can store nothing can't note that a message waits either.
+  const stored = kept.map((it) =>
+    it.status === "sending" && storage.failure
+      ? { ...it, status: /** @type {const} */ ("waiting") }
+      : it,
+  );
+  return [...stored, ...handing.filter((item) => !kept.some((it) => it.id === item.id))];
 }
 
 /** Whether a draft or an unsent message shows another message's text, which may change. */
