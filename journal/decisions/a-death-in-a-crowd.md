@@ -77,7 +77,8 @@ Each figure is one run without link-time optimisation, on a machine whose other 
 **This size shows the crowd's load, and no collapse.** Before, the survivors' cores were full for 15 s. They are now at 75 to 99%, much of it handshakes at a low priority.
 
 **The first half second got worse, by a mistake of ours.** A front marked all of a failed link's tunnels for the notice, and the failure itself wakes them all. So 25,000 devices heard it at once and hung up together, which stalled the generators.
-We first blamed the pace of closing, and slowed that for no gain here. The notice now leaves with each tunnel's close. **That last change has a test, but has not been timed,** and nor have the changes for a gap or a stopping node, or the others one by one.
+We first blamed the pace of closing, and slowed that for no gain here. The notice now leaves with each tunnel's close. With that, [three runs among 126,000 devices](../measurements/crowds-measured.md#a-death-behind-fronts) had a p99 of 64 to 70 in the first second, against 187 to 224 for `5e351984`, and of 46 to 50 in the worst 10 s, against 100 to 129.
+No change has been timed by itself, and those runs had no stopping node and forced no gap.
 
 What stands in the way is the CPU of a move: 2.3 ms at a front and over 1 ms at a node. A frozen node also costs the 300 ms in which it is not yet called silent.
 

@@ -87,7 +87,12 @@ These are single runs of `687a86e5`.
 | `quarter-million` | **It never drained, and gave no report in 800 s,** with 20 cores busy. |
 | `storms` | 2,415 devices were back with a p99 of 190, 7,244 with a p50 and p99 of 1.3 and 2.9 s, and 19,317 with 12 and 24 s. Messages' p99 was then 23 s, while the nodes used only 1.7 of their 3 cores. |
 
-The restart of fronts has [recovered since](../decisions/a-death-in-milliseconds.md#the-result), in one run. [Crowds that feed themselves](../decisions/crowds-that-feed-themselves.md) has the work on storms. We have no later run of 250,000 devices on one machine.
+The restart of fronts has [recovered since](../decisions/a-death-in-milliseconds.md#the-result), in one run. [Crowds that feed themselves](../decisions/crowds-that-feed-themselves.md) has the work on storms. Two later single runs, of `c4bdf524`, had a very noisy host:
+
+| Row | Result |
+|---|---|
+| `storms` | 19,317 devices were back with a p99 of 8.5 s. |
+| `quarter-million` | 252,559 devices had a calm p99 of 15, and no violation. **A death cost 8 s, and the run was void.** |
 
 ## Against 0.5.0 again
 
@@ -125,3 +130,36 @@ None of this carries over to the full size, where [a death cost ten seconds](whe
 **The CPU for a send fell by 5 to 9% in the quiet turns, where the goal is half.** With the disturbed turns the ranges overlap. A return takes under half as long, and every goal at half the peak is still missed.
 
 **0.5.0 did better than in the first comparison,** with 552 to 730 at a death against 927 to 1,415. The machine and the lab's devices have both changed, and we don't know which did that. So compare only within one table.
+
+## A death behind fronts
+
+`5e351984` and `7c821df9` took turns, the older first, to time [the changes for a death in a crowd](../decisions/a-death-in-a-crowd.md) and all else between them. Each had its own lab and fronts, since the format of their links differs.
+They played the row `quarter-million` with `--scale 0.5 --phases 3`, because six turns of the whole row would not have fitted in our time. The older program made one cluster at that scale, and each resumed its own copy.
+Every run had 126,242 devices online, 650 sends a second and 208,254 shows. No run was left out or repeated, and all six were valid, with no violation and no unfinished send.
+
+| Each run, in order | `5e351984` | `7c821df9` |
+|---|---|---|
+| The vCPUs' wait for the host in that turn of about 165 s, s | 3; 5; 11 | 4; 8; 4 |
+| **Calm** | | |
+| p50 | 3.0; 2.8; 2.9 | 4.9; 4.9; 4.1 |
+| p99 | 5.5; 4.9; 4.8 | 8.3; 8.8; 7.0 |
+| A return's p50 | 6.1; 5.8; 5.9 | 8.5; 8.7; 7.6 |
+| The nodes' cores | 3.34; 3.02; 2.98 | 2.01; 2.00; 1.91 |
+| The fronts' cores | 2.45; 2.41; 2.46 | 1.62; 1.78; 1.66 |
+| **A node dies, and returns after 10 s** | | |
+| Worst p99 | 100; 129; 109 | 49.9; 46.4; 47.4 |
+| Worst p99.9 | 187; 3,258; 228 | 70; 64; 64 |
+| The p99 of the death's first second | 187; 224; 224 | 70; 64; 64 |
+| p50 | 15.0; 14.8; 15.7 | 12.4; 10.7; 11.1 |
+| A return's p50 | 71; 72; 78 | 22; 21; 22 |
+| A return's p99 | 10,004; 2,525; 9,618 | 182; 153; 197 |
+| The nodes' cores | 6.31; 6.08; 6.15 | 5.08; 4.70; 4.70 |
+| The fronts' cores | 8.21; 8.21; 8.26 | 7.07; 6.85; 6.90 |
+| The generators' lag | 2.1; 2.0; 1.7 | 0.9; 0.9; 0.9 |
+| The lab's drain afterwards, s | 9; 9; 9 | 25; 25; 25 |
+
+**A death costs under half of what it did, and only just meets the goal of 50.** The worst ten seconds are now those after the node's return, and no longer those after its death. The fronts had nine cores and used seven.
+
+**Calm costs a third less CPU, and is slower,** by about 2 ms at p50 and 3 at p99. We did not separate the changes.
+
+The older program did not collapse at this size, so these runs do not show that the 8 s of the whole row are gone. `7c821df9` is from before the change in [who may rest for long](../decisions/a-death-in-a-crowd.md#who-may-rest-for-long).
