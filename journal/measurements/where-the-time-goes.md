@@ -336,7 +336,9 @@ With `05c59b40`, the first backup ran at about 550 MB a second, and the ledger w
 During the phases we read the status ten times. Eight times a restore would have lost 1.0 to 1.9 s, and twice one shard had yet to catch up.
 When the zone came back, its former leaders logged 14 times that their disks lack changes that the ledger has. They had been deposed, and no shard stopped.
 
-`verify` had read 122 GB in ten minutes, and had yet to end.
+**Afterwards, with all nodes gone, `verify` found the backup whole:** 64.5 GB and 46.9 million entries. We did not restore it.
+That took 22 minutes on one of the bucket's machines, with a fifth of a core. It takes one shard after another and reads rows twice. Four times the backup's size crossed that machine's loopback, which we did not trace.
+From another machine it read only 40 to 60 MB a second, and we did not let that one end.
 
 ### What stands in the way
 
