@@ -11,4 +11,6 @@ The browser test `a full browser has one banner, covers no message, and can stil
 
 Our first guess for the last was that the page tried again too soon. Trying for 10 s, with the other fixes, left 12 failures in 108 runs. With the larger reserve, 90 of 90 passed. The test is unchanged.
 
+A model review then found that changes other than removals were repeated too, and that a later try's error could still be shown as "Failed". Both are fixed, with no test of their own.
+
 A backlog that is larger than the reserve can still take it all, which is a [known issue](../../docs/known-issues.md).

@@ -172,8 +172,9 @@ export function devicesPane() {
     const run = async () => {
       /** @type {string[]} */
       const said = [];
+      const step = () => all(command(), said);
       /** @type {(Change | import("./types").Acts)[]} */
-      const lines = await withReserve(() => all(command(), said));
+      const lines = await (action.isRemoval ? withReserve(step) : step());
       for (const line of lines) if ("acts" in line) tellOfActs(line);
       const answer = /** @type {Change | undefined} */ (lines.find((it) => !("acts" in it)));
       if (!answer) throw new Error("The device gave no answer.");

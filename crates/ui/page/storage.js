@@ -43,11 +43,15 @@ export async function keepReserve() {
  * @param {() => Promise<T>} step It is safe to repeat.
  */
 export async function withReserve(step) {
+  /** @type {DiskFailed | undefined} Such a try may have taken effect, whatever later ones say. */
+  let failure;
   for (let waitedMs = 0; ; waitedMs += REPEAT_MS) {
     try {
       return await step();
     } catch (error) {
-      if (!inBrowser || !(error instanceof DiskFailed) || waitedMs >= QUIET_MS) throw error;
+      if (!(error instanceof DiskFailed)) throw failure ?? error;
+      if (!inBrowser || waitedMs >= QUIET_MS) throw error;
+      failure = error;
     }
     const root = await navigator.storage.getDirectory();
     // An earlier step may have freed it. The device fails until it has tried its own writes again.
