@@ -57,7 +57,7 @@ Each standby now keeps one time: when it last passed over an entry, a change of 
 If that is later than 10 s before its node noticed the failure, the device may lack something. Its place on the timetable is then folded into the first 18 s, and it is called in before the others.
 A node that holds a push back for over 10 s and is not even doubted is in a severe overload, which P4 already excepts. A device that already rests is told to sign in at once after a gap, a change of its account or a registration.
 
-This has stories in the simulator, but came after the runs below, and has not been timed.
+This has stories in the simulator, but came after the runs below. [One run with it](../measurements/crowds-measured.md#a-death-behind-fronts) had a worst p99 of 51.6 ms, against 46 to 50 in three without, on another machine.
 
 ## On one machine
 

@@ -163,3 +163,40 @@ Every run had 126,242 devices online, 650 sends a second and 208,254 shows. No r
 **Calm costs a third less CPU, and is slower,** by about 2 ms at p50 and 3 at p99. We did not separate the changes.
 
 The older program did not collapse at this size, so these runs do not show that the 8 s of the whole row are gone. `7c821df9` is from before the change in [who may rest for long](../decisions/a-death-in-a-crowd.md#who-may-rest-for-long).
+
+**One later run of `f2abfc51`, which has that change, missed the goal with a worst p99 of 51.6,** and a p99.9 of 70. It was valid, with no violation, on another machine and a cluster of its own making.
+Its calm p50 and p99 were 6.1 and 11.1, and its returns' p99 after the death 206. One run can't tell the change from the machine.
+
+## Against 0.5.0 at the release
+
+The programs of `311860d9` and `f2abfc51` took turns as before, with the lab of `f2abfc51`. No run was left out or repeated, and all twelve were valid, with no violation and no unfinished send.
+The last turn's wait for the host also covers the 240 s of the single run above, which followed it.
+
+| Each run, in order | 0.5.0 | `f2abfc51` |
+|---|---|---|
+| The vCPUs' wait for the host in that turn of about 175 s, s | **189**; **130**; 60 | 12; **117**; 24 |
+| **6,400 on each node** | | |
+| Calm: p50 | 2.2; 1.8; 2.1 | 1.8; 1.8; 2.1 |
+| Calm: p99 | 6.1; 4.0; 5.9 | 5.2; 4.7; 5.7 |
+| Calm: the nodes' cores | 1.83; 1.41; 1.68 | 1.55; 1.38; 1.60 |
+| Calm: the nodes' GiB | 4.3; 3.8; 3.8 | 3.6; 3.2; 3.3 |
+| A death: worst p99 | 737; 523; 665 | 12.7; 12.2; 9.5 |
+| A death: worst p99.9 | 1,478; 1,310; 1,280 | 23.7; 22.1; 17.7 |
+| That phase: p50 | 2.3; 2.0; 1.9 | 2.9; 2.4; 2.2 |
+| That phase: the nodes' cores | 2.25; 1.85; 1.86 | 2.94; 2.42; 2.40 |
+| That phase: a return's p50 | 5.4; 3.5; 3.6 | 5.0; 4.2; 3.9 |
+| That phase: a return's p99 | 1,087; 959; 918 | 70; 62; 68 |
+| That phase: the generators' lag | 0.5; 0.5; 0.5 | 0.6; 0.7; 0.5 |
+| **Half the peak, healthy** | | |
+| CPU for a send, µs | 1,675; 1,635; 1,540 | 1,278; 1,225; 1,202 |
+| p50 | 14.5; 14.6; 12.2 | 9.6; 10.2; 9.4 |
+| p99 | 49.0; 128; 45.5 | 18.8; 47.2; 18.0 |
+| A return's p50 | 45.5; 48.4; 40.7 | 16.8; 17.4; 16.2 |
+| A return's p99 | 193; 315; 143 | 50.9; 88.2; 48.5 |
+| The nodes' cores in the warm-up | 5.80; 6.26; 4.60 | 4.00; 3.62; 3.86 |
+| The generators' lag | 2.9; 7.4; 2.3 | 1.5; 3.6; 1.4 |
+
+**A death met its goal in all three runs,** at about a fiftieth of 0.5.0's cost. The two quiet runs of `36840dfd` had 6.6 and 8.6, on another machine.
+
+**The CPU for a send is a quarter lower, where the goal is half, and that probably flatters it.** The host disturbed 0.5.0 more. Its quiet turns in the comparison before had about 1,380 µs, against which the gain is a ninth.
+Every goal at half the peak is still missed, but for a return's p99 in one run.
