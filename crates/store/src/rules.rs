@@ -12,6 +12,7 @@ pub(crate) enum Rules {
     V4,
     V5,
     V6,
+    V7,
 }
 
 impl Rules {
@@ -21,7 +22,8 @@ impl Rules {
             2 | 3 => Self::V3,
             4 => Self::V4,
             5 => Self::V5,
-            6.. => Self::V6,
+            6 => Self::V6,
+            7.. => Self::V7,
         }
     }
 

@@ -9,6 +9,6 @@
 pub type Version = u16;
 
 /// The newest version that this program speaks.
-pub const VERSION: Version = 6;
+pub const VERSION: Version = 7;
 /// The oldest version that this program talks to, or serves under. It opens stored data of any.
 pub const OLDEST_VERSION: Version = 5;
