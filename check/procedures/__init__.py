@@ -1,0 +1,1 @@
+"""Plays the operator's procedures in random order, and restores the backups after each."""

@@ -1,0 +1,62 @@
+"""The manual's steps of a restore, for the live cluster and for trials alike."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from check.procedures.backups import Backup
+from check.procedures.machines import Machines, Run, site
+from check.procedures.program import Result
+from check.procedures.verdicts import BrokenError
+from check.procedures.waiting import PATIENCE_S
+from check.procedures.world import World
+
+GIVE_UP = "--give-up-messages"
+NO_LEDGER = "--without-ledger"
+_MISSED = ["--missed", "2"]
+PLAIN: list[list[str]] = [[], _MISSED]
+"""Options with which a restore gives nothing up."""
+LEDGERLESS = [[NO_LEDGER, *more, *rest] for more in ([], [GIVE_UP]) for rest in PLAIN]
+ANY = [*PLAIN, *([GIVE_UP, *rest] for rest in PLAIN), *LEDGERLESS]
+
+
+def _spellings(world: World, backup: Backup, names: list[str]) -> Iterator[list[str]]:
+    """A folder's restore may need the key to the ledger's bucket, or refuse to be given one."""
+    key = ["--credentials", str(world.store.key)]
+    silent = sorted({*world.gone, *world.machines.names} - {*names})
+    for off in [[], *([["--off", ",".join(silent)]] if silent else [])]:
+        yield key + off
+        if not backup.is_bucket:
+            yield off
+
+
+def begin(
+    world: World, operate: Run, backup: Backup, names: list[str], ways: list[list[str]]
+) -> tuple[list[str] | None, str]:
+    """Tries each way in turn. It gives the one that worked, and how the earlier were refused."""
+    refusals: dict[str, None] = {}
+    for way in ways:
+        for spelling in _spellings(world, backup, names):
+            result = operate("restore", backup.place, *map(site, names), *way, *spelling)
+            if result.ok:
+                return way, "; ".join(refusals)
+            refusals[str(result)] = None
+    return None, "; ".join(refusals)
+
+
+def found(
+    machines: Machines,
+    operate: Run,
+    operator: Path,
+    names: list[str],
+    copied: Path | None,
+    run: Run | None = None,
+) -> None:
+    """`copied` is the backup's folder as each node has it. A bucket needs none."""
+    options = ["--backup", str(copied)] if copied else []
+    for name in names:
+        joined = machines.join(name, operator / f"{name}.token", *options, run=run)
+        if not joined.ok:
+            raise BrokenError("unrestorable", f"`restore` exited 0, but `node join` {joined}")
+    waited: Result = operate("wait", "--within", str(int(PATIENCE_S)))
+    if not waited.ok:
+        raise BrokenError("unrestorable", f"`restore` exited 0, but `wait` {waited}")

@@ -1,0 +1,112 @@
+"""Restores a backup in a private network, as if all nodes had just been lost."""
+
+import functools
+import shutil
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from check.procedures import folders, keys, restoring
+from check.procedures.backups import Backup
+from check.procedures.machines import Machines, Run
+from check.procedures.program import Program
+from check.procedures.s3.door import door
+from check.procedures.s3.store import Store
+from check.procedures.verdicts import BrokenError
+from check.procedures.witnesses import Witnesses
+from check.procedures.world import FOUNDERS, Operator, World
+
+_freezing = threading.Lock()
+
+
+@dataclass
+class Trial:
+    """It changes nothing outside its own folder and `store`, which is usually a clone."""
+
+    world: World
+    backup: Backup
+    operator: Operator
+    store: Store
+    folder: Path
+    restores: bool = True
+    """Whether it goes on after `verify`."""
+    has_ledger: bool = False
+    """Whether `status` has promised a restore with no quarantine."""
+    ways: list[list[str]] | None = None
+    afterwards: Callable[[Run], None] | None = None
+
+    def run(self) -> str:
+        """Gives a few words on how it went. It must be called in an isolated thread."""
+        world, self._steps = self.world, list[str]()
+        self.folder.mkdir()
+        assert world.program.authority
+        key = Path(shutil.copy(world.program.authority, self.folder))
+        program = Program(world.program.path, key)
+        self._own = folders.copy(self.operator.folder, self.folder / "operator")
+        self._operate = functools.partial(program.operate, self._own)
+        self._machines = Machines(program, self.folder / "nodes")
+        try:
+            with door(self.store.serve):
+                if self._begin():
+                    self._found_and_look()
+        except BrokenError as broken:
+            story = (
+                f"{self.backup.name}, from {self.operator.folder.name}, {', '.join(self._steps)}"
+            )
+            broken.add_note(f"in the trial of {story}")
+            raise
+        finally:
+            self._machines.kill()
+        shutil.rmtree(self.folder)
+        return ", ".join(self._steps)
+
+    def _begin(self) -> bool:
+        """Only the original folder can be the ledger, so the restore borrows it for a moment."""
+        if self.backup.is_bucket:
+            return self._verify_and_restore()
+        original = Path(self.backup.place)
+        if not original.exists() and not self.backup.is_promised:
+            return False
+        with _freezing, ExitStack() as stack:
+            if self.backup.follower:
+                stack.enter_context(self.backup.follower.frozen())
+            stack.callback(folders.put_back, original, folders.copy(original, self.folder / "was"))
+            if has_begun := self._verify_and_restore():
+                folders.copy(original, self.folder / "backup")
+            return has_begun
+
+    def _verify_and_restore(self) -> bool:
+        world, backup = self.world, self.backup
+        verified = self._operate("verify", backup.place, *world.key_for(backup.place))
+        self._steps.append(f"verify {verified}")
+        if backup.is_promised and not verified.ok:
+            raise BrokenError("spoiled", "a backup that was called whole does not verify")
+        if not self.restores:
+            return False
+        ways = self.ways or (restoring.ANY if verified.ok else restoring.PLAIN)
+        way, refusals = restoring.begin(world, self._operate, backup, world.machines.names, ways)
+        self._steps.append("restore refused" if way is None else " ".join(["restore", *way]))
+        if way is None and verified.ok:
+            raise BrokenError("unrestorable", f"`verify` passes, but `restore` {refusals}")
+        if way and self.has_ledger and restoring.NO_LEDGER in way:
+            raise BrokenError("quarantined", f"the ledger was whole, but `restore` {refusals}")
+        return way is not None
+
+    def _found_and_look(self) -> None:
+        world, owed, names = self.world, self.backup.owed, self.world.machines.names
+        copied = None if self.backup.is_bucket else self.folder / "backup"
+        restoring.found(self._machines, self._operate, self._own, names, copied)
+        cluster = self._own / "cluster.json"
+        has_moved = not {*names} & {*FOUNDERS}
+        witnesses = Witnesses(world.people, self.folder, cluster if has_moved else None)
+        witnesses.read(owed)
+        witnesses.shut_out(world.people.outcasts)
+        if self.has_ledger:
+            witnesses.need_no_one(world.people.newcomers)
+        keys.refuse_operators(world, owed, names[0])
+        if len(world.front_keys) > 1 and world.front_keys[-1].name in owed:
+            keys.tell_fronts_apart(world, cluster)
+        if self.afterwards:
+            self.afterwards(self._operate)
