@@ -5,7 +5,8 @@
 //! | `LEDGER/SHARD/claims/CLAIM` | Nothing |
 //! | `LEDGER/SHARD/bases/CLAIM` | The history that the claimant took over |
 //! | `LEDGER/SHARD/records/CLAIM/NUMBER` | Rows, which only the store can read |
-//! | `marks/LEDGER-MARK` | Nothing |
+//! | `LEDGER/SHARD/claims/retired` | Nothing |
+//! | `marks/LEDGER-MARK` | Nothing, or the place of the ledger that has taken over |
 //!
 //! A base or a record begins with a hash of its name and the rest.
 
@@ -15,6 +16,8 @@ use lanternpost_crypto::Hash;
 use crate::{Claim, Halt, LedgerId, Op};
 
 const MARKS: &str = "marks/";
+/// It sorts after every claim, so each listing of those has it.
+pub(crate) const RETIRED_NOTICE: &str = "retired";
 
 /// One shard's part of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,11 @@ impl Chain {
 
     pub(crate) fn put_claim(self, claim: Claim) -> Op {
         Op::Put { name: format!("{}{claim}", self.folder("claims")), bytes: Bytes::new() }
+    }
+
+    /// Tells a shard which still writes here that the ledger is about to be [retired](Mark::Retired).
+    pub fn put_notice(self) -> Op {
+        Op::Put { name: format!("{}{RETIRED_NOTICE}", self.folder("claims")), bytes: Bytes::new() }
     }
 
     /// Those whose count is at least that of `from`.
@@ -107,10 +115,12 @@ pub enum Mark {
     Begun,
     /// It has all of this shard's rows, and the shard was in no quarantine.
     Whole(u16),
-    /// The restore that begins this era goes on without it.
+    /// The restore that begins this era has been founded, and goes on without it.
     Ended(u64),
     /// The operator has given it up, or these objects are a copy, in which a claim stops no one.
     Retired,
+    /// This ledger has taken over from it. The object says where that is.
+    Next(LedgerId),
     /// A shard has begun a backup beside it.
     BackedUp {
         /// That in which the shard serves.
@@ -130,15 +140,26 @@ pub enum Mark {
 impl Mark {
     /// Stores the mark.
     pub fn put(self, ledger: LedgerId) -> Op {
+        Op::Put { name: self.name(ledger), bytes: Bytes::new() }
+    }
+
+    /// Stores it with a content, which [`check`] reads back.
+    pub fn put_with(self, ledger: LedgerId, content: &[u8]) -> Op {
+        put_checked(self.name(ledger), content)
+    }
+
+    /// Its object.
+    pub fn name(self, ledger: LedgerId) -> String {
         let mark = match self {
             Self::Begun => "begun".into(),
             Self::Whole(shard) => format!("whole-{shard}"),
             Self::Ended(era) => format!("ended-{era}"),
             Self::Retired => "retired".into(),
+            Self::Next(next) => format!("next-{next:016x}"),
             Self::BackedUp { era, shard } => format!("backup-{era}-{shard}"),
             Self::Removed { era, node } => format!("removed-{era}-{node}"),
         };
-        Op::Put { name: format!("{MARKS}{ledger:016x}-{mark}"), bytes: Bytes::new() }
+        format!("{MARKS}{ledger:016x}-{mark}")
     }
 
     /// Lists those of every ledger in the store.
@@ -153,6 +174,7 @@ impl Mark {
             ("whole", shard) => Self::Whole(shard.parse().ok()?),
             ("ended", era) => Self::Ended(era.parse().ok()?),
             ("retired", "") => Self::Retired,
+            ("next", next) => Self::Next(parse_number(next)?),
             ("backup", rest) => {
                 let (era, shard) = rest.split_once('-')?;
                 Self::BackedUp { era: era.parse().ok()?, shard: shard.parse().ok()? }

@@ -73,6 +73,10 @@ pub struct Opening {
     intent: Intent,
     claim: Claim,
     has_won: bool,
+    /// Whether it ends with what it would seal, having written nothing.
+    only_reads: bool,
+    /// Whether a later ledger has taken over from this one, which is why it is retired.
+    is_predecessor: bool,
     stage: Stage,
 }
 
@@ -96,7 +100,24 @@ enum Stage {
 impl Opening {
     /// Begins one.
     pub fn new(chain: Chain, intent: Intent) -> Self {
-        Self { chain, intent, claim: Claim::default(), has_won: false, stage: Stage::Survey }
+        let (claim, stage) = (Claim::default(), Stage::Survey);
+        Self {
+            chain,
+            intent,
+            claim,
+            has_won: false,
+            only_reads: false,
+            is_predecessor: false,
+            stage,
+        }
+    }
+
+    pub(crate) fn only_read(&mut self) {
+        (self.only_reads, self.stage) = (true, self.read());
+    }
+
+    pub(crate) fn take_for_predecessor(&mut self) {
+        self.is_predecessor = true;
     }
 
     /// What it waits for.
@@ -183,7 +204,8 @@ impl Opening {
         };
         let ends = |mark: &Mark| match *mark {
             Mark::Ended(era) => has_left(era),
-            mark => mark == Mark::Retired,
+            Mark::Retired | Mark::Next(_) => !self.is_predecessor,
+            _ => false,
         };
         let has_shard = marks.contains(&Mark::Whole(self.chain.shard));
         // A shard logs each claim before it makes it, so only old disks don't know the latest.
@@ -197,12 +219,14 @@ impl Opening {
             return Err(Halt::Damaged);
         } else if !is_recovery && (history.is_ahead_of(holding) || has_served_since) {
             return Err(Halt::Forked);
-        } else if !self.has_won {
+        } else if !self.has_won && !self.only_reads {
             return Ok(Stage::WouldClaim);
         }
         let is_whole = (0..self.intent.shards).all(|shard| marks.contains(&Mark::Whole(shard)));
         let opened = Opened { claim: self.claim, history, has_shard, is_whole };
-        Ok(if marks.contains(&Mark::Begun) {
+        Ok(if self.only_reads {
+            Stage::Opened(opened)
+        } else if marks.contains(&Mark::Begun) {
             seal(self.chain, opened)
         } else {
             Stage::Begin(opened)

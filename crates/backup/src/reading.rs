@@ -16,6 +16,10 @@ pub struct Reading {
 #[derive(Clone, Debug)]
 enum Stage {
     Bases,
+    /// Those above the highest base, if there is one.
+    Claims(Option<Claim>),
+    /// With that base, the later claims that are yet to be shown to have no records. The last is next.
+    Unsealed(Option<Claim>, Vec<Claim>),
     Base(Claim),
     Records(Claim, History),
 }
@@ -39,6 +43,8 @@ impl Reading {
     pub fn op(&self) -> Op {
         match self.stage {
             Stage::Bases => self.chain.list_bases(),
+            Stage::Claims(base) => self.chain.list_claims(base),
+            Stage::Unsealed(_, ref later) => self.chain.list_records(later[later.len() - 1], 0),
             Stage::Base(claim) => Op::Get { name: self.chain.base(claim) },
             Stage::Records(claim, _) => self.chain.list_records(claim, self.first_listed(claim)),
         }
@@ -53,10 +59,21 @@ impl Reading {
     pub fn handle(&mut self, reply: Reply) -> Result<Option<Found>, Halt> {
         match (&self.stage, reply) {
             (Stage::Bases, Reply::Names(names)) => {
-                match names.iter().filter_map(|it| Claim::parse(it)).max() {
-                    Some(claim) => self.stage = Stage::Base(claim),
-                    None => return self.end(Found::default()),
-                }
+                self.stage = Stage::Claims(names.iter().filter_map(|it| Claim::parse(it)).max());
+            }
+            (&Stage::Claims(base), Reply::Names(names)) => {
+                let claims = names.iter().filter_map(|it| Claim::parse(it));
+                let mut later = Vec::from_iter(claims.filter(|it| Some(*it) > base));
+                later.sort_unstable();
+                return self.go_on(base, later);
+            }
+            (Stage::Unsealed(base, later), Reply::Names(names)) => {
+                let mut later = later.clone();
+                // Records follow their base. So that has either landed since it was listed, or been lost.
+                return match later.pop() {
+                    claim if !names.is_empty() => self.go_on(claim, Vec::new()),
+                    _ => self.go_on(*base, later),
+                };
             }
             (&Stage::Base(claim), Reply::Object(object)) => {
                 let base = names::check(&self.chain.base(claim), object)?;
@@ -78,6 +95,15 @@ impl Reading {
             }
             _ => {}
         }
+        Ok(None)
+    }
+
+    fn go_on(&mut self, base: Option<Claim>, later: Vec<Claim>) -> Result<Option<Found>, Halt> {
+        self.stage = match base {
+            _ if !later.is_empty() => Stage::Unsealed(base, later),
+            Some(claim) => Stage::Base(claim),
+            None => return self.end(Found::default()),
+        };
         Ok(None)
     }
 

@@ -22,8 +22,22 @@ impl Survey {
 
     /// The latest ledger there, unless that is retired or a copy.
     pub fn live(&self) -> Option<LedgerId> {
-        let (ledger, marks) = self.0.last_key_value()?;
-        (!marks.contains(&Mark::Retired)).then_some(*ledger)
+        self.ledgers().max().filter(|it| !self.is_retired(*it))
+    }
+
+    /// Whether `ledger` says that it has been given up, or has moved.
+    pub fn is_retired(&self, ledger: LedgerId) -> bool {
+        self.0
+            .get(&ledger)
+            .into_iter()
+            .flatten()
+            .any(|it| matches!(it, Mark::Retired | Mark::Next(_)))
+    }
+
+    /// The latest ledger that has taken over from `ledger`, if it knows of one.
+    pub fn next(&self, ledger: LedgerId) -> Option<LedgerId> {
+        let next = |mark: &Mark| if let Mark::Next(next) = mark { Some(*next) } else { None };
+        self.0.get(&ledger)?.iter().filter_map(next).filter(|it| *it > ledger).max()
     }
 
     /// The nodes that were removed from the cluster founded in `era`. `None` until a shard has opened
@@ -68,6 +82,18 @@ impl Recovery {
             Intent { last_claim: None, holding: None, is_recovery: true, ..intent.clone() };
         let open = |shard| Opening::new(Chain { ledger, shard }, intent.clone());
         Self { ledger, openings: (0..intent.shards).map(open).collect() }
+    }
+
+    /// Has it write nothing, and end with what it would seal.
+    pub fn only_reading(mut self) -> Self {
+        self.openings.iter_mut().for_each(Opening::only_read);
+        self
+    }
+
+    /// Has it take a retired ledger, whose successor is to be replayed after it.
+    pub fn of_predecessor(mut self) -> Self {
+        self.openings.iter_mut().for_each(Opening::take_for_predecessor);
+        self
     }
 
     /// The next round, with the shard that each answer is for. It is empty once there is an outcome.

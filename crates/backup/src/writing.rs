@@ -12,6 +12,8 @@ pub struct Writing {
     chain: Chain,
     claim: Claim,
     put: Option<Op>,
+    /// Whether it fails in a ledger that someone else has retired.
+    needs_live: bool,
     stage: Stage,
 }
 
@@ -29,17 +31,17 @@ impl Writing {
     /// Writes a record. Its content must be the same whoever writes it, and however often.
     pub fn record(chain: Chain, place: Place, content: &[u8]) -> Self {
         let put = names::put_checked(chain.record(place.claim, place.number), content);
-        Self::of(chain, place.claim, put)
+        Self { needs_live: true, ..Self::of(chain, place.claim, put) }
     }
 
     /// Makes any other PUT.
     pub fn of(chain: Chain, claim: Claim, put: Op) -> Self {
-        Self { chain, claim, put: Some(put), stage: Stage::Put }
+        Self { chain, claim, put: Some(put), needs_live: false, stage: Stage::Put }
     }
 
     /// Writes nothing, for a shard that is idle.
     pub fn poll(chain: Chain, claim: Claim) -> Self {
-        Self { chain, claim, put: None, stage: Stage::Claims }
+        Self { chain, claim, put: None, needs_live: true, stage: Stage::Claims }
     }
 
     /// Has it first make sure that the ledger ends with these, the `latest` records that were applied.
@@ -92,6 +94,8 @@ impl Writing {
         // One with an equal count came too late, and has given up.
         if claims.iter().any(|it| it.count() > self.claim.count()) {
             return Err(Halt::Superseded);
+        } else if self.needs_live && names.iter().any(|it| it == names::RETIRED_NOTICE) {
+            return Err(Halt::Dead);
         }
         claims.contains(&self.claim).then_some(()).ok_or(Halt::Damaged)
     }

@@ -233,3 +233,49 @@ fn rival_recoveries_and_stray_puts_leave_one_history() {
     let rich = (0..2_000).map(race).filter(|(served, given)| *served >= 3 && *given >= 5);
     assert!(rich.count() > 200, "too few stories had several eras and records");
 }
+
+fn inspect(store: &MemoryStore, recovery: Recovery) -> Result<usize, Halt> {
+    let (mut recovery, mut copy) = (recovery.only_reading(), store.clone());
+    while recovery.outcome().is_none() {
+        for (shard, op) in recovery.ops() {
+            recovery.handle(shard, copy.run(&op));
+        }
+    }
+    assert_eq!(copy, *store, "it has written");
+    recovery.outcome().unwrap().map(|it| it.histories[0].places(None).count())
+}
+
+#[test]
+fn records_whose_base_is_lost_are_damage_and_a_claim_with_neither_is_not() {
+    let (mut store, next) = ledger();
+    let claim = open(&mut store, start(next, false)).unwrap().claim;
+    let base = |name: &String| name.ends_with(&format!("bases/{claim}"));
+    let mut unsealed = store.clone();
+    unsealed.0.retain(|name, _| !base(name));
+    assert_eq!(inspect(&unsealed, Recovery::new(7, &recovery(2))), Ok(2));
+
+    write(&mut store, Place { claim, number: 0 }).unwrap();
+    assert_eq!(inspect(&store, Recovery::new(7, &recovery(2))), Ok(3));
+    store.0.retain(|name, _| !base(name));
+    assert_eq!(inspect(&store, Recovery::new(7, &recovery(2))), Err(Halt::Damaged));
+    assert_eq!(open(&mut store, recovery(2)), Err(Halt::Damaged));
+}
+
+#[test]
+fn a_shard_confirms_nothing_in_a_ledger_that_someone_else_retires() {
+    let (mut store, next) = ledger();
+    store.run(&CHAIN.put_notice());
+    assert_eq!(write(&mut store, next), Err(Halt::Dead));
+    let mut poll = Writing::poll(CHAIN, next.claim);
+    assert_eq!(poll.handle(&store.run(&poll.op())), Err(Halt::Dead));
+}
+
+#[test]
+fn a_ledger_that_has_moved_is_read_only_as_a_predecessor() {
+    let (mut store, _) = ledger();
+    store.run(&Mark::Next(9).put_with(7, b"elsewhere"));
+    let survey = Survey::of(&store.run(&Mark::list()));
+    assert_eq!((survey.live(), survey.next(7)), (None, Some(9)));
+    assert_eq!(inspect(&store, Recovery::new(7, &recovery(2))), Err(Halt::Dead));
+    assert_eq!(inspect(&store, Recovery::new(7, &recovery(2)).of_predecessor()), Ok(2));
+}

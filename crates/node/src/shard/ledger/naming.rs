@@ -17,6 +17,8 @@ pub(crate) struct Naming {
     pub choice: Option<Choice>,
     /// The retired ledger that is known to say so.
     marked: Option<LedgerId>,
+    /// The ledger that its predecessor is known to lead to.
+    signposted: Option<LedgerId>,
     mark_at_ms: u64,
 }
 
@@ -50,23 +52,32 @@ impl Naming {
         self.choice.as_ref().and_then(Choice::retired).map(|it| it.0) == self.marked
     }
 
-    /// A retired ledger may come back, and a recovery from it must then know what it is.
+    /// A retired ledger may come back, and a recovery from it must then know what it is, and where the
+    /// cluster has gone on.
     pub fn sweep(&mut self, cx: &mut Context) {
-        if let Some((ledger, place)) = self.choice.as_ref().and_then(Choice::retired)
-            && self.marked != Some(ledger)
-            && cx.now_ms >= self.mark_at_ms
-        {
-            self.mark_at_ms = cx.now_ms + MARK_PAUSE_MS;
-            let (ticket, op) =
-                (LedgerTicket { asker: Asker::Naming, number: ledger }, Mark::Retired.put(ledger));
-            let request = LedgerRequest { ticket, ledger, place: place.into(), op };
-            cx.outputs.push_back(Output::Ledger(request.into()));
-        }
+        let Some(word) = self.choice.as_ref().filter(|_| cx.now_ms >= self.mark_at_ms) else {
+            return;
+        };
+        let Some((ledger, place)) = word.retired() else { return };
+        let (about, op) = match word.live() {
+            Some(next) if self.signposted != Some(next) => {
+                (next, Mark::Next(next).put_with(ledger, word.place.as_bytes()))
+            }
+            _ if self.marked != Some(ledger) => (ledger, Mark::Retired.put(ledger)),
+            _ => return,
+        };
+        self.mark_at_ms = cx.now_ms + MARK_PAUSE_MS;
+        // The lowest bit tells a successor from a retired ledger.
+        let number = about << 1 | u64::from(about != ledger);
+        let ticket = LedgerTicket { asker: Asker::Naming, number };
+        let request = LedgerRequest { ticket, ledger, place: place.into(), op };
+        cx.outputs.push_back(Output::Ledger(request.into()));
     }
 
-    pub fn done(&mut self, ledger: LedgerId, result: &LedgerResult) {
+    pub fn done(&mut self, number: u64, result: &LedgerResult) {
         if *result == Ok(Reply::Stored) {
-            self.marked = self.marked.max(Some(ledger));
+            let known = if number & 1 == 1 { &mut self.signposted } else { &mut self.marked };
+            (*known, self.mark_at_ms) = ((*known).max(Some(number >> 1)), 0);
         }
     }
 }
