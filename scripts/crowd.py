@@ -44,7 +44,8 @@ def prepare(args: argparse.Namespace) -> None:
     kit, cluster = args.kit, [args.kit / "lanternpost", "cluster"]
     operator = f"--operator={kit / 'operator'}"
     sites = [f"n{nth}={host}/z{nth % ZONES}" for nth, host in enumerate(args.nodes)]
-    run(*cluster, "init", operator, "--open-signup", f"--shards={args.shards}", *sites)
+    options = ["--open-signup", "--without-ledger", f"--shards={args.shards}"]
+    run(*cluster, "init", operator, *options, *sites)
     run(*cluster, "front", operator, f"https://{FRONT_NAME}")
     request = "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1"
     files = ["-keyout", kit / "front-key.pem", "-out", kit / "front.pem"]

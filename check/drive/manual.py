@@ -47,7 +47,8 @@ class Site:
         """Founds the cluster, and makes a second operator's folder for the same addresses."""
         founders = [self._named(name) for name in ("n1", "n2", "n3")]
         for operator in (self._operator, self._stranger):
-            operate(self._program, operator, "init", "--shards", "32", *founders).check_returncode()
+            init = ["init", "--without-ledger", "--shards", "32", *founders]
+            operate(self._program, operator, *init).check_returncode()
         first = self._join("n1")
         self.ann.persist("start a node", lambda: first.get("/health/alive")[0] != 0)
         self._record.add(first.probe("no majority"))

@@ -87,7 +87,7 @@ class SoakCluster(Cluster):
 
     def found(self, nodes: int, replicas: int) -> None:
         sizes = ["--shards", str(SHARDS), "--replicas", str(replicas)]
-        self._add(nodes, "init", "--open-signup", *sizes)
+        self._add(nodes, "init", "--open-signup", "--without-ledger", *sizes)
         if not self.whole():
             raise SetupError("the new cluster did not become whole")
 

@@ -27,18 +27,29 @@ pub struct Choice {
     /// The ledger that it has taken over from, and where that is.
     #[n(3)]
     pub previous: Option<(LedgerId, String)>,
+    /// The ledger with which a new cluster first had a whole backup, and began to take sign-ups.
+    #[n(5)]
+    #[serde(default)]
+    pub first_whole: Option<LedgerId>,
 }
 
 impl Choice {
     /// Names a new ledger at `place`, at the Unix time `now_ms`.
     pub fn after(last: Option<&Self>, place: String, now_ms: u64) -> Self {
         let id = last.map_or(0, |it| it.id.saturating_add(1)).max(now_ms);
-        Self { previous: last.map(|it| (it.id, it.place.clone())), ..Self::found(id, place) }
+        let previous = last.map(|it| (it.id, it.place.clone()));
+        Self { previous, first_whole: last.and_then(|it| it.first_whole), ..Self::found(id, place) }
+    }
+
+    /// The greater of two words. It keeps what either says of sign-ups, since those never end again.
+    pub fn merge(self, other: Option<&Self>) -> Self {
+        let first_whole = self.first_whole.max(other.and_then(|it| it.first_whole));
+        Self { first_whole, ..other.cloned().into_iter().fold(self, Ord::max) }
     }
 
     /// The least word on a ledger that was found live at `place`.
     pub fn found(id: LedgerId, place: String) -> Self {
-        Self { id, is_retired: false, has_backup: false, place, previous: None }
+        Self { id, is_retired: false, has_backup: false, place, previous: None, first_whole: None }
     }
 
     /// The ledger, if the nodes are to back up beside it.

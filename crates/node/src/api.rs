@@ -21,6 +21,8 @@ pub struct Config {
     pub me: NodeId,
     /// If set, sign-up needs an invitation that passes these keys.
     pub invitation_key: Option<crate::InvitationKeys>,
+    /// Whether sign-ups begin only once the cluster has had a continuous backup with a whole ledger.
+    pub awaits_backup: bool,
     /// The key of receipts for facts. It is the same on every node, and outlasts a restore.
     pub receipt_key: Secret,
     /// Whether following backups copy files.

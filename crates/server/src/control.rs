@@ -179,6 +179,9 @@ pub struct Report {
     /// The ledger, and how the shards that it leads stand with that.
     #[serde(default)]
     pub ledger: lanternpost_node::LedgerStatus,
+    /// See [`Settings::awaits_backup`](crate::Settings::awaits_backup).
+    #[serde(default)]
+    pub awaits_backup: bool,
     /// The [places](crate::ledger::Place::text) whose followers are connected, or to which it has a key.
     #[serde(default)]
     pub ledger_routes: Vec<String>,

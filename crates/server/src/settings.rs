@@ -67,6 +67,9 @@ pub struct Settings {
     // journal/bugs/chaos.md.
     /// A file of faults to act out. Refused unless the node listens on loopback.
     pub faults: Option<PathBuf>,
+    /// Whether its cluster was founded to take no sign-up before its first backup is whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_backup: bool,
     /// Who this node is, and where others reach it.
     pub node: NodeInfo,
     /// What the cluster was founded with.

@@ -35,9 +35,12 @@ pub struct Token {
     pub node: NodeInfo,
     /// What the cluster was founded with.
     pub plan: Plan,
-    /// How many lanes the cluster's nodes have, if that is several. It is then the token's last byte.
+    /// How many lanes the cluster's nodes have, if that is several. It is then the byte after the ledger's part.
     #[serde(skip)]
     pub lanes: Option<u8>,
+    /// See [`Settings::awaits_backup`]. If so, a byte of 1 follows that of the lanes, which may be 0.
+    #[serde(skip)]
+    pub awaits_backup: bool,
     /// The nodes that it first calls.
     pub seeds: Vec<NodeInfo>,
     /// Its key and certificate.
@@ -104,6 +107,7 @@ impl Token {
             lanes: self.lanes,
             cpus: Vec::new(),
             faults: None,
+            awaits_backup: self.awaits_backup,
             node: self.node.clone(),
             cluster: self.plan,
             seeds: self.seeds.clone(),
@@ -139,13 +143,17 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = lanternpost_wire::to_bytes(self);
         let closures = self.restore.as_ref().map_or(&[][..], |it| &it.closures);
+        let ending = match self.awaits_backup {
+            true => vec![self.lanes.unwrap_or(0), 1],
+            false => Vec::from_iter(self.lanes),
+        };
         let ledger =
-            (self.ledger != TokenLedger::default() || self.lanes.is_some()).then_some(&self.ledger);
+            (self.ledger != TokenLedger::default() || !ending.is_empty()).then_some(&self.ledger);
         if !closures.is_empty() || ledger.is_some() {
             cbor::append(&mut bytes, closures);
         }
         bytes.extend(ledger.iter().flat_map(lanternpost_wire::to_bytes));
-        bytes.extend(self.lanes);
+        bytes.extend(ending);
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -173,7 +181,8 @@ impl FromStr for Token {
             token.restore = token.restore.map(|restore| Restore { closures, ..restore });
             if let rest @ [_, ..] = &rest[decoder.position()..] {
                 let (ledger, rest) = postcard::take_from_bytes(rest).context(DAMAGED)?;
-                (token.ledger, token.lanes) = (ledger, rest.first().copied());
+                (token.ledger, token.lanes) = (ledger, rest.first().copied().filter(|it| *it > 0));
+                token.awaits_backup = rest.get(1) == Some(&1);
             }
         }
         Ok(token)

@@ -81,6 +81,8 @@ pub struct Setup {
     pub miss_rate: f64,
     /// Whether signing up takes an [invitation](World::invite).
     pub invitations: bool,
+    /// Whether sign-ups wait for the cluster's first backup.
+    pub awaits_backup: bool,
     /// Where the nodes keep pieces, if not on their disks.
     pub bucket: Option<SharedBucket>,
     // It is off because most stories need an admin to leave at one exact moment, such as just after a
@@ -106,6 +108,7 @@ impl Default for Setup {
             store: Default::default(),
             miss_rate: 0.0,
             invitations: false,
+            awaits_backup: false,
             bucket: None,
             holds_resignations: false,
         }

@@ -285,6 +285,12 @@ pub enum Denial {
     #[error("the cluster has lost a part of this file")]
     #[n(71)]
     FileLost,
+    /// A new cluster has yet to get its first continuous backup.
+    #[error(
+        "this cluster takes no sign-ups until it has a backup; ask its operator to start one with `lanternpost cluster backup DIR --follow`"
+    )]
+    #[n(200)]
+    NoBackup,
     /// A subscription to wake-ups can't be used.
     #[error("the subscription is refused: {0}")]
     #[n(120)]

@@ -179,6 +179,9 @@ impl Command {
                     }
                     say(json, row, text)?;
                 }
+                if operator.status().is_ok_and(|it| it.ledger.awaits_backup) {
+                    super::remark(crate::operator::AWAITS_BACKUP);
+                }
                 Ok(())
             }
             Self::Invitation(InvitationCommand::List) => {

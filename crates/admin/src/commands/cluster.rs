@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
 use crate::backup_place::bucket_url;
+use crate::operator::AWAITS_BACKUP;
 use crate::{
     BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site,
 };
@@ -60,6 +61,12 @@ enum Command {
         /// Let anyone who has the cluster file sign up, with no invitation
         #[arg(long)]
         open_signup: bool,
+        // It saves starting a follower or naming a bucket. It is off because old disks then lose saved
+        // messages and removals unnoticed. Turn it on for trials and tests. See
+        // journal/decisions/no-sign-up-before-a-backup.md.
+        /// Take sign-ups at once, with no backup and no ledger. Either can still be added later
+        #[arg(long)]
+        without_ledger: bool,
     },
     /// Make the token with which a further node joins
     Token {
@@ -233,13 +240,15 @@ impl ClusterArgs {
             last = summary;
         };
         match &self.command {
-            Command::Init { nodes, shards, replicas, open_signup } => {
+            Command::Init { nodes, shards, replicas, open_signup, without_ledger } => {
                 let plan = Plan { shards: *shards, replicas: *replicas, invitations: !open_signup };
-                let (operator, tokens) = Operator::init(&self.operator, plan, nodes)?;
+                let (operator, tokens) =
+                    Operator::init_with(&self.operator, plan, nodes, !without_ledger)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 let file = operator.cluster_file();
+                let gate = if *without_ledger { "" } else { "\nNo one can sign up before that." };
                 let text = format!(
-                    "{FOUND}\n{FOLLOW}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
+                    "{FOUND}\n{FOLLOW}{gate}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
                     file.display()
                 );
                 say(json, json!({"cluster_file": file.to_string_lossy()}), text)?;
@@ -290,8 +299,12 @@ impl ClusterArgs {
                     not_joined.iter().map(|it| format!("{it} has a token, but has not joined.")),
                 );
                 lines.extend(status.cost_of_a_loss());
-                let result =
-                    json!({"status": "done", "risks": status.risks, "not_joined": not_joined});
+                let awaits_backup = status.ledger.awaits_backup;
+                lines.extend(awaits_backup.then(|| AWAITS_BACKUP.into()));
+                let result = json!({
+                    "status": "done", "risks": status.risks, "not_joined": not_joined,
+                    "awaits_backup": awaits_backup,
+                });
                 say(json, result, lines.join("\n"))?;
             }
             Command::Upgrade => {

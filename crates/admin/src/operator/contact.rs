@@ -126,7 +126,7 @@ impl Operator {
             (contact, roster) = self.survey()?;
         }
         let mut first = contact.status(&roster);
-        if self.remind_of_ledger(&first, &roster) {
+        if self.remind_of_ledger(&first, &roster) | self.begin_sign_ups(&first) {
             first = self.survey().map(|(contact, roster)| contact.status(&roster))?;
         }
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };

@@ -17,10 +17,21 @@ const UNFINISHED: &str = "roster.unfinished";
 
 impl Operator {
     /// Creates a cluster's authority in `dir`, with a token for each founding node. If that is
-    /// interrupted, it can be repeated.
+    /// interrupted, it can be repeated. The cluster takes sign-ups at once, with no backup.
     pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
+        Self::init_with(dir, plan, sites, false)
+    }
+
+    /// The same, for a cluster that takes no sign-up while it `awaits_backup`.
+    pub fn init_with(
+        dir: &Path,
+        plan: Plan,
+        sites: &[Site],
+        awaits_backup: bool,
+    ) -> Result<(Self, Vec<Token>)> {
         plan.check()?;
         let mut roster = Roster::new(plan, sites)?;
+        roster.awaits_backup = awaits_backup;
         fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
         // A running node never lets go of its folder's lock.
         ensure_unused(dir)?;

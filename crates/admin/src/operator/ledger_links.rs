@@ -80,7 +80,9 @@ impl LedgerLinks {
                     let place = ledger.live().filter(|_| ledger.state == LedgerState::Down);
                     let place =
                         place.filter(|it| it.name() == path || it.identity() == Some(identity));
-                    if place.is_none() && !ledger.is_on_its_way() {
+                    // A look lets sign-ups begin once the nodes have heard of this follower's cut.
+                    let is_first = ledger.awaits_backup && ledger.state == LedgerState::Whole;
+                    if place.is_none() && !ledger.is_on_its_way() && !is_first {
                         if ledger.state != LedgerState::Whole {
                             tell.send(BackupEvent::Ledger(ledger.to_string())).ok();
                         }

@@ -22,6 +22,8 @@ pub struct LedgerSummary {
     pub waiting_shards: usize,
     /// Why it is down.
     pub cause: Option<String>,
+    /// Whether the cluster is new, and takes no sign-up until it has a whole backup.
+    pub awaits_backup: bool,
     /// The latest word on it.
     #[serde(skip)]
     pub choice: Option<Choice>,
@@ -87,7 +89,8 @@ impl LedgerSummary {
         reports: impl Iterator<Item = &'a Report> + Clone,
         leaders: &[Option<&ShardLedger>],
     ) -> Self {
-        let choice = reports.clone().filter_map(|it| it.ledger.choice.clone()).max();
+        let words = reports.clone().filter_map(|it| it.ledger.choice.clone());
+        let choice = words.reduce(|a, b| a.merge(Some(&b)));
         let routes = reports.clone().flat_map(|it| &it.ledger_routes).map(|it| Place::parse(it));
         let holders =
             BTreeMap::from_iter(routes.filter_map(|it| Some((it.identity()?, it.name().into()))));
@@ -117,6 +120,8 @@ impl LedgerSummary {
         let is_unrecorded = |it: &&&ShardLedger| it.serves && it.stage <= LedgerStage::Opening;
         Self {
             state,
+            awaits_backup: reports.clone().any(|it| it.awaits_backup)
+                && choice.as_ref().is_none_or(|it| it.first_whole.is_none()),
             whole_shards: shards()
                 .filter(|it| place.is_some() && it.stage == LedgerStage::Whole)
                 .count(),

@@ -11,6 +11,7 @@ mod bucket_status;
 mod closures;
 mod contact;
 mod declarations;
+mod first_backup;
 mod follower_status;
 mod followers;
 mod front;
@@ -53,6 +54,7 @@ pub use self::accounts::AccountInfo;
 pub use self::backup_event::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::bucket_status::BucketBackupStatus;
+pub(crate) use self::first_backup::AWAITS_BACKUP;
 pub use self::follower_status::FollowerStatus;
 pub use self::history_status::{OldHistoryState, OldHistoryStatus};
 pub use self::invitations::{InvitationStatus, Issued};
@@ -263,6 +265,8 @@ impl Operator {
             node: node.clone(),
             plan: roster.plan,
             lanes: None,
+            // A restored cluster has its accounts already.
+            awaits_backup: roster.awaits_backup && era == 0,
             seeds,
             credentials: self.authority()?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,

@@ -24,6 +24,9 @@ const ERAS_PER_MISSED: u64 = 4;
 pub(super) struct Roster {
     version: u32,
     pub plan: Plan,
+    /// Whether the cluster was founded to take no sign-up before its first backup is whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_backup: bool,
     /// The era in which the cluster was founded. Raised by each restore.
     pub era: u64,
     /// The era that its nodes were last seen in, which `trust-disk` raises too.
@@ -88,6 +91,7 @@ impl Roster {
         let mut roster = Self {
             version: VERSION,
             plan,
+            awaits_backup: false,
             era: 0,
             seen_era: 0,
             spent_era: 0,
@@ -297,7 +301,7 @@ impl Roster {
         if self.ledger.as_ref().is_none_or(|known| known.id < word.id) {
             self.ledger_era = self.era;
         }
-        self.ledger = self.ledger.take().max(Some(word));
+        self.ledger = Some(word.merge(self.ledger.as_ref()));
     }
 
     /// The node that is to found the cluster, unless that has been seen done.

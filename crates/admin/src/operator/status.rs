@@ -570,6 +570,9 @@ impl fmt::Display for ClusterStatus {
         }
         write!(f, "\n{}", self.summary())?;
         write!(f, "\n{}", self.ledger)?;
+        if self.ledger.awaits_backup {
+            write!(f, "\n{}", super::AWAITS_BACKUP)?;
+        }
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.bucket_backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
         self.old_history.iter().try_for_each(|history| write!(f, "\n{history}"))?;

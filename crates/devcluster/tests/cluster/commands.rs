@@ -132,7 +132,9 @@ fn an_operator_founds_grows_and_shrinks_a_cluster() {
     let shell = Shell::new();
     shell.fails("cluster status", "cluster init");
     let [a, b, c, d] = [(); 4].map(|()| free_addr());
-    shell.run(&format!("cluster init --shards 6 a={a}/east b={b}/west c={c}/north"));
+    shell.run(&format!(
+        "cluster init --without-ledger --shards 6 a={a}/east b={b}/west c={c}/north"
+    ));
     shell.fails(&format!("cluster init a={a}"), "already holds a cluster");
     shell.fails("cluster status", "no node answers");
     let join = |name: &str| shell.start(&format!("node join operator/{name}.token --dir {name}"));

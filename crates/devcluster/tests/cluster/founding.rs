@@ -570,7 +570,7 @@ fn commands_do_their_work_with_a_full_log_and_in_folders_that_are_not_named_in_u
 #[test]
 fn a_node_whose_log_is_not_read_serves_and_stops() {
     let shell = Shell::new();
-    shell.run(&format!("cluster init --shards 2 --open-signup a={}", free_addr()));
+    shell.run(&format!("cluster init --without-ledger --shards 2 --open-signup a={}", free_addr()));
     shell.run("node join operator/a.token --dir a --no-run");
     let (_unread, pipe) = full_pipe();
     let mut node = Lone::start_logging(&shell.path("a"), pipe.into());

@@ -66,7 +66,8 @@ impl Layout {
         let mut ports = Ports::default();
         if !dir.join(NODES).exists() {
             let mut init = self.cluster_command(dir, "init");
-            init.arg("--open-signup").arg(format!("--shards={}", self.shards));
+            init.args(["--open-signup", "--without-ledger"])
+                .arg(format!("--shards={}", self.shards));
             run(init.args(self.sites(&mut ports)?))?;
             self.join(dir, None)?;
         }

@@ -28,6 +28,8 @@ pub(crate) struct Coverage {
     pub is_followed: bool,
     /// The ledger beside which the nodes back up, if they do. That always counts as a follower that runs.
     pub bucket: Option<u64>,
+    /// Whether a cluster that [waited for its first backup](crate::Config::awaits_backup) has had it.
+    pub has_been_whole: bool,
     /// How many markers have been seen here.
     pub markers: u64,
     /// How many saved cuts have been heard of.

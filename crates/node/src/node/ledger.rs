@@ -13,9 +13,13 @@ impl NodeLane {
     /// Takes a word on the ledger, unless it has a later one. To be called before the first turn with
     /// the last [`crate::Output::NoteLedger`], and with the ledger that the settings name.
     pub fn learn_ledger(&mut self, word: Choice) {
+        let word = word.merge(self.naming.choice.as_ref());
         if self.naming(|it, cx| it.learn(cx, word.clone())) {
             self.pass_to_lanes(|| PeerMessage::Ledger(word.clone()));
-            self.backups(|it, _| it.coverage.bucket = word.backup());
+            self.backups(|it, _| {
+                it.coverage.bucket = word.backup();
+                it.coverage.has_been_whole = word.first_whole.is_some();
+            });
             self.shards.learn_ledger(word);
         }
     }

@@ -204,6 +204,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup_version: visit(shared, |node| node.backup_version()).await?,
         ledger: ledger_status(shared).await?,
         audit: Some(shared.audit.status()),
+        awaits_backup: shared.settings.awaits_backup,
         ledger_routes: shared.ledger.places(),
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),

@@ -100,6 +100,7 @@ pub(super) fn node(
             holds_resignations: true,
             me: settings.node.id,
             invitation_key,
+            awaits_backup: settings.awaits_backup,
             wakeups: lanternpost_node::WakeupConfig {
                 key: lanternpost_push::VapidKey::of_cluster(&cluster_key).public(),
                 services: settings.wakeups.clone(),

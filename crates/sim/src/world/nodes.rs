@@ -214,6 +214,7 @@ impl World {
                 holds_resignations: self.setup.holds_resignations,
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
+                awaits_backup: self.setup.awaits_backup,
                 receipt_key: cluster_key(),
                 are_files_backed_up: true,
                 wakeups: super::push::config(),

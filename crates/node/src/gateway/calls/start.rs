@@ -137,6 +137,9 @@ impl Gateway {
                     (_, answer) => Start::Plan(Ok(Plan::Answer(answer))),
                 }
             }
+            Request::SignUp(_) if cx.config.awaits_backup && !cx.cluster.backups.has_been_whole => {
+                Start::Plan(Err(Denial::NoBackup.into()))
+            }
             Request::SignUp(sign_up) => Start::Plan(plan::sign_up(
                 *sign_up,
                 cx.config,

@@ -52,6 +52,7 @@ fn serving_shards(shards: u16) -> Serving {
         holds_resignations: true,
         me: 1,
         invitation_key: None,
+        awaits_backup: false,
         receipt_key,
         wakeups: Default::default(),
         operator_key: Default::default(),
