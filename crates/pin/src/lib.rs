@@ -42,8 +42,9 @@ pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
 /// The node at the other end, unless it is retired. The authority's signature never expires, so it does
 /// not show that a node is still in the cluster.
 pub fn current_node(connection: &rustls::CommonState, retired: &Retired) -> io::Result<NodeId> {
-    let cert = connection.peer_certificates().and_then(<[_]>::first);
-    let cert = cert.filter(|cert| retired.authority.iter().all(|it| has_issued(it, cert)));
+    let chain = connection.peer_certificates().unwrap_or_default();
+    let cert =
+        chain.first().filter(|_| retired.authority.iter().all(|it| stands_behind(it, chain)));
     let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
     match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
         Some(node) if !retired.contains(node) => Ok(node.id),
@@ -51,15 +52,17 @@ pub fn current_node(connection: &rustls::CommonState, retired: &Retired) -> io::
     }
 }
 
-/// The first authority stands behind its successors, and so behind any that its thief has made up.
-fn has_issued(authority: &Successor, cert: &CertificateDer<'_>) -> bool {
+/// Whether this authority, or a later one, has issued the first certificate. The handshake has checked
+/// only that the first authority stands behind it, as it does behind any that its thief has made up.
+fn stands_behind(authority: &Successor, chain: &[CertificateDer<'_>]) -> bool {
+    let Some((cert, issuers)) = chain.split_first() else { return false };
     let (Ok(key), Ok(cert)) = (authority.key.parse(), ParsedCertificate::try_from(cert)) else {
         return false;
     };
     // Its certificates hold from then on, and the handshake has checked them by the clock.
     let at = UnixTime::since_unix_epoch(Duration::ZERO);
     let algorithms = provider().signature_verification_algorithms.all;
-    verify_server_cert_signed_by_trust_anchor(&cert, &roots(key), &[], at, algorithms).is_ok()
+    verify_server_cert_signed_by_trust_anchor(&cert, &roots(key), issuers, at, algorithms).is_ok()
 }
 
 fn roots(key: AuthorityKey) -> RootCertStore {

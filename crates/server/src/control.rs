@@ -63,6 +63,8 @@ pub enum Order {
     UseKey(String),
     /// Trust only the authority that has issued the node's certificate, and close what others opened.
     DropOutgoingAuthority,
+    /// The authority [vouches](crate::pki::Authority::vouch) for this connection's further orders.
+    Vouch(String),
 }
 
 /// An operator's word on the ledger.

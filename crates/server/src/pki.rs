@@ -52,6 +52,12 @@ pub fn node_behind(connection: &CommonState) -> Option<Certified> {
     certified(connection.peer_certificates()?.first()?)
 }
 
+/// A name that both ends of this connection work out, and that no other connection has.
+pub fn connection_name<T>(connection: &rustls::ConnectionCommon<T>) -> Result<String> {
+    let bytes = connection.export_keying_material([0; 16], b"lanternpost 7 vouching", None)?;
+    Ok(format!("{}.connection.lanternpost.invalid", hex::encode(bytes)))
+}
+
 fn certified(cert: &CertificateDer<'_>) -> Option<Certified> {
     Certified::from_names(dns_names(cert)?.iter().map(String::as_str))
 }
@@ -205,6 +211,11 @@ impl Credentials {
         Ok(self.issuer_key()? == public_key(&parse_chain(authority.certificate())?[0])?)
     }
 
+    /// How many authorities came before the one that has issued them.
+    pub fn generation(&self) -> Result<usize> {
+        Ok(self.chain()?.len() - 1)
+    }
+
     /// The holder's public key.
     pub fn public_key(&self) -> Result<AuthorityKey> {
         public_key(&self.certificate()?)
@@ -314,13 +325,41 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_the_newest_authority_vouches_and_only_for_one_connection() -> Result<()> {
+        let (dir, node) = (tempfile::tempdir()?, Certified { id: 1, era: Some(0) });
+        let old = Authority::create(dir.path())?;
+        let (new, rival) = (old.successor()?, old.successor()?);
+        old.issue_node(node)?.save(dir.path())?;
+        let keys = Keys::load(dir.path())?;
+        let counts = |it: &Authority| {
+            keys.check_vouching("a.invalid", &it.vouch("a.invalid").unwrap()).is_ok()
+        };
+        assert_eq!([&old, &new].map(counts), [true, true]);
+        keys.renew(dir.path(), &new.issue_node(node)?)?;
+        assert_eq!([&old, &rival, &new, &new.successor()?].map(counts), [false, false, true, true]);
+        assert!(keys.check_vouching("b.invalid", &new.vouch("a.invalid")?).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn a_new_authoritys_key_goes_where_a_link_leads() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (old, link) = (Authority::create(dir.path())?, dir.path().join("link"));
+        std::os::unix::fs::symlink(AUTHORITY_KEY, &link)?;
+        old.successor()?.save(&link)?;
+        let kept = Authority::load(&dir.path().join(AUTHORITY_KEY), old.certificate())?;
+        assert!(link.is_symlink() && kept.generation() == 1);
+        Ok(())
+    }
+
+    #[test]
     fn a_certificate_of_the_last_authority_holds_by_a_clock_that_was_reset_or_is_centuries_ahead()
     -> Result<()> {
         let dir = tempfile::tempdir()?;
         let node = Certified { id: 1, era: Some(0) };
         let mut authority = Authority::create(dir.path())?;
         let roots = roots(authority.certificate())?;
-        while let Ok(next) = authority.create_successor(&dir.path().join(AUTHORITY_KEY)) {
+        while let Ok(next) = authority.successor() {
             authority = next;
         }
         let chain = authority.issue_node(node)?.chain()?;

@@ -15,7 +15,7 @@ use crate::Operator;
 pub(super) struct Address {
     /// Where devices reach the front, or the load balancer before several
     url: WebAddress,
-    /// Where the web app is served [default: by the front]
+    /// Where the web app is served. Give the front's URL if that serves it [default: as before, or at first by the front]
     #[arg(long, value_name = "URL")]
     app: Option<WebAddress>,
     /// Replace the fronts' key, because it has leaked
@@ -35,7 +35,11 @@ pub(super) fn mention_replaced_key(operator_dir: &Path) {
 
 impl Address {
     pub(super) fn run(&self, operator: &Operator, json: bool) -> Result<()> {
-        let app = self.app.as_ref().unwrap_or(&self.url);
+        let own_origin = match &self.app {
+            Some(app) => Some(app.clone()).filter(|app| *app != self.url),
+            None => operator.link().ok().flatten().filter(|it| it.app != it.front).map(|it| it.app),
+        };
+        let app = own_origin.as_ref().unwrap_or(&self.url);
         ensure!(
             !app.has_path(),
             "the web app can't run at {app}; give it an address without a path, if need be with --app"
@@ -47,7 +51,7 @@ impl Address {
         let with_key = if self.new_key { ", with a new key" } else { "" };
         operator.note_now(format!("names the front {}{with_key}", self.url))?;
         let (cluster, key) = (operator.cluster_file(), operator.front_key_file());
-        let (option, export) = match &self.app {
+        let (option, export) = match &own_origin {
             Some(app) => (
                 "",
                 format!(

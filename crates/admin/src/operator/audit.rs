@@ -6,8 +6,9 @@ use std::path::Path;
 use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing, objects};
+use anyhow::{Result, bail};
+use lanternpost_server::audit::objects::{self, Folder};
+use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing};
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
 use lanternpost_server::ledger::Store;
@@ -22,6 +23,8 @@ use crate::source::Source;
 const UNLOGGED: &str = "unlogged";
 /// A note that is logged later than this says when it was made.
 const PROMPT: Duration = Duration::from_secs(60);
+/// Long enough for a node that is cut off to give up hearing the others, and say so.
+const SWAP_TIMEOUT: Duration = Duration::from_secs(7);
 
 impl Operator {
     /// Every act that any node within reach has logged, oldest first, and the nodes that were not asked.
@@ -120,6 +123,7 @@ impl Operator {
 
     pub(super) fn swap_standing(&self, line: &mut Line) -> Result<()> {
         let ours = self.known().lines_in(&[STANDING_PART]);
+        line.set_timeout(SWAP_TIMEOUT)?;
         let theirs = swap(line, vec![STANDING_PART], ours.clone())?;
         self.learn([ours, theirs].concat())
     }
@@ -165,16 +169,24 @@ fn swap(line: &mut Line, parts: Vec<u8>, ours: Vec<String>) -> Result<Vec<String
 
 /// Adds the lines that a ledger's store has. A damaged one might be a revocation, so it is an error.
 fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
-    let mut ids = objects::ids_in(&store.run(objects::list())?);
-    log.lines().for_each(|(id, _)| _ = ids.remove(id));
-    for (id, reply) in ids.iter().zip(store.run_all(ids.iter().copied().map(objects::get))?) {
-        let line = objects::line_in(*id, reply);
-        ensure!(
-            line.is_some(),
-            "the object audit/{} is damaged; delete it, and afterwards check `cluster operator list`",
-            hex::encode(id.0)
-        );
-        log.add(line);
+    let mut damaged = Vec::new();
+    for folder in [Folder::Standing, Folder::Log] {
+        let mut ids = objects::ids_in(&store.run(folder.list())?);
+        log.lines().for_each(|(id, _)| _ = ids.remove(id));
+        let replies = store.run_all(ids.iter().map(|id| folder.get(*id)))?;
+        for (id, reply) in ids.into_iter().zip(replies) {
+            match objects::line_in(id, reply) {
+                Some(line) => drop(log.add([line])),
+                None => damaged.push((id, folder)),
+            }
+        }
     }
-    Ok(())
+    // The other folder may have had it.
+    match damaged.into_iter().find(|(id, _)| log.lines().all(|it| it.0 != id)) {
+        None => Ok(()),
+        Some((id, folder)) => bail!(
+            "the object {} is damaged; delete it, and afterwards check `cluster operator list`",
+            folder.name(id)
+        ),
+    }
 }

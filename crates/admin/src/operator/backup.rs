@@ -483,7 +483,7 @@ fn export(
     }
 }
 
-fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyError> {
+fn take_copy(new: NewCopy, Line { mut stream, .. }: Line) -> Result<CopyFiles, CopyError> {
     let header = read_chunk(&mut stream).map_err(|error| CopyError::Node(error.into()))?;
     let mut ask = |question: &[u8]| {
         write_chunk(stream.get_mut(), question)?;

@@ -86,7 +86,9 @@ impl Operator {
         let expires_at_s =
             within.map(expiry).transpose().context("an invitation expires by 2106, or never")?;
         // Her own key's end with her. The authority's are the only ones that nodes of 0.5.0 take.
-        let uses_authority = self.name()? == OperatorName::founder() && self.authority_key.exists();
+        let uses_authority = self.name()? == OperatorName::founder()
+            && self.authority_key.exists()
+            && !self.keys.is_between_authorities();
         let authority = uses_authority.then(|| self.authority()).transpose()?;
         self.note(match &name {
             Some(name) => format!("makes an invitation for the name {name}"),

@@ -2,14 +2,15 @@
 
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use lanternpost_dial::{Proxies, within};
-use lanternpost_server::audit::{Refusal, printable};
+use lanternpost_server::audit::{Refusal, UNHEARD, printable};
 use lanternpost_server::control::{MAX_LINE_BYTES, Order, Reply};
-use lanternpost_server::pki::{node_behind, node_name};
+use lanternpost_server::pki::{Authority, connection_name, node_behind, node_name};
 use lanternpost_wire::Certified;
 use rustls::AlertDescription::{DecryptError, UnknownCA};
 use rustls::{CertificateError, ClientConfig, ClientConnection, Error, StreamOwned};
@@ -41,6 +42,8 @@ impl std::fmt::Display for Refused {
 
 pub(super) struct Line {
     pub stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
+    /// Where the authority's key may be, and the first authority's certificate.
+    authority: Option<(PathBuf, String)>,
 }
 
 impl Line {
@@ -50,9 +53,19 @@ impl Line {
         let dialled = std::thread::scope(|scope| scope.spawn(|| dial(tls, addr)).join());
         let (socket, tls) = dialled.map_err(|_| anyhow!("dialling failed"))?.map_err(explain)?;
         socket.set_nonblocking(false)?;
+        let line = Self { stream: BufReader::new(StreamOwned::new(tls, socket)), authority: None };
+        line.set_timeout(timeout).map(|()| line)
+    }
+
+    pub fn set_timeout(&self, timeout: Duration) -> Result<()> {
+        let socket = &self.stream.get_ref().sock;
         socket.set_read_timeout(Some(timeout))?;
-        socket.set_write_timeout(Some(timeout))?;
-        Ok(Self { stream: BufReader::new(StreamOwned::new(tls, socket)) })
+        Ok(socket.set_write_timeout(Some(timeout))?)
+    }
+
+    /// Has the authority with this key vouch for an order, if the node asks for that.
+    pub fn with_authority(self, key: &Path, first_cert: &str) -> Self {
+        Self { authority: key.exists().then(|| (key.into(), first_cert.into())), ..self }
     }
 
     /// Whose certificate has answered.
@@ -62,7 +75,12 @@ impl Line {
 
     pub fn ask(&mut self, order: &Order) -> Result<Reply> {
         self.send(order)?;
-        self.receive()
+        let reply = self.receive();
+        let is_unheard = reply.as_ref().is_err_and(|it| it.to_string().starts_with(UNHEARD));
+        let Some((key, first_cert)) = self.authority.take_if(|_| is_unheard) else { return reply };
+        let name = connection_name(&self.stream.get_ref().conn)?;
+        self.ask(&Order::Vouch(Authority::load(&key, &first_cert)?.vouch(&name)?))?;
+        self.ask(order)
     }
 
     pub fn send(&mut self, order: &Order) -> Result<()> {

@@ -221,7 +221,7 @@ impl Operator {
                 status => status?,
             };
             if roster.at(site)?.is_none() {
-                let node = roster.add(site)?;
+                let node = roster.add(site, &self.standing().revoked_in(roster.era))?;
                 self.change(&status, Admin::Reserve(node))?;
                 self.save(&roster)?;
             }
@@ -231,8 +231,8 @@ impl Operator {
         let standing = self.standing();
         ensure!(
             !standing.revoked_nodes.contains(&(roster.era, node.id)),
-            "the key of {0} is revoked, with its number; give the machine a token under a new name and \
-             address, or `cluster remove {0}` first",
+            "the key of {0} is revoked, with its number; give the machine a token under a new name, \
+             or `cluster remove {0}` first",
             node.name
         );
         if !standing.revoked_nodes.is_empty()
@@ -248,9 +248,10 @@ impl Operator {
         Ok(self.roster()?.is_met)
     }
 
-    /// Whether a node has been removed, as far as this folder has heard.
+    /// Whether a node has been removed or revoked, as far as this folder has heard.
     pub fn has_removed(&self, node: NodeId) -> Result<bool> {
-        Ok(self.roster()?.removed.contains(&node))
+        let roster = self.roster()?;
+        Ok(roster.removed.contains(&node) || self.standing().revoked_in(roster.era).contains(&node))
     }
 
     fn issue(
@@ -379,7 +380,8 @@ impl Operator {
     }
 
     fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {
-        Line::open(self.tls.clone(), addr, timeout)
+        let line = Line::open(self.tls.clone(), addr, timeout)?;
+        Ok(line.with_authority(&self.authority_key, &self.credentials.authority))
     }
 }
 
@@ -433,7 +435,7 @@ mod tests {
         let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
         let founder = roster.current().next().unwrap().clone();
         let [_, later] = [(); 2].map(|()| {
-            let node = roster.add(&"b=127.0.0.1:2".parse().unwrap()).unwrap();
+            let node = roster.add(&"b=127.0.0.1:2".parse().unwrap(), &[]).unwrap();
             roster.removed.insert(node.id);
             node
         });

@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use lanternpost_replica::{Admin, NodeInfo, NodeState};
+use anyhow::{Context, Result, ensure};
+use lanternpost_replica::{Admin, NodeId, NodeInfo, NodeState};
 use lanternpost_server::audit::{
-    self, AuditLog, Entry, OPERATORS_VERSION, Revocation, Revoked, STANDING_PART, fingerprint,
+    self, AuditLog, Entry, OPERATORS_VERSION, Refusal, Revocation, Revoked, STANDING_PART,
+    fingerprint,
 };
 use lanternpost_server::control::AuditStatus;
 use lanternpost_server::files;
@@ -14,13 +15,13 @@ use lanternpost_server::pki::{Keys, OperatorName, ensure_no_keys};
 use serde::Serialize;
 
 use super::line::Refused;
-use super::{ClusterStatus, NodeStatus, Operator, ROSTER, to_remove};
+use super::{ClusterStatus, NodeStatus, Operator, REPORT_TIMEOUT, ROSTER, to_remove};
 
 /// What a new operator's folder gets from the present one. The keys to buckets are not among them.
 const SHARED_FILES: [&str; 5] =
     ["invitation.key", "cluster.json", "link.txt", "front.key", "closures.json"];
 /// How long the nodes and the ledger have to save a revocation.
-const SAVING: Duration = Duration::from_secs(30);
+pub(super) const SAVING: Duration = Duration::from_secs(30);
 
 /// One operator's key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -52,6 +53,10 @@ impl NodeStatus {
     pub(super) fn audit(&self) -> Option<&AuditStatus> {
         self.report.as_ref()?.audit.as_ref()
     }
+
+    pub(super) fn refuses_this_folder(&self) -> bool {
+        self.error.as_ref().is_some_and(|it| it.starts_with(Refusal::PREFIX))
+    }
 }
 
 impl ClusterStatus {
@@ -61,6 +66,26 @@ impl ClusterStatus {
             "this needs a founded cluster of protocol version {OPERATORS_VERSION}; run `cluster upgrade`"
         );
         Ok(())
+    }
+
+    /// How many shards, or the map, would have no majority without this node and the `revoked`.
+    /// It goes by where their replicas belong, since a shard that is down already may need the node to return.
+    fn shards_that_need(&self, node: &NodeInfo, revoked: &[NodeId]) -> usize {
+        let maps = self.nodes.iter().filter_map(|it| it.report.as_ref()?.map.as_ref());
+        let map = maps.max_by_key(|map| map.version);
+        let is_left = |id: &&NodeId| {
+            let answers = self.nodes.iter().any(|it| it.info.id == **id && it.report.is_some());
+            answers && **id != node.id && !revoked.contains(id)
+        };
+        let needs_it = |homes: &&Vec<NodeId>| {
+            homes.contains(&node.id) && 2 * homes.iter().filter(is_left).count() <= homes.len()
+        };
+        let placed = map.map_or(0, |map| {
+            map.placement.iter().filter(needs_it).count().max(needs_it(&&map.keepers).into())
+        });
+        // A shard that is moving may still need a node that it is leaving.
+        let risk = self.risks.iter().find(|it| it.losing == format!("node {}", node.name));
+        placed.max(risk.map_or(0, |it| it.shards))
     }
 
     fn has_follower_of(&self, name: &OperatorName) -> bool {
@@ -105,9 +130,12 @@ impl Operator {
         let credentials = self.any_authority()?.issue_operator(name)?;
         ensure_no_keys(dir, None)?;
         let counts = match self.status() {
-            // Then no node need answer, since a restore may be what the new folder is for.
-            Err(error) if error.is::<Refused>() || self.revoked_by()?.is_some() => false,
-            status => status?.ensure_has_operators().map(|()| true)?,
+            Ok(status) => {
+                status.ensure_has_operators()?;
+                !status.nodes.iter().any(NodeStatus::refuses_this_folder)
+            }
+            // No node need answer, since a restore may be what the new folder is for.
+            Err(_) => false,
         };
         if counts {
             self.authority()?;
@@ -116,19 +144,23 @@ impl Operator {
                 "there is already an operator named {name}; choose another name, or revoke that one"
             );
         }
+        self.ensure_is_not_before_folder(&credentials)?;
         // A folder that can't be written must not use up the name.
         let roster = self.roster()?;
         files::write_json(&dir.join(ROSTER), &roster)?;
+        // The nodes list her before her key is on any disk, so that it can always be revoked.
+        let new = Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?;
         if counts {
             self.note_now(format!("adds the operator {name}"))?;
         }
-        // The nodes list her before her key is on any disk, so that it can always be revoked.
-        let new = Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?;
         let reports = Vec::from_iter(roster.listed().map(|node| new.report(&node.addr)));
         let is_refused = |it: &Result<_>| it.as_ref().is_err_and(|it| it.is::<Refused>());
         if !reports.iter().any(Result::is_ok) && (counts || reports.iter().any(is_refused)) {
+            std::fs::remove_file(dir.join(ROSTER))?;
             return reports.into_iter().max_by_key(is_refused).transpose().map(drop);
         }
+        // If none has answered, this folder's next command does that.
+        self.learn(vec![Entry::operator(&credentials.chain()?).line()])?;
         for file in SHARED_FILES.into_iter().filter(|it| self.dir.join(it).exists()) {
             files::write(&dir.join(file), &files::read_text(&self.dir.join(file))?)?;
         }
@@ -149,7 +181,7 @@ impl Operator {
         ensure!(!keys.is_empty(), "no operator is named {name}; see `cluster operator list`");
         keys.retain(|_, it| it.revoked_by.is_none());
         let has_stopped_follower = !keys.is_empty() && status.has_follower_of(name);
-        let spread = self.revoke(keys.into_keys().map(Revoked::Operator), SAVING)?;
+        let spread = self.revoke(&status, keys.into_keys().map(Revoked::Operator))?;
         Ok(Spread { has_stopped_follower, ..spread })
     }
 
@@ -161,18 +193,15 @@ impl Operator {
         let nodes = to_remove(&status, &roster, name)?;
         let mut others = status.nodes.iter().filter(|it| it.info.name != name);
         ensure!(others.any(|it| it.audit().is_some()), "no node but {name} answers");
-        if let Some(risk) = status.risks.iter().find(|it| it.losing == format!("node {name}")) {
-            ensure!(
-                may_stop_shards,
-                "{} shards would stop without {name}. Bring their other replicas back first, or \
-                 empty it with `cluster remove`, or repeat this with --stop-shards",
-                risk.shards
-            );
-        }
-        let mut ids = Vec::from_iter(nodes.iter().map(|(node, _)| node.id));
-        ids.retain(|id| !self.standing().revoked_in(status.era).contains(id));
-        let spread =
-            self.revoke(ids.into_iter().map(|id| Revoked::Node(status.era, id)), SAVING)?;
+        let revoked = self.standing().revoked_in(status.era);
+        let new = nodes.iter().map(|(node, _)| *node).filter(|it| !revoked.contains(&it.id));
+        let stopping: usize = new.clone().map(|it| status.shards_that_need(it, &revoked)).sum();
+        ensure!(
+            stopping == 0 || may_stop_shards,
+            "{stopping} shards would stop without {name}. Bring their other replicas back first, or \
+             empty it with `cluster remove`, or repeat this with --stop-shards"
+        );
+        let spread = self.revoke(&status, new.map(|it| Revoked::Node(status.era, it.id)))?;
         let status = self.status_between_hand_overs()?;
         let drain = |(node, state): &(&NodeInfo, _)| match state {
             None => self.change(&status, Admin::Reserve((*node).clone())),
@@ -190,8 +219,38 @@ impl Operator {
         keys.map(sign).collect()
     }
 
-    fn revoke(&self, keys: impl Iterator<Item = Revoked>, patience: Duration) -> Result<Spread> {
-        self.offer(self.sign_revocations(keys)?);
+    fn revoke(
+        &self,
+        status: &ClusterStatus,
+        keys: impl Iterator<Item = Revoked>,
+    ) -> Result<Spread> {
+        self.spread(status, self.sign_revocations(keys)?, SAVING)?.context(
+            "most nodes have not saved the revocation, and may still accept that key; repeat the \
+             command until it succeeds. A node that hears neither most nodes nor the ledger takes it \
+             only with --authority",
+        )
+    }
+
+    /// Gives the nodes these lines. Returns `None` unless more than half of them have saved them.
+    pub(super) fn spread(
+        &self,
+        status: &ClusterStatus,
+        lines: Vec<String>,
+        patience: Duration,
+    ) -> Result<Option<Spread>> {
+        self.offer(lines);
+        // All operators go to the same node first, which so decides between two who revoke each other.
+        // It hangs up on the loser, and tells her why when she calls again.
+        for node in status.nodes.iter().filter(|it| it.audit().is_some()).flat_map(|it| [it; 2]) {
+            let line = self.call(&node.info.addr, REPORT_TIMEOUT);
+            match line.and_then(|mut line| self.swap_standing(&mut line)) {
+                Err(error) if !error.is::<Refused>() => {}
+                ended => {
+                    ended?;
+                    break;
+                }
+            }
+        }
         let mut spread = None;
         // Each look gives it to the nodes that lack it.
         let waited = self.wait(patience, |status| {
@@ -209,20 +268,20 @@ impl Operator {
             let awaits_ledger = status.ledger.live().is_some() && !status.ledger.has_failed();
             let is_settled = silent.iter().all(|it| it.report.is_none());
             let lack = format!("{} have not saved it", silent_nodes.join(", "));
-            spread = (saved.len() >= silent.len().max(1)).then_some(Spread {
+            spread = (saved.len() > silent.len()).then_some(Spread {
                 silent_nodes,
                 is_in_ledger,
                 has_stopped_follower: false,
             });
-            (!is_settled || awaits_ledger && !is_in_ledger && spread.is_some()).then_some(lack)
+            // Too few answer for any wait to help.
+            let is_hopeless = silent.iter().filter(|it| it.report.is_none()).count() * 2
+                >= saved.len() + silent.len();
+            let awaits_ledger = awaits_ledger && !is_in_ledger && spread.is_some();
+            (!is_settled && !is_hopeless || awaits_ledger).then_some(lack)
         });
-        match (spread, waited) {
-            (Some(spread), _) => Ok(spread),
-            (None, Err(error)) if error.is::<Refused>() => Err(error),
-            (None, _) => bail!(
-                "most nodes have not saved the revocation, and may still accept that key; repeat \
-                 the command until it succeeds"
-            ),
+        match waited {
+            Err(error) if spread.is_none() && error.is::<Refused>() => Err(error),
+            _ => Ok(spread),
         }
     }
 }
@@ -243,7 +302,9 @@ mod tests {
         let (operator, _) = Operator::init(dir.path(), plan, &sites)?;
         let lines = || AuditLog::load(dir.path()).map(|it| it.lines_in(&[STANDING_PART]));
         let (before, key) = (lines()?, Revoked::Operator("another's key".into()));
-        assert!(operator.revoke([key].into_iter(), Duration::ZERO).is_err());
+        let (status, signed) =
+            (ClusterStatus::of(1, None, [].into()), operator.sign_revocations([key].into_iter())?);
+        assert!(operator.spread(&status, signed, Duration::ZERO)?.is_none());
         assert_eq!(operator.known().lines_in(&[STANDING_PART]).len(), before.len() + 1);
         assert_eq!(lines()?, before);
         Ok(())

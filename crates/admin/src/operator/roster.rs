@@ -171,8 +171,10 @@ impl Roster {
         self.nodes.iter().filter(|node| node.name == name && node.id > first).collect()
     }
 
-    pub fn add(&mut self, site: &Site) -> Result<NodeInfo> {
-        let node = number(site, self.last(), &Vec::from_iter(self.current().cloned()))?;
+    /// The `revoked` nodes have given up their addresses. They keep their names until they are removed.
+    pub fn add(&mut self, site: &Site, revoked: &[NodeId]) -> Result<NodeInfo> {
+        let others = self.current().filter(|it| it.name == site.name || !revoked.contains(&it.id));
+        let node = number(site, self.last(), &Vec::from_iter(others.cloned()))?;
         self.nodes.push(node.clone());
         Ok(node)
     }

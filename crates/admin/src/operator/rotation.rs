@@ -3,11 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_server::audit::Revoked;
+use lanternpost_server::audit::{Entry, Revoked};
 use lanternpost_server::control::{Order, Reply};
-use lanternpost_server::pki::Authority;
+use lanternpost_server::files;
+use lanternpost_server::pki::{Authority, Credentials};
 use lanternpost_wire::Certified;
 
+use super::operators::SAVING;
 use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, lock};
 
 impl ClusterStatus {
@@ -34,17 +36,31 @@ impl Operator {
         Authority::load(&self.authority_key, &self.credentials.authority)
     }
 
+    /// Fails if these credentials, which the key at hand has issued, are of an earlier authority than this folder's.
+    pub(super) fn ensure_is_not_before_folder(&self, issued: &Credentials) -> Result<()> {
+        ensure!(
+            issued.generation()? >= self.keys.credentials().generation()?,
+            "the authority has been replaced since {} was written; use the newest key",
+            self.authority_key.display()
+        );
+        Ok(())
+    }
+
     /// The authority that has issued this folder's certificate.
     pub(super) fn authority(&self) -> Result<Authority> {
         self.reload()?;
         let authority = self.any_authority()?;
         ensure!(
             !self.keys.is_between_authorities(),
-            "the authority is being replaced; repeat `cluster authority rotate` first"
+            "the authority is being replaced; repeat `cluster authority rotate` first, after `cluster \
+             revoke-node` for any node that is lost. If all are, `cluster operator add` makes a folder \
+             with which to restore"
         );
         ensure!(
             self.keys.credentials().are_issued_by(&authority)?,
-            "the authority has been replaced between {} and this folder; use the newest of both",
+            "the authority has been replaced between {} and this folder; use the newest key. With that, \
+             `cluster operator add` makes a new folder, and `cluster authority rotate` finishes a \
+             replacement that was interrupted",
             self.authority_key.display()
         );
         Ok(authority)
@@ -56,10 +72,17 @@ impl Operator {
         let status = self.status()?;
         status.ensure_has_operators()?;
         let members = self.members_to_rotate(&status)?;
-        let authority = self.begin_rotation()?;
+        let authority = self.begin_rotation(&status)?;
         // What the old key has signed is about to stop counting.
-        let revoked = self.standing().revoked_in(status.era).into_iter();
-        self.learn(self.sign_revocations(revoked.map(|id| Revoked::Node(status.era, id)))?)?;
+        let (standing, own) = (self.standing(), self.keys.credentials().public_key()?);
+        let nodes =
+            standing.revoked_in(status.era).into_iter().map(|id| Revoked::Node(status.era, id));
+        let others = standing
+            .operators
+            .iter()
+            .filter(|(_, it)| it.key != own && it.generation >= authority.generation());
+        let revoked = nodes.chain(others.map(|(key, _)| Revoked::Operator(key.clone())));
+        self.tell_most(&status, self.sign_revocations(revoked)?)?;
         for node in &members {
             self.give_key(&authority, node, status.era)
                 .with_context(|| unfinished(&node.info.name))?;
@@ -89,30 +112,52 @@ impl Operator {
         let members = status.nodes.iter().filter(|it| it.is_in_cluster());
         let members = Vec::from_iter(members.filter(|it| !revoked.contains(&it.info.id)));
         if let Some(node) = members.iter().find(|it| it.audit().is_none()) {
+            ensure!(
+                !node.refuses_this_folder(),
+                "at {}, {}",
+                node.info.name,
+                node.error.as_deref().unwrap_or_default()
+            );
             bail!(
-                "{} does not answer, and would be shut out. Bring it back or `cluster remove` it, \
-                 and repeat this",
+                "{0} does not answer, and would be shut out. Bring it back, or give it up with `cluster \
+                 revoke-node {0}`, and repeat this",
                 node.info.name
             );
         }
         Ok(members)
     }
 
-    /// Writes the new authority's key and then the operator's, unless an earlier run has.
-    fn begin_rotation(&self) -> Result<Authority> {
-        let _lock = lock(&self.dir)?;
+    /// Has the nodes list this operator's next key, which records the intent. Then it writes the
+    /// authority's key and hers, unless an earlier run in this folder has.
+    ///
+    /// It goes on with no authority that another folder has made, since that one has a key under it.
+    fn begin_rotation(&self, status: &ClusterStatus) -> Result<Authority> {
         self.reload()?;
         let (mut authority, held) = (self.any_authority()?, self.keys.credentials());
-        if held.are_issued_by(&authority)? && !self.keys.is_between_authorities() {
-            authority = authority.create_successor(&self.authority_key)?;
+        let is_own = held.are_issued_by(&authority)?;
+        if is_own && self.keys.is_between_authorities() {
+            return Ok(authority);
         }
-        if !held.are_issued_by(&authority)? {
-            let outdated = format!("{} is out of date", self.authority_key.display());
-            let new = authority.issue_operator(&self.name()?)?;
-            ensure!(new.chain()?.len() > held.chain()?.len(), outdated);
-            self.keys.renew(&self.dir, &new).context(outdated)?;
+        let outdated = format!("{} is out of date", self.authority_key.display());
+        ensure!(is_own || authority.generation() > held.generation()?, outdated);
+        let text = files::read_text(&Authority::file_at(&self.authority_key)?)?;
+        if is_own || authority.can_be_replaced() {
+            authority = authority.successor()?;
         }
-        Ok(authority)
+        let new = authority.issue_operator(&self.name()?)?;
+        ensure!(self.keys.trusts(&new.chain()?), outdated);
+        self.tell_most(status, vec![Entry::operator(&new.chain()?).line()])?;
+        let _lock = lock(&self.dir)?;
+        ensure!(
+            files::read_text(&self.authority_key)? == text,
+            "another command is replacing the authority; let it end, and then read `cluster status`"
+        );
+        authority.save(&self.authority_key)?;
+        self.keys.renew(&self.dir, &new).map(|()| authority)
+    }
+
+    fn tell_most(&self, status: &ClusterStatus, lines: Vec<String>) -> Result<()> {
+        self.spread(status, lines, SAVING)?.map(drop).with_context(|| unfinished("most nodes"))
     }
 
     /// The node draws its own key, since the old one may be in a token beside the leaked authority.

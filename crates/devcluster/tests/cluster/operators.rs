@@ -1,5 +1,9 @@
 //! Named operators, revocations, the audit log and the authority's key: who is refused, and for how long.
 
+mod keys;
+mod revocations;
+mod rotations;
+
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -46,6 +50,13 @@ fn add(cluster: &Cluster, name: &str) -> Operator {
 
 fn node_dir(cluster: &Cluster, index: usize) -> PathBuf {
     cluster.nodes()[index].argv.iter().map(PathBuf::from).find(|it| it.is_dir()).unwrap()
+}
+
+/// The audit log, and its part that decides who counts.
+const LOG_FILES: [&str; 2] = ["audit.jsonl", "standing.list"];
+
+fn lose_log(dir: &Path) {
+    LOG_FILES.iter().for_each(|file| std::fs::remove_file(dir.join(file)).unwrap());
 }
 
 /// What the first node answers to one order from the holder of a folder.
@@ -223,7 +234,7 @@ fn a_node_that_was_away_or_has_lost_its_log_obeys_no_revoked_operator() {
     let (ada, bob) = (add(&cluster, "ada"), add(&cluster, "bob"));
     cluster.kill(0).unwrap();
     assert_eq!(bob.revoke_operator(&"ada".parse().unwrap()).unwrap().silent_nodes, ["n1"]);
-    std::fs::remove_file(node_dir(&cluster, 0).join("audit.jsonl")).unwrap();
+    lose_log(&node_dir(&cluster, 0));
     cluster.restart(0).unwrap();
     // No other operator speaks to it meanwhile.
     wait_until("it refuses her", || is_refused_by(&cluster, &ada, 0));
@@ -235,19 +246,22 @@ fn a_node_that_was_away_or_has_lost_its_log_obeys_no_revoked_operator() {
     });
     let error = bob.revoke_operator(&"founder".parse().unwrap()).unwrap_err().to_string();
     assert!(error.contains("most nodes have not saved"), "{error}");
-    let kept = std::fs::read_to_string(cluster.dir().join("bob/audit.jsonl")).unwrap();
-    assert_eq!(kept.matches("revocation").count(), 2, "it keeps what a node has taken");
+    let kept = || std::fs::read_to_string(cluster.dir().join("bob/audit.jsonl")).unwrap();
+    assert_eq!(kept().matches("revocation").count(), 1, "a node that is alone has taken it");
+    let line = "--authority operator/authority.key operator revoke founder";
+    fails(&cluster, "bob", line, "most nodes have not saved");
+    assert_eq!(kept().matches("revocation").count(), 2, "it keeps what a node has taken");
 }
 
 /// The founder's folder never hears of the revocation, so only the ledger can bring it back.
 fn revoke_behind_the_founders_back(cluster: &mut Cluster) -> Operator {
     let (ada, bob) = (add(cluster, "ada"), add(cluster, "bob"));
-    let log = cluster.dir().join("operator/audit.jsonl");
-    let before = std::fs::read(&log).unwrap();
+    let logs = LOG_FILES.map(|it| cluster.dir().join("operator").join(it));
+    let before = logs.clone().map(|it| std::fs::read(it).unwrap());
     assert!(bob.revoke_operator(&"ada".parse().unwrap()).unwrap().is_in_ledger);
     cluster.kill_together(&[0, 1, 2]).unwrap();
     cluster.kill_follower().ok();
-    std::fs::write(log, before).unwrap();
+    logs.iter().zip(before).for_each(|(log, before)| std::fs::write(log, before).unwrap());
     ada
 }
 
@@ -277,7 +291,7 @@ fn a_revocation_outlasts_machines_that_are_all_put_back_and_trusted() {
     (0..3).for_each(|node| cluster.snapshot_disk(node).unwrap());
     let ada = revoke_behind_the_founders_back(&mut cluster);
     for node in 0..3 {
-        std::fs::remove_file(node_dir(&cluster, node).join("audit.jsonl")).unwrap();
+        lose_log(&node_dir(&cluster, node));
         cluster.roll_back_disk(node).unwrap();
         cluster.reboot(node).unwrap();
     }

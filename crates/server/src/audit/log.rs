@@ -13,6 +13,8 @@ use serde::de::IgnoredAny;
 use super::{Act, Entry};
 
 const FILE: &str = "audit.jsonl";
+/// It has the [`STANDING_PART`] again, so that the log can be rotated or trimmed as any other.
+const STANDING_FILE: &str = "standing.list";
 /// Copies are compared in 256 parts. This one has the certificates and revocations, and so decides who
 /// counts. Acts are spread over the others by their hashes.
 pub const STANDING_PART: u8 = 0;
@@ -34,13 +36,25 @@ struct Part {
 impl AuditLog {
     /// Reads the copy in a folder, if there is one. A line that is torn or damaged is left out.
     pub fn load(dir: &Path) -> Result<Self> {
-        let (mut log, path) = (Self::default(), dir.join(FILE));
-        match fs::read(&path) {
-            Ok(bytes) => drop(log.add(String::from_utf8_lossy(&bytes).lines().map(Into::into))),
+        let mut log = Self::default();
+        [STANDING_FILE, FILE].iter().try_for_each(|file| log.read(&dir.join(file)))?;
+        Ok(log)
+    }
+
+    /// Those of its lines that decide who counts, and that a trimming of the log in `dir` would lose.
+    pub fn standing_at_risk(&self, dir: &Path) -> Result<Vec<String>> {
+        let mut kept = Self::default();
+        kept.read(&dir.join(STANDING_FILE))?;
+        Ok(kept.add(self.lines_in(&[STANDING_PART])))
+    }
+
+    fn read(&mut self, path: &Path) -> Result<()> {
+        match fs::read(path) {
+            Ok(bytes) => drop(self.add(String::from_utf8_lossy(&bytes).lines().map(Into::into))),
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error).context(format!("can't read {}", path.display())),
         }
-        Ok(log)
+        Ok(())
     }
 
     /// Names a line.
@@ -103,6 +117,11 @@ impl AuditLog {
         parts.flat_map(|(_, it)| it.lines.values().cloned()).collect()
     }
 
+    /// The ids of one part's lines.
+    pub fn ids_in(&self, part: u8) -> impl Iterator<Item = Hash> {
+        self.parts.get(&part).into_iter().flat_map(|it| it.lines.keys().copied())
+    }
+
     /// Every line with its id, those of the [`STANDING_PART`] first.
     pub fn lines(&self) -> impl Iterator<Item = (&Hash, &String)> {
         self.parts.values().flat_map(|it| &it.lines)
@@ -122,10 +141,16 @@ impl AuditLog {
 
 /// Adds lines to the copy in a folder, durably. Several processes may do so at once.
 pub fn append(dir: &Path, lines: &[String]) -> Result<()> {
+    let standing = lines.iter().filter(|it| AuditLog::part_of(it) == STANDING_PART);
+    append_to(dir, STANDING_FILE, &Vec::from_iter(standing.cloned()))?;
+    append_to(dir, FILE, lines)
+}
+
+fn append_to(dir: &Path, file: &str, lines: &[String]) -> Result<()> {
     if lines.is_empty() {
         return Ok(());
     }
-    let path = dir.join(FILE);
+    let path = dir.join(file);
     let attempt = || {
         let mut file = File::options().create(true).append(true).mode(0o600).open(&path)?;
         // The first line break ends whatever an earlier write has left torn.
@@ -159,6 +184,18 @@ mod tests {
         assert_eq!(ours.digests(), theirs.digests());
         assert!(theirs.has(r#"{"later":1}"#));
         assert!(ours.acts().iter().map(|it| it.at_ms).eq(0..903));
+    }
+
+    #[test]
+    fn who_counts_outlasts_the_trimming_of_a_log_that_an_earlier_release_wrote() -> Result<()> {
+        let (dir, listing) = (tempfile::tempdir()?, Entry::operator(&[[1]]).line());
+        fs::write(dir.path().join(FILE), format!("{}\n{listing}\n", act(1)))?;
+        append(dir.path(), &AuditLog::load(dir.path())?.standing_at_risk(dir.path())?)?;
+        fs::remove_file(dir.path().join(FILE))?;
+        let log = AuditLog::load(dir.path())?;
+        assert!(log.has(&listing) && !log.has(&act(1)));
+        assert!(log.standing_at_risk(dir.path())?.is_empty());
+        Ok(())
     }
 
     #[test]

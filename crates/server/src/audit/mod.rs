@@ -19,5 +19,8 @@ pub use entry::{Act, Entry, Revocation, Revoked, change_digest, fingerprint, pri
 pub use log::{AuditLog, STANDING_PART, append};
 pub use standing::{Listed, Refusal, Standing};
 
+/// How a node's refusal begins if it can't know whether the caller has been revoked.
+pub const UNHEARD: &str = "the node hears neither the ledger nor most nodes";
+
 /// The first version in which operators can be added and revoked.
 pub const OPERATORS_VERSION: lanternpost_wire::Version = 6;

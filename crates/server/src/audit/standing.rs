@@ -21,6 +21,8 @@ pub struct Standing {
     pub revoked_nodes: BTreeSet<(u64, NodeId)>,
     /// The keys of the trusted authority, and of the one that is replacing it.
     authorities: Vec<AuthorityKey>,
+    /// How many authorities came before the trusted one.
+    generation: usize,
 }
 
 /// One operator's key.
@@ -69,7 +71,9 @@ impl Standing {
         let authorities = [keys.trusted_key(), keys.credentials().issuer_key()];
         let mut authorities = Vec::from_iter(authorities.into_iter().flatten());
         authorities.dedup();
-        let (mut standing, mut revocations) = (Self { authorities, ..Self::default() }, Vec::new());
+        let generation = keys.successor().map_or(0, |it| it.generation as usize);
+        let mut standing = Self { authorities, generation, ..Self::default() };
+        let mut revocations = Vec::new();
         for entry in log.lines_in(&[STANDING_PART]).iter().filter_map(|it| Entry::parse(it)) {
             match entry {
                 Entry::Operator(chain) => standing.operators.extend(list(&chain, keys)),
@@ -103,6 +107,11 @@ impl Standing {
             Some(listed) => listed.revoked_by.clone().map(Refusal::Revoked),
             None => Some(Refusal::Outdated),
         }
+    }
+
+    /// Whether a replacement of the trusted authority has been begun. Its first step lists a key of the next.
+    pub fn has_later_authority(&self) -> bool {
+        self.operators.values().any(|it| it.generation > self.generation)
     }
 
     /// Those who are not revoked.
@@ -196,8 +205,7 @@ mod tests {
     fn a_replaced_authority_and_all_that_it_signs_stop_counting() -> Result<()> {
         let dir = tempfile::tempdir()?;
         let old = Authority::create(dir.path())?;
-        let [new, rival] = ["new", "rival"].map(|it| old.create_successor(&dir.path().join(it)));
-        let (new, rival, name) = (new?, rival?, OperatorName::founder());
+        let (new, rival, name) = (old.successor()?, old.successor()?, OperatorName::founder());
         let ada = new.issue_operator(&name)?;
         let mut lines = vec![listing(&ada)];
         for thief in [old.issue_operator(&name)?, rival.issue_operator(&name)?] {

@@ -3,7 +3,7 @@
 //! Each new authority is certified by the one before, and its certificates come with that chain. So
 //! whoever knows only the first authority, as every cluster file and link does, still accepts them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
@@ -30,6 +30,8 @@ pub struct Authority {
     first_key: KeyPair,
     /// The certificates of the later authorities, newest first.
     successors: Vec<String>,
+    /// Its key's file: the keys from the newest to the first, and those certificates.
+    text: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -62,22 +64,48 @@ impl Authority {
             first_key: key_of(keys.last(), first_cert)?,
             issuer: Issuer::from_ca_cert_pem(cert, key_of(keys.first(), cert)?)?,
             successors,
+            text: text.into(),
         })
     }
 
-    /// Makes the authority that is to replace this one, and writes its key's file.
-    pub fn create_successor(&self, path: &Path) -> Result<Self> {
+    /// Makes the authority that is to replace this one.
+    pub fn successor(&self) -> Result<Self> {
         ensure!(
-            self.successors.len() < MAX_SUCCESSORS,
+            self.can_be_replaced(),
             "the authority has been replaced {MAX_SUCCESSORS} times, which is the most that devices follow"
         );
         let (key, mut terms) = (new_key()?, terms(BasicConstraints::Unconstrained));
         terms.use_authority_key_identifier_extension = true;
         let cert = terms.signed_by(&key, &self.issuer)?.pem();
-        let parts =
-            [key.serialize_pem(), cert, self.successors.concat(), self.first_key.serialize_pem()];
-        files::write(path, &parts.concat())?;
-        Self::load(path, &self.first_cert)
+        let earlier_keys = blocks(&self.text, "PRIVATE KEY").concat();
+        let parts = [key.serialize_pem(), cert, self.successors.concat(), earlier_keys];
+        Self::parse(&parts.concat(), &self.first_cert)
+    }
+
+    /// The file that `path` names or links to. Fails if [`Authority::save`] can't replace it.
+    pub fn file_at(path: &Path) -> Result<PathBuf> {
+        let file = path.canonicalize().ok().filter(|it| it.is_file());
+        file.with_context(|| format!("{} must be a file, to take the new key", path.display()))
+    }
+
+    /// Writes its key over that of the authority before it.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(&Self::file_at(path)?, &self.text)
+    }
+
+    /// How many authorities came before it.
+    pub fn generation(&self) -> usize {
+        self.successors.len()
+    }
+
+    /// Whether a further authority can replace it.
+    pub fn can_be_replaced(&self) -> bool {
+        self.generation() < MAX_SUCCESSORS
+    }
+
+    /// Proves that its key is at hand at one end of the [connection](super::connection_name) of this name.
+    pub fn vouch(&self, name: &str) -> Result<String> {
+        self.certify(vec![name.into()], vec![ExtendedKeyUsagePurpose::ClientAuth], &new_key()?)
     }
 
     /// Its own certificate, in PEM.

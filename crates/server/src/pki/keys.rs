@@ -16,7 +16,7 @@ use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 
-use super::{Credentials, certified, parse_chain, provider, public_key, roots};
+use super::{Credentials, certified, dns_names, parse_chain, provider, public_key, roots};
 use crate::files;
 
 /// While the authority is being replaced, this file has the certificate of the one that goes.
@@ -120,6 +120,19 @@ impl Keys {
         chain.split_first().is_some_and(|(own, issuers)| {
             self.held().callers.verify_client_cert(own, issuers, UnixTime::now()).is_ok()
         })
+    }
+
+    /// Fails unless its own issuer, or a successor of that, has [vouched](super::Authority::vouch) for `name`.
+    pub fn check_vouching(&self, name: &str, proof: &str) -> Result<()> {
+        let (chain, newest) = (parse_chain(proof)?, roots(&self.credentials().issuer())?);
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(newest.into(), provider()).build()?;
+        ensure!(
+            verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok()
+                && dns_names(&chain[0]).is_some_and(|names| names == [name]),
+            "the node knows a later authority than the one whose key is at hand"
+        );
+        Ok(())
     }
 
     /// Has it call none of these nodes, each with the era of its cluster's founding.

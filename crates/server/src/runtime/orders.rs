@@ -22,6 +22,7 @@ use super::permission::Caller;
 use super::socket::Accepted;
 use super::{Input, Shared, audit, ledger};
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
+use crate::pki::connection_name;
 
 /// A caller who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -50,7 +51,7 @@ async fn take_orders(
     caller: &Caller,
     mut tls: BufReader<Accepted>,
 ) -> Result<()> {
-    let mut kept = Kept::default();
+    let (mut kept, mut is_vouched) = (Kept::default(), false);
     let mut is_member = !matches!(caller, Caller::Node(_));
     loop {
         let mut line = String::new();
@@ -64,7 +65,14 @@ async fn take_orders(
             tls.write_all(&shared.peer_check.incarnation_table(lane)).await?;
             return Ok(tls.shutdown().await?);
         }
-        let reply = match caller.permit(shared, serde_json::from_str(&line).ok()).await {
+        let reply = match caller.permit(shared, serde_json::from_str(&line).ok(), is_vouched).await
+        {
+            Ok(Order::Vouch(proof)) => {
+                let name = connection_name(tls.get_ref().get_ref().1)?;
+                let checked = shared.audit.keys.check_vouching(&name, &proof);
+                is_vouched = checked.is_ok();
+                checked.map(|()| Reply::Done)
+            }
             Ok(Order::HoldLedger(holder)) if ledger::admits(shared, &holder).await? => {
                 send(&mut tls, &Reply::Done).await?;
                 let _listed = caller.name().map(|it| shared.audit.list_follower(it));
@@ -109,7 +117,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         Order::SwapAudit(parts, lines) => {
             return Ok(Reply::Lines(audit::swap(shared, &parts, lines).await));
         }
-        Order::Note(..) => {}
+        Order::Note(..) | Order::Vouch(_) => {}
         Order::DrawKey => {
             return Ok(Reply::PublicKey(key.insert(crate::pki::new_key()?).public_key_pem()));
         }

@@ -234,6 +234,8 @@ impl Verdict {
         let era = retired.as_ref().map(|retired| retired.era).or(shared.peer_check.era);
         Ok(match retired {
             Some(retired) if retired.contains(caller) => Self::Removed,
+            // A node with no map knows that only from its folder.
+            _ if shared.audit.keys.refuses(caller) => Self::Removed,
             None if caller.id < shared.settings.first_number() => Self::Stranger,
             _ if caller.era.zip(era).is_some_and(|(theirs, ours)| theirs != ours) => Self::Stranger,
             // Without an era, a caller may be from before a restore that gave its number out again.

@@ -6,6 +6,9 @@
 //! | A node's | Link, fetch pieces, look, and swap lines of the audit log |
 //! | An operator's | Give every order, and add certificates and signed revocations to the audit log |
 //! | A revoked one, or one of a replaced authority | Hear why it is refused |
+//!
+//! An order that changes something also needs fresh word that its caller is not revoked: from most nodes,
+//! from the ledger, or from the authority itself.
 
 use std::sync::Arc;
 
@@ -20,7 +23,9 @@ use super::input::visit;
 use super::inquiries::inquire;
 use super::peer_check::Verdict;
 use super::{Shared, audit};
-use crate::audit::{AuditLog, Entry, Refusal, Revoked, STANDING_PART, fingerprint};
+use crate::audit::{
+    AuditLog, Entry, OPERATORS_VERSION, Refusal, Revoked, STANDING_PART, UNHEARD, fingerprint,
+};
 use crate::control::{LedgerOrder, Order, Reply};
 use crate::ledger::Place;
 use crate::pki::{OperatorName, node_behind, operator_in};
@@ -43,8 +48,8 @@ enum Need {
     Backup,
     /// It is logged, in these words, before it is obeyed.
     Act(String),
-    /// It has been logged, but its answer came too late.
-    Repeat,
+    /// It only asks for these words to be logged. `None` if they have been, but the answer came too late.
+    Note(Option<String>),
 }
 
 impl Caller {
@@ -95,7 +100,13 @@ impl Caller {
     }
 
     /// Returns the order if the caller may give it. `None` stands for one that this release does not know.
-    pub async fn permit(&self, shared: &Arc<Shared>, order: Option<Order>) -> Result<Order> {
+    /// `is_vouched` says that the newest authority has vouched for this connection.
+    pub async fn permit(
+        &self,
+        shared: &Arc<Shared>,
+        order: Option<Order>,
+        is_vouched: bool,
+    ) -> Result<Order> {
         let (name, key) = match (self, &order) {
             (Self::Operator(name, key), _) => (name, key),
             (Self::Node(node), Some(Order::AuditDigests | Order::SwapAudit(..))) => {
@@ -109,25 +120,59 @@ impl Caller {
         let order = order.context(
             "the node doesn't know that order; upgrade it, or this program if that is older",
         )?;
+        let mut may_be_revoked = false;
         match need(shared, key, &order).await? {
             Need::Look => {}
             Need::Backup => audit::note_backup(shared, name).await,
             Need::Act(words) => {
-                audit::write(shared, name, words);
                 // A node that has been away hears of her revocation here.
-                audit::spread(shared).await;
+                may_be_revoked = !log(shared, name, Some(words)).await
+                    && !is_vouched
+                    && has_operators(shared).await?
+                    && !audit::hear(shared).await;
             }
-            Need::Repeat => audit::spread(shared).await,
+            Need::Note(words) => _ = log(shared, name, words).await,
         }
-        shared.audit.standing().refusal(key).map_or(Ok(order), |refusal| bail!(refusal))
+        let lines = match &order {
+            Order::SwapAudit(_, lines) if !may_be_revoked => &lines[..],
+            _ => &[],
+        };
+        shared.audit.add_for(key, lines).map_err(anyhow::Error::msg)?;
+        ensure!(
+            !may_be_revoked,
+            "{UNHEARD}, so it can't tell whether this operator is revoked. Bring those back, or name \
+             the authority's key with --authority"
+        );
+        Ok(order)
     }
+}
+
+/// Returns whether most nodes have answered.
+async fn log(shared: &Arc<Shared>, name: &OperatorName, words: Option<String>) -> bool {
+    if let Some(words) = words {
+        audit::set_clock(shared).await;
+        audit::write(shared, name, words);
+    }
+    audit::spread(shared).await
+}
+
+/// Until then no one can be revoked, and peers may have no audit log.
+async fn has_operators(shared: &Shared) -> Result<bool> {
+    visit(shared, |node| {
+        node.host().map().is_none() || node.host().active_version() >= OPERATORS_VERSION
+    })
+    .await
 }
 
 /// `key` is the caller's.
 async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
     let map = async || visit(shared, |node| node.host().map().cloned()).await;
     Ok(Need::Act(match order {
-        Order::Report | Order::ReportUsage | Order::AuditDigests | Order::DrawKey => {
+        Order::Report
+        | Order::ReportUsage
+        | Order::AuditDigests
+        | Order::DrawKey
+        | Order::Vouch(_) => {
             return Ok(Need::Look);
         }
         Order::Backup(_)
@@ -180,8 +225,9 @@ async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
             };
             format!("{act} in {:?}", Place::parse(&word.place).name())
         }
-        Order::Note(number, words) if shared.audit.take_note(key, *number) => words.clone(),
-        Order::Note(..) => return Ok(Need::Repeat),
+        Order::Note(number, words) => {
+            return Ok(Need::Note(shared.audit.take_note(key, *number).then(|| words.clone())));
+        }
         Order::UseKey(_) => "gives the node a new key".into(),
         Order::DropOutgoingAuthority => "ends the outgoing authority".into(),
     }))

@@ -8,7 +8,7 @@ mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -20,17 +20,24 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::peers::Extent;
 use super::Shared;
 use super::input::visit;
-use crate::audit::{Act, AuditLog, Entry, STANDING_PART, Standing, change_digest, printable};
+use crate::audit::objects::Folder;
+use crate::audit::{
+    Act, AuditLog, Entry, Refusal, STANDING_PART, Standing, change_digest, printable,
+};
 use crate::control::AuditStatus;
 use crate::pki::{Keys, OperatorName};
 
 /// How long an order waits for the disk and the peers.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How much longer one waits for word of revocations, before it is refused.
+const HEARING: Duration = Duration::from_secs(3);
 /// How often the node compares its copy with that of one peer, and tries again what has failed.
 const COMPARE_EVERY: Duration = Duration::from_secs(3);
 const BACKUP_NOTE_LASTS: Duration = Duration::from_secs(24 * 60 * 60);
+const CLOCK_TOLERANCE_MS: u64 = 5_000;
 const MAX_ACT_CHARS: usize = 2_000;
 
 pub(super) struct Audit {
@@ -40,8 +47,11 @@ pub(super) struct Audit {
     standing: watch::Sender<Arc<Standing>>,
     /// Held while the file is written.
     writing: Arc<tokio::sync::Mutex<()>>,
-    /// One for each task that passes new lines on.
-    news: [Notify; 2],
+    /// For the tasks that pass new lines on: to the disk and the peers, and to each [`Folder`].
+    news: Notify,
+    news_for_ledger: [Notify; 2],
+    /// How far the cluster's clock is ahead of the machine's.
+    clock_lead_ms: AtomicI64,
     /// Whether it has asked its peers since it started.
     is_informed: watch::Sender<bool>,
     dropped_authorities: AtomicU64,
@@ -51,8 +61,8 @@ pub(super) struct Audit {
 struct State {
     log: AuditLog,
     unsaved: Vec<String>,
-    /// The lines that the present ledger is known to have.
-    in_ledger: BTreeSet<Hash>,
+    /// The lines that each [`Folder`] of the present ledger is known to have.
+    in_ledger: [BTreeSet<Hash>; 2],
     backups_noted: BTreeMap<OperatorName, Instant>,
     /// The numbers of the notes that it has logged since it started, with their operators' keys.
     notes: BTreeSet<(String, u64)>,
@@ -62,13 +72,17 @@ struct State {
 
 impl Audit {
     pub fn open(dir: &Path, keys: Arc<Keys>) -> Result<Arc<Self>> {
+        let log = AuditLog::load(dir)?;
+        let unsaved = log.standing_at_risk(dir)?;
         let audit = Self {
             keys,
             dir: dir.into(),
-            state: State { log: AuditLog::load(dir)?, ..State::default() }.into(),
+            state: State { log, unsaved, ..State::default() }.into(),
             standing: watch::Sender::default(),
             writing: Arc::default(),
-            news: Default::default(),
+            news: Notify::new(),
+            news_for_ledger: Default::default(),
+            clock_lead_ms: AtomicI64::new(0),
             is_informed: watch::Sender::new(false),
             dropped_authorities: AtomicU64::new(0),
         };
@@ -121,14 +135,26 @@ impl Audit {
     }
 
     pub fn add(&self, lines: impl IntoIterator<Item = String>) {
+        self.add_to(&mut self.state(), lines);
+    }
+
+    /// Adds the lines of the operator with this key, unless she is out. So of two who revoke each other
+    /// at this node, one is left.
+    pub fn add_for(&self, key: &str, lines: &[String]) -> Result<(), Refusal> {
         let mut state = self.state();
+        self.standing().refusal(key).map_or(Ok(()), Err)?;
+        self.add_to(&mut state, lines.iter().cloned());
+        Ok(())
+    }
+
+    fn add_to(&self, state: &mut State, lines: impl IntoIterator<Item = String>) {
         let news = state.log.add(lines);
         if news.iter().any(|line| AuditLog::part_of(line) == STANDING_PART) {
-            self.review(&state);
+            self.review(state);
         }
         if !news.is_empty() {
             state.unsaved.extend(news);
-            self.news.iter().for_each(Notify::notify_one);
+            self.news_for_ledger.iter().chain([&self.news]).for_each(Notify::notify_one);
         }
     }
 
@@ -167,11 +193,13 @@ impl Audit {
     pub fn status(&self) -> AuditStatus {
         let state = self.state();
         let lines = state.log.lines_in(&[STANDING_PART]);
+        let in_ledger = &state.in_ledger[Folder::Standing as usize];
         AuditStatus {
             standing: state.log.digest(STANDING_PART),
             is_saved: !lines.iter().any(|it| state.unsaved.contains(it)),
-            is_in_ledger: lines.iter().all(|it| state.in_ledger.contains(&AuditLog::id(it))),
-            is_between_authorities: self.keys.is_between_authorities(),
+            is_in_ledger: lines.iter().all(|it| in_ledger.contains(&AuditLog::id(it))),
+            is_between_authorities: self.keys.is_between_authorities()
+                || self.standing().has_later_authority(),
             followers: state
                 .followers
                 .iter()
@@ -217,19 +245,55 @@ async fn enforce(shared: &Shared) {
     }
 }
 
+fn machine_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Has acts dated by the cluster's clock, unless the machine's is as good. Its steps are finer.
+pub(super) async fn set_clock(shared: &Shared) {
+    let lead = visit(shared, |node| node.time().unix_ms.checked_signed_diff(machine_ms()));
+    if let Ok(Ok(Some(lead_ms))) = timeout(PATIENCE, lead).await {
+        let is_wrong = lead_ms.unsigned_abs() > CLOCK_TOLERANCE_MS;
+        shared.audit.clock_lead_ms.store(if is_wrong { lead_ms } else { 0 }, SeqCst);
+    }
+}
+
 /// Adds an operator's act, which goes into the node's own log too.
 pub(super) fn write(shared: &Shared, operator: &OperatorName, words: String) {
     let act: String = printable(&words).chars().take(MAX_ACT_CHARS).collect();
     tracing::info!("the operator {operator} {act}");
-    let at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let at_ms = machine_ms().saturating_add_signed(shared.audit.clock_lead_ms.load(SeqCst));
     let (operator, node) = (operator.to_string(), shared.settings.node.name.clone());
     shared.audit.add([Entry::Act(Act { at_ms, operator, act, node }).line()]);
 }
 
-/// Returns once the disk and most nodes have the node's lines, and it has theirs, or after a while.
-pub(super) async fn spread(shared: &Arc<Shared>) {
-    tokio::join!(shared.audit.save(), timeout(PATIENCE, peers::compare_with_most(shared))).1.ok();
+/// Returns true once the disk and most nodes have the node's lines, and it has theirs, or false after a while.
+pub(super) async fn spread(shared: &Arc<Shared>) -> bool {
+    let comparing = timeout(PATIENCE, peers::compare_with_most(shared, Extent::Whole));
+    let ((), has_compared) = tokio::join!(shared.audit.save(), comparing);
     enforce(shared).await;
+    has_compared.unwrap_or(false)
+}
+
+/// Returns whether most nodes or the ledger have told it who counts, and so of any revocation that was called done.
+pub(super) async fn hear(shared: &Arc<Shared>) -> bool {
+    let either = async {
+        tokio::select! {
+            true = peers::compare_with_most(shared, Extent::Standing) => true,
+            Ok(()) = ledger::hear(shared) => true,
+            else => false,
+        }
+    };
+    let has_heard = timeout(HEARING, either).await.unwrap_or(false);
+    enforce(shared).await;
+    has_heard
+}
+
+/// A node that misses a peer may be missing a revocation.
+async fn ask_around(shared: Arc<Shared>) {
+    if !peers::compare_with_any(&shared).await {
+        timeout(HEARING, ledger::hear(&shared)).await.ok();
+    }
 }
 
 /// A backup asks many times a second, so it waits only for what the node hears when it starts.
@@ -257,21 +321,22 @@ pub(super) async fn swap(shared: &Shared, parts: &[u8], lines: Vec<String>) -> V
 
 /// Keeps the disk, the peers and the ledger in step with the node's copy, for good.
 pub(super) async fn keep(shared: Arc<Shared>) {
-    tokio::spawn(ledger::keep(shared.clone()));
+    tokio::spawn(ledger::keep(shared.clone(), Folder::Standing));
+    tokio::spawn(ledger::keep(shared.clone(), Folder::Log));
     spread(&shared).await;
     shared.audit.is_informed.send_replace(true);
     let mut standing = shared.audit.watch();
     loop {
-        let is_quiet = timeout(COMPARE_EVERY, shared.audit.news[0].notified()).await.is_err();
+        let is_quiet = timeout(COMPARE_EVERY, shared.audit.news.notified()).await.is_err();
         // Every node passes a revocation on, so one that has reached any soon reaches all.
         if standing.has_changed().unwrap_or(false) {
             standing.mark_unchanged();
             enforce(&shared).await;
             spread(&shared).await;
         } else if is_quiet {
-            peers::compare_with_any(&shared).await;
+            tokio::spawn(ask_around(shared.clone()));
             enforce(&shared).await;
         }
-        shared.audit.save().await;
+        tokio::join!(shared.audit.save(), set_clock(&shared));
     }
 }

@@ -22,26 +22,33 @@ use crate::runtime::peer_check::Own;
 /// What a comparison has fetched by then is kept, and the next goes on from there.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Compares with all, and returns once this node and those that have answered are a majority.
-pub(super) async fn compare_with_most(shared: &Arc<Shared>) {
+/// How much of the log is compared.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Extent {
+    Whole,
+    Standing,
+}
+
+/// Compares with all. Returns true once this node and those that have answered are a majority.
+pub(super) async fn compare_with_most(shared: &Arc<Shared>, extent: Extent) -> bool {
     let (peers, mut comparisons) = (peers(shared).await, JoinSet::new());
     let mut wanted = peers.len().div_ceil(2);
     for peer in peers {
         // The rest go on when this returns or is dropped.
-        comparisons.spawn(tokio::spawn(compare(shared.clone(), peer)));
+        comparisons.spawn(tokio::spawn(compare(shared.clone(), peer, extent)));
     }
     while wanted > 0
         && let Some(ended) = comparisons.join_next().await
     {
         wanted -= usize::from(matches!(ended, Ok(Ok(true))));
     }
+    wanted == 0
 }
 
-/// Begins to compare with one.
-pub(super) async fn compare_with_any(shared: &Arc<Shared>) {
-    if let Some(peer) = peers(shared).await.choose(&mut rand::rng()) {
-        tokio::spawn(compare(shared.clone(), peer.clone()));
-    }
+/// Compares with one. Returns false if that has failed.
+pub(super) async fn compare_with_any(shared: &Arc<Shared>) -> bool {
+    let Some(peer) = peers(shared).await.choose(&mut rand::rng()).cloned() else { return true };
+    compare(shared.clone(), peer, Extent::Whole).await
 }
 
 async fn peers(shared: &Shared) -> Vec<NodeInfo> {
@@ -57,13 +64,13 @@ async fn peers(shared: &Shared) -> Vec<NodeInfo> {
 }
 
 /// Returns whether each now has what the other had.
-async fn compare(shared: Arc<Shared>, peer: NodeInfo) -> bool {
-    let ended = timeout(PATIENCE, try_to_compare(&shared, &peer)).await;
+async fn compare(shared: Arc<Shared>, peer: NodeInfo, extent: Extent) -> bool {
+    let ended = timeout(PATIENCE, try_to_compare(&shared, &peer, extent)).await;
     let ended = ended.map_err(anyhow::Error::from).flatten();
     ended.inspect_err(|error| tracing::debug!("{} has no audit log: {error:#}", peer.name)).is_ok()
 }
 
-async fn try_to_compare(shared: &Shared, peer: &NodeInfo) -> Result<()> {
+async fn try_to_compare(shared: &Shared, peer: &NodeInfo, extent: Extent) -> Result<()> {
     shared.faults.subscribe().wait_for(|it| !it.deaf_to.contains(&peer.id)).await?;
     let (audit, own) = (&shared.audit, Own::of(shared).await?);
     let connector = &TlsConnector::from(audit.keys.client_config(CONTROL_PROTOCOL)?);
@@ -77,7 +84,8 @@ async fn try_to_compare(shared: &Shared, peer: &NodeInfo) -> Result<()> {
     let Reply::Digests(digests) = ask(&mut tls, Order::AuditDigests).await? else {
         bail!("it gave no digests");
     };
-    let differences = audit.state().log.differences(&digests);
+    let compared = if extent == Extent::Whole { digests.len() } else { 1 };
+    let differences = audit.state().log.differences(digests.get(..compared).unwrap_or_default());
     for parts in differences {
         let ours = audit.state().log.lines_in(&parts);
         let Reply::Lines(theirs) = ask(&mut tls, Order::SwapAudit(parts, ours)).await? else {
