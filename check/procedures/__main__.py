@@ -52,7 +52,11 @@ def _options() -> argparse.Namespace:
     add("--count", type=int, default=10, help="the number of steps in a seed")
     add("--steps", type=_names, default=[], help="play only these steps or groups of steps")
     add("--without", type=_names, default=[], help="leave out these steps, groups or hindrances")
-    add("--careful", action="store_true", help="give each folder the buckets' keys before its use")
+    add(
+        "--careful",
+        action="store_true",
+        help="hand keys around, and keep a follower, as 0.6.0 needs",
+    )
     add("--minio", type=_program, metavar="PROGRAM", help="keep the buckets in a real MinIO")
     add("--garage", type=_program, metavar="PROGRAM", help="keep the buckets in a real Garage")
     add("--jobs", type=int, default=1, help="how many seeds to play at once")

@@ -47,7 +47,7 @@ def _down(dice: random.Random) -> Trouble:
 
 
 _TROUBLES = {"slow": _slow, "throttled": _throttled, "full": _full, "down": _down}
-KINDS = ["kill", *_TROUBLES, "node_away", "node_dies"]
+KINDS = ["kill", *_TROUBLES, "node_away", "node_dies", "all_die", "follower_dies"]
 
 
 def moment(dice: random.Random) -> float:
@@ -56,58 +56,67 @@ def moment(dice: random.Random) -> float:
 
 
 @contextmanager
-def _chatter(world: World) -> Iterator[None]:
-    stop = threading.Event()
+def _chatter(world: World, dice: random.Random) -> Iterator[None]:
+    """People go on while a command runs."""
+    stop, people = threading.Event(), world.people
+    change = dice.choice(
+        [people.remove_phone, people.expel_guest, people.sign_up, people.send_file]
+    )
+    change_at_s = moment(dice) if dice.random() < 0.3 else None
 
     def chat() -> None:
         while not stop.wait(0.1):
-            world.people.write(timeout_s=2)
+            people.write(timeout_s=2)
 
-    thread = spawn(chat)
+    def make_change() -> None:
+        if not stop.wait(change_at_s):
+            change()
+
+    threads = [spawn(chat), spawn(make_change)]
     try:
         yield
     finally:
         stop.set()
-        thread.join()
+        for thread in threads:
+            thread.join()
 
 
 @contextmanager
 def _hindered(world: World, kind: str, dice: random.Random) -> Iterator[float]:
     """Gives the time after which the command is killed."""
     node, at_s = dice.choice(world.machines.nodes), moment(dice)
-    death = threading.Timer(at_s if kind == "node_dies" else 0, node.kill)
+    deaths = {
+        "node_dies": node.kill,
+        "all_die": world.machines.cut_power,
+        "follower_dies": world.kill_followers,
+    }
+    death = threading.Timer(at_s, deaths.get(kind, lambda: None))
     world.say(f"    hindrance: {kind}{f' {node.name}' if kind.startswith('node') else ''}")
     if kind in _TROUBLES:
         world.store.trouble = _TROUBLES[kind](dice)
-    if kind.startswith("node"):
-        death.start()
     if kind == "node_away":
-        death.join()
+        node.kill()
     is_killed = kind == "kill" or (kind == "slow" and "kill" in world.hindrances)
-    try:
-        yield (at_s if kind == "kill" else 10 * at_s) if is_killed else _IMPATIENCE_S
-    finally:
-        world.store.trouble = None
-        if kind.startswith("node"):
-            death.join()
-            node.start()
+    death.start()
+    yield (at_s if kind == "kill" else 10 * at_s) if is_killed else _IMPATIENCE_S
+    death.join()
+    world.store.trouble = None
+    world.revive()
 
 
-def perform(world: World, *args: str | Path, between: Callable[[], None] | None = None) -> Result:
+def perform(world: World, *args: str | Path) -> Result:
     """Gives an order to a running cluster. If that was hindered and failed, it is repeated."""
     dice = random.Random(world.dice.random())
     if world.hindrances and dice.random() < 0.6:
         kind = dice.choice(world.hindrances + ["kill"] * 2 * ("kill" in world.hindrances))
-        with _chatter(world), _hindered(world, kind, dice) as kill_after_s:
+        with _chatter(world, dice), _hindered(world, kind, dice) as kill_after_s:
             first = world.order(*args, kill_after_s=kill_after_s)
         if first.ok:
             return first
-        if between:
-            between()
-        elif dice.random() < 0.5:
+        if dice.random() < 0.5:
             judge.try_backups(world)
         world.order("wait", "--within", "10")
-    with _chatter(world):
+    with _chatter(world, dice):
         return world.order(*args)
 
 

@@ -9,8 +9,11 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-OWN_PROCESSES = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
-"""A command that follows this may make namespaces, and all its processes end with it."""
+OWN_PROCESSES = [
+    *("setpriv", "--pdeathsig", "KILL"),
+    *("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"),
+]
+"""A command that follows this may make namespaces. Its processes end with its caller."""
 
 _NEW_MOUNTS, _NEW_NETWORK = 0x2_0000, 0x4000_0000
 _SET_FLAGS, _UP = 0x8914, 1

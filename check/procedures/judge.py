@@ -13,7 +13,7 @@ from check.procedures.verdicts import BrokenError
 from check.procedures.waiting import until
 from check.procedures.witnesses import Witnesses
 from check.procedures.world import FOUNDERS, Operator, World, part
-from check.record import now
+from check.record import Line, now
 
 _LAG_S = 2.0
 """A backup that keeps up lacks at most this much."""
@@ -41,6 +41,10 @@ def _note_promises(world: World, status: Result, asked: float) -> dict[Backup, f
                 reaches[backup] = asked - lag_s
     for backup, reach in reaches.items():
         world.has_written(backup, {it for it, at in world.people.facts.items() if at < reach})
+    if part(status.last, "old_history").get("is_durable"):
+        # History leaves the disks within a second here, and not after a day, so followers lag.
+        for backup in world.followed:
+            backup.is_promised = False
     return reaches
 
 
@@ -86,8 +90,10 @@ def try_backups(world: World, restored: list[Backup] | None = None) -> None:
         trial = Trial(world, backup, operator, world.store.clone(), world.folder / world.fresh("t"))
         trial.restores = backup in restored
         backup.is_due &= not trial.restores
+        trial.is_alone = trial.restores and backup.is_promised and world.dice.random() < 0.3
         if backup in live and ledger.get("state") == "whole":
-            trial.has_ledger = ledger["place"] == backup.place or "://" in ledger["place"]
+            is_in_reach = "://" in ledger["place"] and not trial.is_alone
+            trial.has_ledger = ledger["place"] == backup.place or is_in_reach
         trials.append(trial)
     outcomes = [apart(trial.run) for trial in trials]
     wait(outcomes)
@@ -98,24 +104,46 @@ def try_backups(world: World, restored: list[Backup] | None = None) -> None:
             world.say(f"    trial of {trial.backup.name}: {words}")
 
 
+def _agree(world: World, stored: list[Line]) -> None:
+    """Bo's own device, which has seen every era, has each stored message under the same `seq`."""
+    world.people.insist("bo", "sync")
+    seen = {line["id"]: line["seq"] for line in world.people.run("bo", "history", "@ada").lines}
+    if odd := [
+        (it.get("text", "")[:12], it["seq"], seen.get(it["id"]))
+        for it in stored
+        if seen.get(it["id"]) != it["seq"]
+    ]:
+        raise BrokenError("lost", f"two devices disagree on these texts' `seq`: {odd[:4]}")
+
+
 def try_cluster(world: World) -> None:
     """The live cluster has all that it owes, serves those who count, and no one else."""
     people, names = world.people, world.machines.names
     people.insist("ada", "send", "@sam", "hello")
-    people.insist("bo", "sync")
     if world.front:
         world.front.must_be_ready()
         people.insist("far", "send", "@sam", "hello from afar")
     folder, has_moved = world.folder / world.fresh("look"), not {*names} & {*FOUNDERS}
     cluster = world.acting.folder / "cluster.json" if has_moved else None
-    Witnesses(people, folder, cluster).read(set(people.facts))
+    witnesses = Witnesses(people, folder, cluster)
+    _agree(world, witnesses.read(set(people.facts)))
+    witnesses.stay_closed(set(people.facts))
     shutil.rmtree(folder)
     keys.refuse_operators(world, set(people.facts), names[0])
     if len(world.front_keys) > 1:
         keys.tell_fronts_apart(world, world.acting.folder / "cluster.json")
 
 
+def _await_old_history(world: World, backup: Backup) -> None:
+    if not until(lambda: world.program.operate(world.acting.folder, "verify", backup.place).ok):
+        evidence = f"{backup.name} {world.order('verify', backup.place)}; {brief(world.status())}"
+        raise BrokenError("spoiled", f"a follower that keeps up never verifies: {evidence}")
+
+
 def after_step(world: World) -> None:
     settle(world)
+    for backup in world.followed:
+        if backup.is_due and not backup.is_promised:
+            _await_old_history(world, backup)
     try_backups(world)
     try_cluster(world)

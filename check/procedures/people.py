@@ -53,6 +53,7 @@ class People:
         self._numbers = itertools.count(1)
         self._owners = [f"owner{n}" for n in range(_SPARE)]
         self._guests = [f"guest{n}" for n in range(_SPARE)]
+        self._rogues = [f"rogue{n}" for n in range(2)]
         self._phones: dict[str, str] = {}
         self._awake: list[str] = []
 
@@ -72,7 +73,7 @@ class People:
 
     def arrive(self) -> None:
         cluster = ["--cluster", str(self.setting.cluster)]
-        for name in ["ada", "bo", "sam", "two", *self._owners, *self._guests]:
+        for name in ["ada", "bo", "sam", "two", *self._owners, *self._guests, *self._rogues]:
             self.insist(name, "signup", name, *cluster)
             self._awake.append(name)
         for name in ["two", *self._owners]:
@@ -125,6 +126,13 @@ class People:
             removal = self.run("ada", "group", "remove", self.group, f"@{name}")
             if any(line.get("status") == "confirmed" for line in removal.lines):
                 self.outcasts.append(Outcast(name, self.group))
+
+    def give_up_account(self) -> str | None:
+        """Names an account that the operator may close."""
+        if not self._rogues:
+            return None
+        self._awake.remove(self._rogues[-1])
+        return self._rogues.pop()
 
     def sign_up(self) -> None:
         name = f"new{next(self._numbers)}"

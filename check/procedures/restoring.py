@@ -6,6 +6,7 @@ from pathlib import Path
 from check.procedures.backups import Backup
 from check.procedures.machines import Machines, Run, site
 from check.procedures.program import Result
+from check.procedures.s3.store import Store
 from check.procedures.verdicts import BrokenError
 from check.procedures.waiting import PATIENCE_S
 from check.procedures.world import World
@@ -27,6 +28,16 @@ def _spellings(world: World, backup: Backup, names: list[str]) -> Iterator[list[
         yield key + off
         if not backup.is_bucket:
             yield off
+
+
+def with_old_history(world: World, operate: Run, backup: Backup, store: Store) -> Backup:
+    """If the bucket of old history is lost, a folder is restored by way of a new bucket."""
+    if backup.is_bucket or not world.has_old_history:
+        return backup
+    place = store.make_bucket(world.fresh("bucket"))
+    if not (copied := operate("copy-backup", backup.place, place, *world.key_for(place))).ok:
+        raise BrokenError("unrestorable", f"`verify` passes, but `copy-backup` {copied}")
+    return Backup(place, set(backup.owed), is_promised=True)
 
 
 def begin(

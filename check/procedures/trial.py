@@ -18,6 +18,8 @@ from check.procedures.verdicts import BrokenError
 from check.procedures.witnesses import Witnesses
 from check.procedures.world import FOUNDERS, Operator, World
 
+_NODES = Path("/dev/shm/nodes")
+"""Each trial has its own, in memory."""
 _freezing = threading.Lock()
 
 
@@ -34,6 +36,8 @@ class Trial:
     """Whether it goes on after `verify`."""
     has_ledger: bool = False
     """Whether `status` has promised a restore with no quarantine."""
+    is_alone: bool = False
+    """Whether every other bucket is lost too."""
     ways: list[list[str]] | None = None
     afterwards: Callable[[Run], None] | None = None
 
@@ -46,7 +50,12 @@ class Trial:
         program = Program(world.program.path, key)
         self._own = folders.copy(self.operator.folder, self.folder / "operator")
         self._operate = functools.partial(program.operate, self._own)
-        self._machines = Machines(program, self.folder / "nodes")
+        self._machines = Machines(program, _NODES)
+        for other in world.backups if self.is_alone else []:
+            if other.is_bucket and other is not self.backup:
+                self.store.delete_bucket(other.place)
+        self._source = self.backup
+        self._steps += ["alone"] * self.is_alone
         try:
             with door(self.store.serve):
                 if self._begin():
@@ -56,10 +65,13 @@ class Trial:
                 f"{self.backup.name}, from {self.operator.folder.name}, {', '.join(self._steps)}"
             )
             broken.add_note(f"in the trial of {story}")
+            for log in _NODES.glob("*.log"):
+                shutil.copy(log, self.folder)
             raise
         finally:
             self._machines.kill()
         shutil.rmtree(self.folder)
+        shutil.rmtree(_NODES)
         return ", ".join(self._steps)
 
     def _begin(self) -> bool:
@@ -86,23 +98,31 @@ class Trial:
         if not self.restores:
             return False
         ways = self.ways or (restoring.ANY if verified.ok else restoring.PLAIN)
-        way, refusals = restoring.begin(world, self._operate, backup, world.machines.names, ways)
+        if self.is_alone or world.has_lost_bucket:
+            if not verified.ok:
+                return False
+            self._source = restoring.with_old_history(world, self._operate, backup, self.store)
+        way, refusals = restoring.begin(
+            world, self._operate, self._source, world.machines.names, ways
+        )
         self._steps.append("restore refused" if way is None else " ".join(["restore", *way]))
         if way is None and verified.ok:
             raise BrokenError("unrestorable", f"`verify` passes, but `restore` {refusals}")
+        self.has_ledger &= self._source is backup
         if way and self.has_ledger and restoring.NO_LEDGER in way:
             raise BrokenError("quarantined", f"the ledger was whole, but `restore` {refusals}")
         return way is not None
 
     def _found_and_look(self) -> None:
         world, owed, names = self.world, self.backup.owed, self.world.machines.names
-        copied = None if self.backup.is_bucket else self.folder / "backup"
+        copied = None if self._source.is_bucket else self.folder / "backup"
         restoring.found(self._machines, self._operate, self._own, names, copied)
         cluster = self._own / "cluster.json"
         has_moved = not {*names} & {*FOUNDERS}
         witnesses = Witnesses(world.people, self.folder, cluster if has_moved else None)
         witnesses.read(owed)
         witnesses.shut_out(world.people.outcasts)
+        witnesses.stay_closed(owed)
         if self.has_ledger:
             witnesses.need_no_one(world.people.newcomers)
         keys.refuse_operators(world, owed, names[0])

@@ -37,13 +37,15 @@ class Witnesses:
         fetched = self._run("bo", "download", "@ada", message["id"], "--to", str(path))
         return fetched.code == 0 and path.read_bytes() == content(fact)
 
-    def read(self, owed: set[str]) -> None:
+    def read(self, owed: set[str]) -> list[Line]:
+        """Gives all that Ada has written to Bo."""
         missing = {fact for fact in owed if fact.startswith(("text", "file"))}
         syncs: list[Ran] = []
+        lines: list[Line] = []
 
         def has_all() -> bool:
             syncs.append(self._run("bo", "sync"))
-            lines = self._run("bo", "--no-sync", "history", "@ada").lines
+            lines[:] = self._run("bo", "--no-sync", "history", "@ada").lines
             shown = {line.get("text", "").split(":")[0]: line for line in lines}
             missing.difference_update([it for it in missing if self._has(it, shown.get(it))])
             return not missing
@@ -52,6 +54,7 @@ class Witnesses:
             some = sorted(missing, key=lambda fact: int(fact.split()[1]))[:8]
             said = outcome(dataclasses.replace(syncs[-1], lines=[]))
             raise BrokenError("lost", f"{len(missing)} of {len(owed)} are missing: {some}; {said}")
+        return lines
 
     def shut_out(self, outcasts: list[Outcast]) -> None:
         """Sam has heard of no removal, so only the cluster can keep his words from an outcast."""
@@ -65,6 +68,11 @@ class Witnesses:
         for outcast, sync in zip(outcasts, syncs, strict=True):
             if any(line.get("text") == secret for line in sync.lines):
                 raise BrokenError("readmitted", f"{outcast.home} has read a new message")
+
+    def stay_closed(self, owed: set[str]) -> None:
+        for name in sorted(fact.split()[1] for fact in owed if fact.startswith("closing")):
+            if self._run(name, "send", "@sam", "I am back").code == 0:
+                raise BrokenError("readmitted", f"the closed account {name} has sent a message")
 
     def need_no_one(self, newcomers: list[str]) -> None:
         """With a whole ledger, one device of two can write to anyone who has signed up."""

@@ -12,6 +12,7 @@ from check.procedures.machines import Machines
 from check.procedures.people import People
 from check.procedures.program import Program, Result
 from check.procedures.s3.store import Store
+from check.procedures.waiting import until
 from check.record import Line, now
 
 FOUNDERS = ["n1", "n2", "n3"]
@@ -51,6 +52,9 @@ class World:
     backups: list[Backup] = field(default_factory=list)
     gone: list[str] = field(default_factory=list)
     """The nodes that have left."""
+    has_old_history: bool = False
+    has_lost_bucket: bool = False
+    """Whether a bucket is gone that some folder's backup may name for its old history."""
     given_up: set[str] = field(default_factory=set)
     """The facts that a restore or `trust-disk` was allowed to lose."""
     _numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
@@ -98,12 +102,14 @@ class World:
 
     def forget(self, backup: Backup) -> None:
         self.backups.remove(backup)
-        if not backup.is_bucket:
+        if backup.is_bucket:
+            self.store.delete_bucket(backup.place)
+        else:
             shutil.rmtree(backup.place, ignore_errors=True)
 
     def will_write(self, backup: Backup, facts: set[str]) -> None:
         """A command is about to put these facts there, and may replace what was given up."""
-        backup.owed = (backup.owed if backup.is_promised else facts) - self.given_up
+        backup.owed = (backup.owed or facts) - self.given_up
         backup.is_due = True
 
     def has_written(self, backup: Backup, facts: set[str]) -> None:
@@ -129,6 +135,20 @@ class World:
         if backup.follower:
             backup.follower.kill()
         backup.follower = None
+
+    def kill_followers(self) -> None:
+        for backup in self.followed:
+            assert backup.follower
+            backup.follower.kill()
+
+    def revive(self) -> None:
+        """Starts every node and follower that has ended. A follower needs a node that answers."""
+        self.machines.start()
+        for backup in self.followed:
+            assert backup.follower
+            if not backup.follower.is_running():
+                until(lambda: self.status().code != 1, 10)
+                self.follow(backup, backup.follower.operator)
 
     def confirm(self, fact: str) -> None:
         self.people.facts[fact] = now()

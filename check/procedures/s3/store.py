@@ -19,6 +19,7 @@ class Store:
     def __init__(self, folder: Path, real: Server | None = None) -> None:
         self._folder, self._real, self._memory = folder, real, Memory({})
         self._keys: list[str] = []
+        self._buckets: set[str] = set()
         self.trouble: Trouble | None = None
         self.key = folder / "no.key"
         """The file with the newest key, which opens every bucket."""
@@ -26,7 +27,11 @@ class Store:
     def make_bucket(self, name: str) -> str:
         if self._real and (made := self._real.answer(Request("PUT", name))).status != 200:
             raise SetupError(f"the store made no bucket: {made}")
+        self._buckets.add(name)
         return _ROOT + name
+
+    def delete_bucket(self, url: str) -> None:
+        self._buckets.remove(url.removeprefix(_ROOT))
 
     def add_key(self) -> None:
         name = f"key{int(self._keys[-1].removeprefix('key')) + 1}" if self._keys else "key1"
@@ -40,7 +45,7 @@ class Store:
     def clone(self) -> "Store":
         twin = Store(self._folder)
         twin._memory, twin._keys = Memory(self._memory.snapshot()), list(self._keys)
-        twin.key = self.key
+        twin.key, twin._buckets = self.key, set(self._buckets)
         return twin
 
     def objects(self, url: str) -> Objects:
@@ -59,6 +64,8 @@ class Store:
     def serve(self, key: str, request: Request) -> Answer:
         if key not in self._keys:
             return error(403, "InvalidAccessKeyId")
+        if request.path.split("/")[0] not in self._buckets:
+            return error(404, "NoSuchBucket")
         trouble = self.trouble
         return (trouble and trouble(request)) or self._pass_on(request)
 

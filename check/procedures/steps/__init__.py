@@ -7,7 +7,7 @@ from check.procedures.world import World
 
 Step = Callable[[World], None]
 GROUPS: dict[str, list[Step]] = {
-    "copies": [copies.single, copies.copy, copies.rehearse],
+    "copies": [copies.single, copies.copy, copies.rehearse, copies.rehearse_too_far],
     "moves": [
         moves.follower,
         moves.restart_follower,
@@ -22,7 +22,13 @@ GROUPS: dict[str, list[Step]] = {
         recoveries.trust_disk,
         recoveries.old_disks,
     ],
-    "harm": [damage.damage, damage.put_back],
+    "harm": [
+        damage.damage,
+        damage.put_back,
+        damage.delete_bucket,
+        damage.lose_bucket,
+        damage.lose_history,
+    ],
     "operators": [
         operators.add_operator,
         operators.copy_folder,
@@ -30,6 +36,7 @@ GROUPS: dict[str, list[Step]] = {
         operators.rotate,
         operators.bucket_key,
         operators.front_key,
+        operators.close,
     ],
     "nodes": [nodes.grow, nodes.replace, nodes.revoke_node, nodes.wipe, nodes.power_cut],
 }

@@ -1,5 +1,7 @@
 """Single backups, copies and rehearsals."""
 
+from collections.abc import Callable
+
 from check.procedures import restoring
 from check.procedures.backups import Backup
 from check.procedures.hindrances import perform
@@ -51,22 +53,31 @@ def copy(world: World) -> None:
         copy_from(world, source)
 
 
-def rehearse(world: World) -> None:
-    """The rehearsal reaches the real buckets, and may try its own backup on one of them."""
-    if not (source := some_promised(world)):
+def _rehearse(world: World, afterwards: Callable[[Run], None] | None) -> None:
+    """Unlike a trial, a rehearsal reaches the real buckets."""
+    if not (source := some_promised(world)) or (world.has_lost_bucket and not source.is_bucket):
         return
-    buckets = [backup for backup in world.backups if backup.is_bucket]
-    target = world.dice.choice(buckets) if buckets and world.dice.random() < 0.4 else None
-    how = world.dice.choice([[], ["--follow"]])
-    is_live = bool(target and target.place == world.place_of("ledger"))
-
-    def back_up(operate: Run) -> None:
-        if target and is_live:
-            args = ["backup", target.place, *how, *world.key_for(target.place)]
-            world.say(f"    the rehearsal: {' '.join(args)}: {operate(*args, kill_after_s=10)}")
-
     trial = Trial(world, source, world.acting, world.store, world.folder / world.fresh("rehearsal"))
-    trial.ways, trial.afterwards = restoring.LEDGERLESS, back_up
+    trial.ways, trial.afterwards = restoring.LEDGERLESS, afterwards
     world.say(f"    rehearsal of {source.name}: {apart(trial.run).result()}")
-    for backup in filter(None, (source, target)):
-        backup.is_due = True
+    source.is_due = True
+
+
+def rehearse(world: World) -> None:
+    _rehearse(world, None)
+
+
+def rehearse_too_far(world: World) -> None:
+    """The rehearsal goes on to give an order that names the live cluster's bucket."""
+    live = world.backup_at(world.place_of("ledger"))
+    if not live or not live.is_bucket:
+        return
+    key = world.key_for(live.place)
+    orders = [["backup", *key], ["backup", "--follow", *key], ["ledger", *key], ["retire-backup"]]
+    args = [*world.dice.choice(orders), live.place]
+
+    def give_order(operate: Run) -> None:
+        world.say(f"    the rehearsal: {' '.join(args)}: {operate(*args, kill_after_s=10)}")
+
+    _rehearse(world, give_order)
+    live.is_due = True

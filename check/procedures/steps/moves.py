@@ -3,6 +3,7 @@
 from check.procedures import judge
 from check.procedures.backups import Backup
 from check.procedures.hindrances import perform
+from check.procedures.program import Result
 from check.procedures.steps.copies import some_bucket
 from check.procedures.verdicts import BrokenError
 from check.procedures.waiting import until
@@ -13,10 +14,9 @@ _MOVING_S = 8
 
 
 def _must_be_at(world: World, target: Backup, *parts: str) -> None:
-    for what in parts:
-        if not until(lambda what=what: world.place_of(what) == target.place):  # type: ignore[misc]
-            evidence = f"the command exited 0, but `{what}` is not in {target.name}"
-            raise BrokenError("undone", f"{evidence}: {judge.brief(world.status())}")
+    if not until(lambda: all(world.place_of(what) == target.place for what in parts)):
+        evidence = f"the command exited 0, but {target.name} lacks one of {', '.join(parts)}"
+        raise BrokenError("undone", f"{evidence}: {judge.brief(world.status())}")
 
 
 def start_follower(world: World, backup: Backup) -> None:
@@ -67,17 +67,25 @@ def ledger(world: World) -> None:
         _must_be_at(world, target, "ledger", *(["bucket_backup"] if takes_backup else []))
 
 
-def history(world: World) -> None:
-    target = some_bucket(world)
+def move_history(world: World, target: Backup) -> Result:
     options = ["--unsafe-keep-ms", "500", *world.dice.choice([[], ["--durable"]])]
     world.will_write(target, set(world.people.facts))
-    if perform(world, "history", target.place, *options, *world.key_for(target.place)).ok:
+    world.has_old_history = True
+    for backup in world.followed:
+        backup.is_promised &= "--durable" not in options
+    moved = perform(world, "history", target.place, *options, *world.key_for(target.place))
+    if moved.ok:
         _must_be_at(world, target, "ledger", "bucket_backup", "old_history")
         for backup in world.followed:
             if backup.follower and backup.follower.operator != world.acting.folder:
                 world.hand_over_keys(backup.follower.operator)
         if "--durable" in options or world.followed:
             until(lambda: part(world.status().last, "old_history").get("moved_bytes"), _MOVING_S)
+    return moved
+
+
+def history(world: World) -> None:
+    move_history(world, some_bucket(world))
 
 
 def give_up(world: World, backup: Backup) -> None:
@@ -89,7 +97,9 @@ def give_up(world: World, backup: Backup) -> None:
     # A follower that has just died may still count as running.
     if had_follower and not until(lambda: _is_retired(world, backup)):
         raise BrokenError("stuck", f"{backup.name} can't be retired")
-    if not world.followed and not world.place_of("bucket_backup"):
+    # In 0.6.0, `status` goes on missing the last follower.
+    is_needed = not world.place_of("bucket_backup") or (had_follower and world.is_careful)
+    if is_needed and not world.followed:
         start_follower(world, world.new_backup("follower"))
 
 

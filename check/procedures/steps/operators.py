@@ -106,3 +106,10 @@ def front_key(world: World) -> None:
     world.confirm(key.name)
     if is_first:
         world.people.sign_up_afar(named.last["link"])
+
+
+def close(world: World) -> None:
+    if not (name := world.people.give_up_account()):
+        return
+    if perform(world, "account", "close", name, "--yes").ok:
+        world.confirm(f"closing {name}")

@@ -34,6 +34,9 @@ def restore_from(world: World, source: Backup, in_bucket: Backup | None) -> None
     world.machines.kill()
     for backup in world.followed:
         world.unfollow(backup)
+    if world.has_lost_bucket:
+        source = restoring.with_old_history(world, world.order, source, world.store)
+        world.backups += [source] * (source not in world.backups)
     way = _begin_restore(world, source)
     world.give_up_all_but(source.owed)
     if in_bucket and restoring.GIVE_UP in way and restoring.NO_LEDGER not in way:
@@ -56,7 +59,7 @@ def restore_from(world: World, source: Backup, in_bucket: Backup | None) -> None
 def restore(world: World) -> None:
     judge.settle(world)
     in_bucket = world.backup_at(world.place_of("bucket_backup"))
-    live = [*world.followed, *filter(None, [in_bucket])]
+    live = [it for it in [*world.followed, in_bucket] if it and it.is_promised]
     source = world.dice.choice(live) if live and world.dice.random() < 0.6 else some_promised(world)
     if source:
         restore_from(world, source, in_bucket)
@@ -69,12 +72,6 @@ def _trust(world: World, *options: str) -> None:
     _tell_all_folders(world)
 
 
-def _restart_followers(world: World) -> None:
-    for backup in world.followed:
-        if backup.follower and not backup.follower.is_running():
-            world.follow(backup, backup.follower.operator)
-
-
 def _nodes_answer(world: World) -> None:
     def all_do() -> bool:
         listed = world.status().last.get("nodes", [])
@@ -85,17 +82,14 @@ def _nodes_answer(world: World) -> None:
 
 def go_back(world: World) -> None:
     """The operator begins a restore, changes her mind, and goes back to the old nodes."""
-    if not (source := some_promised(world)):
+    if world.has_lost_bucket or not (source := some_promised(world)):
         return
     world.machines.kill()
-    for backup in world.followed:
-        assert backup.follower
-        backup.follower.kill()
+    world.kill_followers()
     _begin_restore(world, source)
     source.is_due = True
-    world.machines.start()
+    world.revive()
     _nodes_answer(world)
-    _restart_followers(world)
     _trust(world)
     world.people.connect()
 
@@ -135,7 +129,8 @@ def old_disks(world: World) -> None:
     if not until(lambda: _has_forked(world)):
         raise BrokenError("lost", f"old disks go unnoticed: {judge.brief(world.status())}")
     if world.dice.random() < 0.5:
-        restore_from(world, world.dice.choice(live), in_bucket)
+        whole = [backup for backup in live if backup.is_promised]
+        restore_from(world, world.dice.choice(whole or live), in_bucket)
         return
     world.give_up_all_but(on_disks)
     for backup in live:
