@@ -4,15 +4,16 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternpost_backup::{Mark, Survey};
-use lanternpost_bucket::{Cut, Findings};
+use lanternpost_bucket::Cut;
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_server::pki::Credentials;
 use lanternpost_server::token::InvitationKey;
 
 use crate::archive::{self, Backup, BackupSummary};
 use crate::ledger_store::LedgerStore;
+use crate::reading::{Purpose, judge, summary_of};
 use crate::source::{Holding, ObjectBackup, Source};
 
 /// A folder or a bucket.
@@ -33,6 +34,16 @@ pub(crate) fn bucket_url(name: &Path) -> Option<&str> {
     name.to_str().filter(|it| it.contains("://")).map(|it| it.trim().trim_end_matches('/'))
 }
 
+/// Fails for a URL with a user, a query or a fragment, which may be a secret that no message must repeat.
+pub(crate) fn ensure_no_secret(name: &Path) -> Result<()> {
+    let name = name.to_string_lossy();
+    ensure!(
+        !(name.contains("://") && name.contains(['@', '?', '#'])),
+        "write a bucket as https://HOST/BUCKET, and give its key with --credentials FILE"
+    );
+    Ok(())
+}
+
 /// Checks all that a restore from the folder `dir` would read. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     BackupPlace::folder(dir).verify()
@@ -41,11 +52,17 @@ pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
 impl BackupPlace {
     /// A folder, or the URL of a bucket to which the operator's folder has a key. A folder needs no such folder.
     pub fn find(name: &Path, operator_dir: &Path) -> Result<Self> {
+        Self::reach(name, operator_dir, None)
+    }
+
+    /// The same, by the key that is `given`, if one is.
+    pub(crate) fn reach(name: &Path, operator_dir: &Path, given: Option<Access>) -> Result<Self> {
+        ensure_no_secret(name)?;
         let open = |url: &str| -> Result<Bucket> {
             let key = InvitationKey::load(operator_dir).context(
                 "a backup in a bucket is found by the operator's folder; name that with --operator",
             )?;
-            let access = Access::load(operator_dir, &Place::Bucket(url.into()))?;
+            let access = given.or(Access::load(operator_dir, &Place::Bucket(url.into()))?);
             let access = access.with_context(|| format!("{url} needs --credentials FILE"))?;
             let store = LedgerStore::new(access.open(&key.0)?)?.into();
             Ok(Bucket { access, store, authority: Credentials::load(operator_dir)?.authority })
@@ -59,7 +76,7 @@ impl BackupPlace {
 
     /// Its latest cut.
     pub(crate) fn open(&self) -> Result<Source> {
-        if self.bucket.is_none() && !ObjectBackup::cuts_in(&self.name).exists() {
+        if self.bucket.is_none() && !ObjectBackup::cuts_in(&self.name).try_exists()? {
             return Backup::open(&self.name).map(Source::Follower);
         }
         let (store, access) = (self.objects()?, self.bucket.as_ref().map(|it| it.access.clone()));
@@ -79,49 +96,43 @@ impl BackupPlace {
 
     /// Checks all that a restore would read. The backup may be growing meanwhile.
     pub fn verify(&self) -> Result<BackupSummary> {
-        match self.open()? {
-            Source::Follower(_) => archive::verify_backup(&self.name),
-            Source::Objects(backup) => verify(&backup.cut, &backup.store),
-        }
+        self.open()?.read(Purpose::Check)
     }
 
     /// What it holds, without reading that.
     pub(crate) fn measure(&self) -> Result<BackupSummary> {
         match self.open()? {
             Source::Follower(backup) => Ok(backup.summary()),
-            Source::Objects(it) => Ok(summary(&it.cut, it.cut.check_links(&*it.store)?)),
+            Source::Objects(it) => Ok(summary_of(&it.cut, it.cut.check_links(&*it.store)?)),
         }
     }
 
-    /// Copies its latest cut to a new folder or to a bucket, and verifies the copy.
+    /// Copies its latest cut to a new folder or to a bucket, and verifies the copy. If that fails, a bucket
+    /// keeps the backup that it had.
     pub fn copy_to(&self, to: &Self) -> Result<BackupSummary> {
-        let not_whole = || format!("the copy in {to} is not whole");
-        match (self.open()?, &to.bucket) {
-            (Source::Follower(_), None) => archive::copy_backup(&self.name, &to.name),
-            (Source::Objects(ObjectBackup { store, cut, .. }), None) => {
-                archive::make_folder(&to.name, |dir| {
-                    let copy = LedgerStore::new(Store::in_folder(dir)?)?;
-                    cut.copy(&*store, &copy)?;
-                    Ok(verify(&cut, &copy))
-                })?
-                .with_context(not_whole)
-            }
-            (source, Some(Bucket { store: copy, authority, .. })) => {
+        let source = self.open()?;
+        let copy = |store: &LedgerStore| match &source {
+            Source::Follower(_) => archive::import(&self.name, store),
+            Source::Objects(it) => Ok((it.cut.clone(), it.cut.copy(&*it.store, store)?)),
+        };
+        let (cut, found) = match &to.bucket {
+            None if source.folder().is_some() => return archive::copy_backup(&self.name, &to.name),
+            None => archive::make_folder(&to.name, |dir| {
+                copy(&LedgerStore::new(Store::in_folder(dir)?)?)
+            })?,
+            Some(Bucket { store, authority, .. }) => {
                 source.check_authority(authority)?;
-                let cut = match source {
-                    Source::Follower(_) => archive::import(&self.name, &**copy)?,
-                    Source::Objects(ObjectBackup { store, cut, .. }) => {
-                        // A ledger that has gone back must not be filled again.
-                        ensure!(
-                            Survey::of(&copy.run(Mark::list())?).live().is_none(),
-                            "{to} has the cluster's ledger; copy to another bucket"
-                        );
-                        cut.copy(&*store, &**copy).map(|()| cut)?
-                    }
-                };
-                verify(&cut, copy).with_context(not_whole)
+                ensure_may_join(&source, store, to)?;
+                let copied = copy(store).with_context(|| format!("can't copy {self} to {to}"))?;
+                ensure!(
+                    Cut::latest(&**store)?.is_no_later_than(&copied.0),
+                    "{to} has a later backup, which a restore takes instead of this copy; to keep \
+                     this one, copy it to another bucket or to a folder"
+                );
+                copied
             }
-        }
+        };
+        judge(&cut, found, Purpose::Check).with_context(|| format!("the copy in {to} is not whole"))
     }
 }
 
@@ -131,25 +142,31 @@ impl fmt::Display for BackupPlace {
     }
 }
 
-fn verify(cut: &Cut, store: &LedgerStore) -> Result<BackupSummary> {
-    ensure!(!cut.lacks_files(), archive::STILL_COPYING);
-    let Findings { bytes, lost_pieces, pieces_left_out } = cut.verify(store)?;
-    if let Some(shard) = cut.damaged_ledger {
-        bail!("the ledger has lost or damaged some of what it held of shard {shard}");
-    }
-    Ok(BackupSummary { lost_pieces, pieces_left_out, ..summary(cut, bytes) })
+/// A restore takes the latest cut, so one beside a live ledger must be of the cluster that uses that.
+fn ensure_may_join(source: &Source, store: &LedgerStore, to: &BackupPlace) -> Result<()> {
+    let Some(live) = Survey::of(&store.run(Mark::list())?).live() else { return Ok(()) };
+    // Such a copy brings records along, and a ledger that has gone back must not be filled again.
+    ensure!(source.folder().is_some(), "{to} has the cluster's ledger; copy to another bucket");
+    ensure!(
+        source.last_records()?.iter().any(|(chain, _)| chain.ledger == live),
+        "{to} has a live ledger that this backup's cluster does not use; copy to another bucket"
+    );
+    Ok(())
 }
 
-fn summary(cut: &Cut, bytes: u64) -> BackupSummary {
-    let (taken_at_s, era, entries) = (cut.taken_at_ms() / 1000, cut.eras().0, cut.commands());
-    let (shards_behind, may_be_later) = (cut.quiet_shards(), cut.is_of_nodes());
-    BackupSummary {
-        bytes,
-        taken_at_s,
-        may_be_later,
-        era,
-        entries,
-        shards_behind,
-        ..BackupSummary::default()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_with_a_secret_is_refused_and_not_repeated() {
+        for url in
+            ["https://id:s3cret@host/chat", "https://host/chat?s3cret", "s3://id:s3cret/@h/b"]
+        {
+            let error = BackupPlace::find(url.as_ref(), "operator".as_ref()).err().unwrap();
+            assert!(format!("{error:#}").contains("--credentials"));
+            assert!(!format!("{error:#}").contains("s3cret"));
+        }
+        assert!(BackupPlace::find("backups/ada@home".as_ref(), "operator".as_ref()).is_ok());
     }
 }

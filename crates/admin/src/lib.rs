@@ -7,6 +7,7 @@ mod backup_place;
 mod commands;
 mod ledger_store;
 mod operator;
+mod reading;
 mod restore;
 mod source;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use lanternpost_backup::{Chain, Place};
 use lanternpost_bucket::{Cut, Hold};
@@ -17,7 +17,7 @@ use lanternpost_server::token::Token;
 use lanternpost_store::Shard;
 use lanternpost_wire::Version;
 
-use crate::archive::{Backup, Pieces, STILL_COPYING};
+use crate::archive::{Backup, Pieces};
 use crate::ledger_store::LedgerStore;
 
 pub(crate) enum Source {
@@ -94,6 +94,11 @@ impl Source {
         if let Self::Objects(it) = self { it.access.as_ref() } else { None }
     }
 
+    /// Where its cluster's nodes last were, as far as it says.
+    pub fn addresses(&self) -> Result<Vec<String>> {
+        self.folder().map_or(Ok(Vec::new()), Backup::addresses)
+    }
+
     /// What a token needs beside the id.
     pub fn for_token(&self) -> Option<(Vec<u8>, Option<Access>)> {
         if let Self::Objects(it) = self { Some((it.cut.encode(), it.access.clone())) } else { None }
@@ -134,28 +139,6 @@ impl Source {
         match self {
             Self::Follower(backup) => backup.last_records(),
             Self::Objects(it) => Ok(it.cut.last_records()),
-        }
-    }
-
-    /// What an operator checks before a restore. Each node checks its own objects as it fetches them.
-    pub fn check(&self) -> Result<()> {
-        match self {
-            Self::Follower(backup) => backup.verify(),
-            Self::Objects(it) => Ok(it.cut.check_links(&*it.store).map(drop)?),
-        }
-    }
-
-    /// Fails if a restore is known to lack messages that the backup was given.
-    pub fn check_is_latest(&self) -> Result<()> {
-        if let Self::Objects(it) = self { Ok(it.cut.check_is_latest()?) } else { Ok(()) }
-    }
-
-    /// Fails if a restore is known to lack pieces that the cluster had.
-    pub fn check_pieces(&self) -> Result<()> {
-        match self {
-            Self::Follower(backup) => backup.check_pieces_for_restore(),
-            Self::Objects(it) if it.cut.lacks_files() => bail!(STILL_COPYING),
-            Self::Objects(_) => Ok(()),
         }
     }
 

@@ -100,7 +100,7 @@ pub fn check(input: &[u8]) -> bool {
     let Ok(cut) = verified() else { return false };
     assert_eq!(Cut::decode(&cut.encode()).as_ref(), Some(&cut));
     _ = (cut.quiet_shards(), cut.eras(), cut.commands(), cut.last_records());
-    assert_eq!(cut.copy(&*store, &Mutex::<MemoryStore>::default()), Ok(()));
+    assert_eq!(cut.copy(&*store, &Mutex::<MemoryStore>::default()).map(drop), Ok(()));
     let share = cut.share(store.clone(), &Vec::from_iter(cut.shards()));
     let is_loaded = share.is_ok_and(|it| it.later().is_ok() && it.chunks(0).all(|it| it.is_ok()));
     let has_index = block_on(async {

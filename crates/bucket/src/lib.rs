@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `objects` | The way to a store, and checked parts of its objects |
+//! | `draft` | Trying writes out on a store, which never sees them |
 //! | `format` | What each object holds, and its name |
 //! | `receipts` | Noticing that an object is gone to which nothing links |
 //! | `heads` | Finding how far a shard is backed up |
@@ -18,6 +19,7 @@
 mod bases;
 mod contents;
 mod cut;
+mod draft;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -30,7 +32,7 @@ mod service;
 mod trimming;
 
 use contents::Contents;
-pub use cut::{Cut, Findings, Import, Share};
+pub use cut::{Cut, Findings, Import, Scope, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
 pub use service::{BucketService, BucketStatus, Config, Pace, Site, Upkeep};

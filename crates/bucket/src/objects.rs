@@ -42,6 +42,9 @@ pub enum Error {
     /// What can be restored is not the latest that the store was given, for this reason.
     #[error("it lacks later messages, since {0}")]
     Short(String),
+    /// A copy would spoil or hide the backup that its target has, for this reason.
+    #[error("it was not added to the backup that is there, since {0}")]
+    Worse(&'static str),
 }
 
 impl From<Error> for DiskError {

@@ -8,7 +8,7 @@ use lanternpost_store::OldSegment;
 use crate::objects::{all, get, has, put};
 use crate::{Error, Objects};
 
-/// Copies those that `to` lacks. It tries all, and returns the first failure.
+/// Copies those that `to` lacks. It tries all, and returns the worst failure.
 pub fn copy(
     shard: ShardId,
     segments: &[OldSegment],
@@ -21,10 +21,10 @@ pub fn copy(
             false => Ok(store(shard, segment, from, to).await),
         }
     };
-    block_on(all(segments.iter().map(copy)))?.into_iter().collect()
+    worst(block_on(all(segments.iter().map(copy)))?).map(drop)
 }
 
-/// Reads them at `to`, and copies those that it can't give. It tries all, and returns the first failure, or
+/// Reads them at `to`, and copies those that it can't give. It tries all, and returns the worst failure, or
 /// else how many it has copied.
 pub fn mend(
     shard: ShardId,
@@ -38,13 +38,19 @@ pub fn mend(
             Err(_) => Ok(store(shard, segment, from, to).await.map(|()| 1)),
         }
     };
-    block_on(all(segments.iter().map(mend)))?.into_iter().sum()
+    Ok(worst(block_on(all(segments.iter().map(mend)))?)?.into_iter().sum())
 }
 
 /// Reads them, and returns their size.
 pub fn verify(shard: ShardId, segments: &[OldSegment], at: &dyn Objects) -> Result<u64, Error> {
     let size = |it| async move { read(shard, it, at).await.map(|it| it.len() as u64) };
     Ok(block_on(all(segments.iter().map(size)))?.iter().sum())
+}
+
+/// A failure of a store comes before damage, which a caller may go on from.
+fn worst<T>(mut outcomes: Vec<Result<T, Error>>) -> Result<Vec<T>, Error> {
+    outcomes.sort_by_key(|it| !matches!(it, Err(Error::Failed(_))));
+    outcomes.into_iter().collect()
 }
 
 async fn store(

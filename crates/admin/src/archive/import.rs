@@ -1,9 +1,10 @@
 //! Turns a follower's folder into objects. Its log is applied on a scratch disk, so they hold no command.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use lanternpost_bucket::{Cut, Error, Import, Objects};
+use lanternpost_bucket::{Cut, Error, Findings, Import, Objects};
 use lanternpost_files::PieceName;
 use lanternpost_replica::{Disk, Restore};
 use lanternpost_server::ledger::Store;
@@ -13,7 +14,7 @@ use super::{Backup, Pieces, make_folder, read_latest};
 use crate::ledger_store::LedgerStore;
 
 /// Writes the latest cut in `dir` to `to`. The temporary folder needs room for all its shards.
-pub(crate) fn import(dir: &Path, to: &dyn Objects) -> Result<Cut> {
+pub(crate) fn import(dir: &Path, to: &dyn Objects) -> Result<(Cut, Findings)> {
     read_latest(dir, |backup| backup.import(to))
 }
 
@@ -23,7 +24,7 @@ pub fn convert_backup(from: &Path, to: &Path) -> Result<()> {
 }
 
 impl Backup {
-    fn import(&self, to: &dyn Objects) -> Result<Cut> {
+    fn import(&self, to: &dyn Objects) -> Result<(Cut, Findings)> {
         self.check_file_lists()?;
         let (pieces, coverage) = (Pieces::of(&self.dir), &self.manifest.files);
         let scratch = tempfile::tempdir().context("can't make a temporary folder")?;
@@ -35,13 +36,16 @@ impl Backup {
             &mut |shard| self.chunks(shard),
         )?;
         let later = self.cut.load(self.log(), &mut loaded, false)?;
-        let lost = std::collections::BTreeSet::from_iter(pieces.lost());
+        let (lost, mut listed) = (BTreeSet::from_iter(pieces.lost()), BTreeSet::new());
+        for shard in 0..self.cut.points.len() as u16 {
+            pieces.walk(shard, |name| name.map(|name| _ = listed.insert(name)))?;
+        }
+        // A piece that the folder once had is not one that the cluster has lost.
         let may_lack = coverage.is_empty() || coverage.behind_since_s.is_some();
         let piece = |name: &PieceName| match pieces.read(name) {
-            Err(error) if !may_lack && !lost.contains(name) => {
-                Err(Error::Failed(format!("{error:#}")))
-            }
-            read => Ok(read.ok()),
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(_) if !listed.contains(name) && (may_lack || lost.contains(name)) => Ok(None),
+            Err(_) => Err(Error::Damaged(name.path())),
         };
         let import = Import {
             authority: self.authority().into(),
@@ -50,7 +54,6 @@ impl Backup {
             at_ms: self.manifest.taken_at_s * 1000,
             leaves_files_out: coverage.is_empty() && !pieces.exist(),
         };
-        let cut = import.write((loaded, later), piece, to)?;
-        Ok(cut.gather_old_history(&objects_in(&self.dir)?, to).map(|()| cut)?)
+        Ok(import.write((loaded, later), piece, (&objects_in(&self.dir)?, to))?)
     }
 }

@@ -11,10 +11,12 @@ use anyhow::{Context, Result, ensure};
 use lanternpost_backup::{Chain, LEDGER_VERSION, Place, is_sound, record_before};
 use lanternpost_replica::{sync_path, visit_rows};
 use lanternpost_server::files;
+use lanternpost_server::ledger::Store;
 use lanternpost_store::Recorded;
 use walkdir::WalkDir;
 
 use super::Backup;
+use crate::ledger_store::LedgerStore;
 
 const PREFIX: &str = "ledger-";
 const UNNAMED: &str = ".ledger";
@@ -34,8 +36,12 @@ impl LedgerFolder {
 
     /// The one in `backup` that is no copy.
     pub fn original(backup: &Path) -> Result<Option<Self>> {
-        let is_original = |it: &Self| files::identity(&it.path).is_ok_and(|own| own == it.identity);
-        Ok(Self::all(backup)?.into_iter().find(is_original))
+        for folder in Self::all(backup)? {
+            if files::identity(&folder.path)? == folder.identity {
+                return Ok(Some(folder));
+            }
+        }
+        Ok(None)
     }
 
     /// Finds or makes the original. It needs the lock of the backup's writer.
@@ -62,8 +68,13 @@ impl LedgerFolder {
         let identity = |entry: fs::DirEntry| {
             u64::from_str_radix(entry.file_name().to_str()?.strip_prefix(PREFIX)?, 16).ok()
         };
-        let entries = backup.read_dir().with_context(|| format!("can't read {}", backup.display()));
-        Ok(entries?.flatten().filter_map(identity).map(|it| Self::of(backup, it)).collect())
+        let entries = backup.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let entries = entries.with_context(|| format!("can't read {}", backup.display()))?;
+        Ok(entries.into_iter().filter_map(identity).map(|it| Self::of(backup, it)).collect())
+    }
+
+    pub fn open(&self) -> Result<LedgerStore> {
+        LedgerStore::new(Store::in_folder(&self.path)?)
     }
 
     /// The names of its objects. A name with `#` is that of a write that has not ended.
@@ -77,7 +88,8 @@ impl LedgerFolder {
             .map(|entry| Ok(entry?.path().strip_prefix(&self.path)?.to_string_lossy().into_owned()))
     }
 
-    pub(super) fn verify(&self) -> Result<()> {
+    /// Checks each file by itself.
+    pub fn verify(&self) -> Result<()> {
         for name in self.names() {
             let (name, path) = name.map(|name| (name.clone(), self.path.join(name)))?;
             let bytes =
@@ -88,15 +100,6 @@ impl LedgerFolder {
             }
         }
         Ok(())
-    }
-
-    /// Fails if it has a ledger of these, and not the record that is named with it.
-    pub(super) fn check_has(&self, records: &[(Chain, Place)]) -> Result<()> {
-        let begun = records.iter().filter(|(chain, _)| self.path.join(chain.top()).exists());
-        begun.map(|(chain, place)| self.path.join(place.name(*chain))).try_for_each(|path| {
-            ensure!(path.exists(), "{} is missing", path.display());
-            Ok(())
-        })
     }
 
     pub(super) fn copy_into(&self, backup: &Path) -> Result<()> {

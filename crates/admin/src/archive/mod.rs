@@ -10,7 +10,7 @@
 //! | `backup/old/` | [Old history](old_history), as the bucket has it. The shards' rows name it. |
 //! | `ledger-N/` | The cluster's [ledger], if this folder keeps it. The manifest does not name it. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
-//! | `addresses.json` | Where the nodes last were. It may be missing. |
+//! | `addresses.json` | Where the nodes last were. Only a folder with no ledger may lack it. |
 //! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
 //!
 //! Whatever the manifest does not name is unfinished, and is ignored. So a folder can be read while
@@ -185,16 +185,14 @@ pub struct BackupSummary {
     pub pieces_left_out: usize,
 }
 
-/// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
-pub(crate) fn verify_backup(dir: &Path) -> Result<BackupSummary> {
-    let mut summary = verify_with(dir, |file| file.verify(dir))?;
-    summary.bytes += read_latest(dir, Backup::verify_old_history)?;
-    let ledgers = LedgerFolder::all(dir)?;
-    if !ledgers.is_empty() {
-        let records = read_latest(dir, Backup::last_records)?;
-        ledgers.iter().try_for_each(|it| it.verify().and_then(|()| it.check_has(&records)))?;
+/// Reads the shards' copies and the log, which may be growing. Only a follower needs their `inventories`.
+pub(crate) fn verify_shards(dir: &Path, inventories: bool) -> Result<BackupSummary> {
+    match inventories {
+        true => verify_with(dir, |file| file.verify(dir)),
+        false => {
+            read_latest(dir, |it| it.verify_by(|file| file.verify(dir)).map(|()| it.summary()))
+        }
     }
-    Backup::open(dir)?.verify_pieces(summary)
 }
 
 /// No finished file is read twice, or a large backup that keeps changing might never be got through.
@@ -218,7 +216,7 @@ fn verify_with(
 
 /// Reads the latest cut. A follower deletes the files of a shard that it has copied again, and the
 /// reading then begins anew.
-fn read_latest<T>(dir: &Path, mut read: impl FnMut(&Backup) -> Result<T>) -> Result<T> {
+pub(crate) fn read_latest<T>(dir: &Path, mut read: impl FnMut(&Backup) -> Result<T>) -> Result<T> {
     loop {
         let backup = Backup::open(dir)?;
         match read(&backup) {
@@ -259,9 +257,16 @@ impl Backup {
         &self.dir
     }
 
-    /// Where the nodes last were, if the folder says.
-    pub fn addresses(&self) -> Vec<String> {
-        files::read_json(&self.dir.join(ADDRESSES)).unwrap_or_default()
+    /// Where the nodes last were. Earlier releases left that out of some folders that have no ledger.
+    pub fn addresses(&self) -> Result<Vec<String>> {
+        let path = self.dir.join(ADDRESSES);
+        if !path.try_exists()? && LedgerFolder::all(&self.dir)?.is_empty() {
+            return Ok(Vec::new());
+        }
+        files::read_json(&path).context(
+            "the backup no longer says where its nodes are. Restart its follower, or once every old \
+             node is off for good, make `[]` that file's content",
+        )
     }
 
     pub fn authority(&self) -> &str {
@@ -321,13 +326,6 @@ impl Backup {
         Ok(BackupSummary { pieces_left_out, ..summary })
     }
 
-    /// Fails if a restore would lack pieces that the backup should have, and the cluster had not lost.
-    pub fn check_pieces_for_restore(&self) -> Result<()> {
-        let count = self.verify_pieces(self.summary())?.unreadable_pieces;
-        ensure!(count == 0, "the backup lacks {count} pieces that the bucket failed to read");
-        Ok(())
-    }
-
     /// Adds each listed piece's `size` to a summary.
     pub fn add_pieces(
         &self,
@@ -347,11 +345,6 @@ impl Backup {
         let files = &self.manifest.files;
         ensure!(files.behind_since_s != Some(0), STILL_COPYING);
         Pieces::of(&self.dir).check_lists(files)
-    }
-
-    /// Checks all that a restore reads.
-    pub fn verify(&self) -> Result<()> {
-        self.verify_by(|file| file.verify(&self.dir))
     }
 
     fn verify_by(&self, mut verify: impl FnMut(&ChunkFile) -> Result<()>) -> Result<()> {

@@ -28,12 +28,12 @@ pub(super) fn objects_in(dir: &Path) -> Result<LedgerStore> {
 
 impl Backup {
     /// Reads it all, and returns its size.
-    pub(super) fn verify_old_history(&self) -> Result<u64> {
+    pub(crate) fn verify_old_history(&self) -> Result<u64> {
         let mut sizes = self.old_segments()?.into_iter().map(|(shard, segments)| {
             anyhow::Ok(old::verify(shard, &segments, &objects_in(&self.dir)?)?)
         });
         let sum = sizes.try_fold(0, |sum, bytes| bytes.map(|it| sum + it));
-        sum.context("the backup lacks old history, which it can be restored without only while the bucket has that")
+        sum.context("the backup lacks old history, which is lost unless its bucket still has it")
     }
 
     /// Copies it from another folder, but for what is damaged there, which only the check of the copy reports.

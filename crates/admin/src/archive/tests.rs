@@ -4,6 +4,7 @@ use lanternpost_replica::{Entries, Position};
 use lanternpost_wire::cbor::{self, bytes::Blob};
 
 use super::*;
+use crate::verify_backup;
 
 fn at(index: u64) -> Position {
     Position { term: 1, index }
@@ -183,7 +184,7 @@ fn a_bad_inventory_is_reported_and_keeps_no_restore_from_going_ahead() {
     drop(written(dir.path()));
     let (inventory, whole) = (dir.path().join("shard-0-1.inventory"), restored(dir.path()));
     let check = || {
-        Backup::open(dir.path()).unwrap().verify().unwrap();
+        verify_shards(dir.path(), false).unwrap();
         assert_eq!(restored(dir.path()), whole);
         assert!(verify_backup(dir.path()).unwrap_err().to_string().contains("can be restored"));
     };

@@ -259,6 +259,10 @@ impl Writer {
         }
         super::old_history::share_with(kept)?;
         let folder = File::open(kept)?;
+        if self.dir.join(super::ADDRESSES).try_exists()? {
+            fs::copy(self.dir.join(super::ADDRESSES), kept.join(super::ADDRESSES))?;
+            File::open(kept.join(super::ADDRESSES))?.sync_all()?;
+        }
         folder.sync_all()?;
         self.saved.save(&folder, kept)?;
         Ok(self.folder.sync_all()?)

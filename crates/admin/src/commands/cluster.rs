@@ -10,7 +10,7 @@ use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
-use crate::backup_place::bucket_url;
+use crate::backup_place::{bucket_url, ensure_no_secret};
 use crate::operator::AWAITS_BACKUP;
 use crate::{
     BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site,
@@ -344,13 +344,13 @@ impl ClusterArgs {
             Command::Ledger(naming) => naming.run(&self.operator, json)?,
             Command::History(moving) => moving.run(&self.operator, json)?,
             Command::Mend { backup, key } => {
-                key.keep(backup, &self.operator)?;
-                let count = open()?.mend_history(&BackupPlace::find(backup, &self.operator)?)?;
+                let count = open()?.mend_history(&key.find(backup, &self.operator)?)?;
                 let text =
                     format!("{count} objects were put back, and the bucket has all the others.");
                 say(json, json!({"status": "done", "mended_objects": count}), text)?;
             }
             Command::RetireBackup { dir } => {
+                ensure_no_secret(dir)?;
                 let operator = open()?;
                 let status = operator.status()?;
                 if !json && status.unavailable > 0 && status.ledger.has_failed() {
@@ -371,27 +371,32 @@ impl ClusterArgs {
                 say(json, json!({"status": "done", "ledger": ledger}), text)?;
             }
             Command::Verify { backup, key, skip_bucket } => {
-                key.keep(backup, &self.operator)?;
-                let summary = BackupPlace::find(backup, &self.operator)?.verify()?;
+                let summary = key.find(backup, &self.operator)?.verify()?;
                 backup::describe(backup, &summary, json)?;
                 if summary.unreadable_pieces > 0 || summary.pieces_left_out > 0 && !skip_bucket {
                     return Ok(UNHEALTHY.into());
                 }
             }
             Command::CopyBackup { backup, key, to } => {
-                key.keep(if bucket_url(to).is_some() { to } else { backup }, &self.operator)?;
-                let [from, copy] = [backup, to].map(|it| BackupPlace::find(it, &self.operator));
+                let (from, copy) = match bucket_url(to) {
+                    Some(_) => {
+                        (BackupPlace::find(backup, &self.operator), key.find(to, &self.operator))
+                    }
+                    None => {
+                        (key.find(backup, &self.operator), BackupPlace::find(to, &self.operator))
+                    }
+                };
                 backup::describe(to, &from?.copy_to(&copy?)?, json)?;
             }
             Command::Restore { backup, key, nodes, options } => {
-                key.keep(backup, &self.operator)?;
+                let place = key.find(backup, &self.operator)?;
                 let Restoring {
                     tokens,
                     is_noted,
                     begins_quarantine,
                     unused_ledger,
                     has_old_authority,
-                } = open()?.restore_with(backup, nodes, options)?;
+                } = open()?.restore_from(&place, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
                 if !tokens.iter().flat_map(|it| &it.ledger.choice).any(|it| it.has_backup) {

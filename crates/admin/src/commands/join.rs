@@ -22,6 +22,7 @@ pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
         token.restore.is_some() || options.backup.is_none(),
         "--backup needs a token from `lanternpost cluster restore`"
     );
+    options.backup.iter().try_for_each(|it| crate::backup_place::ensure_no_secret(it))?;
     fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
     let folder = File::open(dir)?;
     let is_free = folder.try_lock().is_ok();

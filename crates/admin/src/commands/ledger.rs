@@ -10,8 +10,8 @@ use lanternpost_server::s3::{self, AccessKey};
 use serde_json::json;
 
 use super::{say, sentence};
-use crate::Operator;
-use crate::backup_place::bucket_url;
+use crate::backup_place::{bucket_url, ensure_no_secret};
+use crate::{BackupPlace, Operator};
 
 /// How long a command stays for the ledger to become whole. The nodes go on with that by themselves.
 pub(super) const COPYING: Duration = Duration::from_secs(60);
@@ -39,6 +39,7 @@ pub(super) struct BucketKey {
 impl BucketKey {
     /// The way to `place` with the key that was given, if one was.
     fn given(&self, place: &Path) -> Result<Option<Access>> {
+        ensure_no_secret(place)?;
         let Some(file) = &self.credentials else { return Ok(None) };
         let url = bucket_url(place).context("write a bucket as https://HOST/BUCKET")?;
         Ok(Some(Access::Bucket(s3::Access::at(url, &self.region, AccessKey::read(file)?)?)))
@@ -53,9 +54,14 @@ impl BucketKey {
         self.given(place)?.map(Ok).or_else(|| bucket_url(place).map(kept)).transpose()
     }
 
-    /// Has the operator's folder keep the key that was given for `place`.
-    pub fn keep(&self, place: &Path, operator_dir: &Path) -> Result<()> {
-        self.given(place)?.iter().try_for_each(|it| Operator::open(operator_dir)?.add_bucket(it))
+    /// The backup at `place`. The operator's folder keeps a key that was given only if it may write, since
+    /// nodes get their keys from there.
+    pub fn find(&self, place: &Path, operator_dir: &Path) -> Result<BackupPlace> {
+        let given = self.given(place)?;
+        if let Some(access) = &given {
+            Operator::open(operator_dir)?.add_bucket(access).ok();
+        }
+        BackupPlace::reach(place, operator_dir, given)
     }
 }
 

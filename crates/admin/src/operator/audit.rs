@@ -168,7 +168,7 @@ fn swap(line: &mut Line, parts: Vec<u8>, ours: Vec<String>) -> Result<Vec<String
 }
 
 /// Adds the lines that a ledger's store has. A damaged one might be a revocation, so it is an error.
-fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
+pub(crate) fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
     let mut damaged = Vec::new();
     for folder in [Folder::Standing, Folder::Log] {
         let mut ids = objects::ids_in(&store.run(folder.list())?);

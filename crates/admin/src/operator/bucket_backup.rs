@@ -4,10 +4,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_backup::{Choice, Mark};
+use lanternpost_backup::{Choice, Mark, Op};
 use lanternpost_server::control::LedgerOrder;
 use lanternpost_server::ledger::Access;
 
+use super::ledger::PROBE;
 use super::{BackupEvent, BackupState, ClusterStatus, Operator, lock};
 use crate::{BackupPlace, BackupSummary};
 
@@ -15,10 +16,12 @@ use crate::{BackupPlace, BackupSummary};
 const STUCK: Duration = Duration::from_secs(30);
 
 impl Operator {
-    /// Keeps the key to a bucket in the operator's folder, once it has proved to work.
+    /// Keeps the key to a bucket in the operator's folder, once it has proved to read and write.
     pub fn add_bucket(&self, access: &Access) -> Result<()> {
-        let listed = self.open_ledger(access)?.run(Mark::list());
-        listed.with_context(|| format!("can't use {}", access.place()))?;
+        let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
+        self.open_ledger(access)?
+            .run_all(probes)
+            .with_context(|| format!("can't use {}", access.place()))?;
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))
     }
 

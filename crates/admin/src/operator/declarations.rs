@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lanternpost_replica::NodeInfo;
 use lanternpost_server::pki::AUTHORITY_KEY;
 
 use super::{Operator, ROSTER, Roster, lock};
@@ -15,11 +14,8 @@ const COPYING: Duration = Duration::from_millis(50);
 const OTHER_KEYS: [&str; 4] = ["authority.crt", "tls.crt", "tls.key", "invitation.key"];
 
 /// Nodes that reach none of the present ones can't know that they were given up.
-pub(super) fn ensure_off<'a>(
-    silent: impl Iterator<Item = &'a NodeInfo>,
-    off: &[String],
-) -> Result<()> {
-    let names = Vec::from_iter(silent.map(|node| node.name.as_str()));
+pub(super) fn ensure_off<'a>(silent: impl Iterator<Item = &'a str>, off: &[String]) -> Result<()> {
+    let names = Vec::from_iter(silent);
     let list = names.join(",");
     ensure!(
         names.iter().all(|name| off.iter().any(|it| it.trim() == *name)),

@@ -17,7 +17,7 @@ use crate::ledger_store::LedgerStore;
 /// How long a ledger may seem down after it has come back.
 pub(super) const RETURN: Duration = Duration::from_secs(8);
 /// An empty object, which shows that a key may write.
-const PROBE: &str = "probe";
+pub(super) const PROBE: &str = "probe";
 
 impl Operator {
     /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.

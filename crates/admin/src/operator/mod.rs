@@ -51,6 +51,7 @@ use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress
 use rustls::ClientConfig;
 
 pub use self::accounts::AccountInfo;
+pub(crate) use self::audit::read_store as read_audit_objects;
 pub use self::backup_event::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::bucket_status::BucketBackupStatus;

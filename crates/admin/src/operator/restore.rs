@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_replica::NodeInfo;
 use lanternpost_server::token::{Restore, Token, TokenLedger};
+use lanternpost_wire::era_rank;
 
 use super::{Operator, Site, declarations, lock};
 use crate::BackupPlace;
-use crate::archive::Backup;
+use crate::reading::Purpose;
 
 const DO_WITHOUT: &str = "can't recover from the ledger. If it is lost for good, repeat this with \
     --without-ledger, which loses the changes that the backup lacks, and begins a quarantine";
@@ -62,19 +62,35 @@ impl Operator {
         &self,
         backup: &Path,
         sites: &[Site],
+        options: &RestoreOptions,
+    ) -> Result<Restoring> {
+        self.restore_from(&BackupPlace::find(backup, &self.dir)?, sites, options)
+    }
+
+    pub(crate) fn restore_from(
+        &self,
+        backup: &BackupPlace,
+        sites: &[Site],
         RestoreOptions { give_up_files, give_up_messages, off, without_ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
         self.authority()?;
-        let mut backup = BackupPlace::find(backup, &self.dir)?.open()?;
+        let mut backup = backup.open()?;
         backup.check_authority(&self.credentials.authority)?;
         let (_, latest_era) = backup.eras();
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
-        let mut addresses = backup.folder().map(Backup::addresses).unwrap_or_default();
+        let mut addresses = backup.addresses()?;
         addresses.extend(sites.iter().map(|site| site.addr.clone()));
         self.ensure_stopped(&roster, &addresses)?;
-        let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
-        declarations::ensure_off(roster.current().filter(is_left), off)?;
+        // A node that only the backup knows goes by its address.
+        let is_replaced = era_rank(backup.eras().0) < era_rank(roster.era);
+        let is_known = |addr| {
+            is_replaced || roster.current().chain(roster.retired()).any(|it| it.addr == addr)
+        };
+        let unknown = addresses.iter().filter(|addr| !is_known(addr.as_str()));
+        let old = roster.current().map(|it| (&it.name, &it.addr)).chain(unknown.map(|it| (it, it)));
+        let left = old.filter(|(_, addr)| sites.iter().all(|site| site.addr != **addr));
+        declarations::ensure_off(left.map(|(name, _)| name.as_str()), off)?;
         roster.unfounded = self.unfounded(&roster)?;
         let mut ledger = match without_ledger {
             true => None,
@@ -88,14 +104,11 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        backup.check()?;
-        if !give_up_messages && let Err(error) = backup.check_is_latest() {
-            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-messages");
-        }
+        backup.read(Purpose::Restore {
+            give_up_messages: *give_up_messages,
+            give_up_files: *give_up_files,
+        })?;
         ledger.iter_mut().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
-        if !give_up_files && let Err(error) = backup.check_pieces() {
-            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
-        }
         let audit = self.audit_log_for(&backup, ledger.as_ref().map(|it| &it.store))?;
         if let Some(by) = self.revoked_by()? {
             bail!(

@@ -67,7 +67,7 @@ impl Operator {
         if 2 * gone().count() <= nodes.min(self.roster()?.plan.replicas.into()) {
             return Ok(());
         }
-        declarations::ensure_off(gone(), off)
+        declarations::ensure_off(gone().map(|it| it.name.as_str()), off)
     }
 
     /// Has every shard that waits go on from the best replica that answered in `status`, and waits

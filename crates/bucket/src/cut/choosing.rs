@@ -100,7 +100,7 @@ impl Cut {
     }
 
     /// How its object's name begins. The latest sorts first.
-    fn ranked_name(&self) -> String {
+    pub(super) fn ranked_name(&self) -> String {
         let (count, era, _) = self.heads.iter().map(rank).max().unwrap_or_default();
         let commands: u128 = self.heads.iter().map(|it| u128::from(rank(it).2)).sum();
         let later = self.later.len() as u64;

@@ -1,107 +1,150 @@
-//! Checking a cut, and copying it to another store.
+//! Copying a cut to another store. Only checked bytes are written, and the cut itself comes last, once all
+//! that it needs has been read back there. So a copy that fails or is cut short spoils no earlier one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures_executor::block_on;
 use lanternpost_files::PieceName;
+use lanternpost_replica::ShardId;
+use lanternpost_store::OldSegment;
 
-use super::Cut;
+use super::{Cut, Findings, Scope};
 use crate::contents::Contents;
+use crate::draft::Draft;
 use crate::format::{Files, loss_name, piece_name};
 use crate::objects::{Span, all, get, has, put};
-use crate::pieces::read_piece;
+use crate::pieces::{read_piece, store_piece};
 use crate::{Error, Objects, old};
 
-/// What a check has found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Findings {
-    /// The size of all that a restored cluster needs.
-    pub bytes: u64,
-    /// How many pieces of files it lacks because the cluster had lost them.
-    pub lost_pieces: usize,
-    /// How many it lacks because it leaves a bucket out.
-    pub pieces_left_out: usize,
+/// Which of the objects that a cut needs are written to its new store.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fill {
+    /// Those that it lacks, which costs a small request for each of the others.
+    Missing,
+    /// Also those that it has damaged, which reads them all.
+    Unsound,
 }
 
 impl Cut {
-    /// Reads only what names the shards' parts, and returns their size. Each node checks its own parts.
-    pub fn check_links(&self, objects: &dyn Objects) -> Result<u64, Error> {
-        let mut bytes = 0;
-        self.for_each_shard(objects, |shard, contents| {
-            bytes += self.spans(shard, contents).map(|it| it.bytes).sum::<u64>();
-            Ok(())
-        })?;
-        Ok(bytes)
-    }
-
-    /// Reads every byte that a restore would, and the indexes and the old history too.
-    pub fn verify(&self, objects: &dyn Objects) -> Result<Findings, Error> {
-        self.check_is_latest()?;
-        let size = |span: Span| async move { span.read(objects).await.map(|_| span.bytes) };
-        let mut found = Findings::default();
-        self.for_each_shard(objects, |shard, contents| {
-            let sizes = block_on(all(self.spans(shard, contents).cloned().map(size)))?;
-            found.bytes += sizes.iter().sum::<u64>();
-            found.bytes += old::verify(shard, &contents.old_segments(objects)?, objects)?;
-            let names = self.piece_names(objects, (shard, contents))?;
-            if self.head(shard).stamp.files == Files::LeftOut {
-                found.pieces_left_out += names.len();
+    /// Copies it, and returns what `to` then has of it. An interrupted copy can be repeated.
+    ///
+    /// A cut that is not whole is added only to a store that has no other.
+    pub fn copy(&self, from: &dyn Objects, to: &dyn Objects) -> Result<Findings, Error> {
+        let copy_piece = async |name: &PieceName, fill: Fill| {
+            if fill.keeps_piece(to, name).await? {
                 return Ok(());
             }
-            for size in block_on(all(names.iter().map(|name| piece_size(objects, name))))? {
-                found.bytes += size.unwrap_or(0);
-                found.lost_pieces += usize::from(size.is_none());
+            let piece = read_piece(from, name).await?;
+            match piece.is_some() || has(from, &loss_name(name)).await? {
+                true => store_piece(to, name, piece).await,
+                false => Ok(()),
             }
-            Ok(())
-        })?;
-        Ok(found)
-    }
-
-    /// Copies the objects that `to` lacks, and then the cut, so an interrupted copy can be repeated.
-    /// It leaves out pieces that it can't find, which only [`Cut::verify`] reports.
-    pub fn copy(&self, from: &dyn Objects, to: &dyn Objects) -> Result<(), Error> {
-        let copy = |name: String| async move {
-            if !has(to, &name).await?
-                && let Some(object) = get(from, &name).await?
-            {
-                put(to, &name, object).await?;
-            }
-            Ok(())
         };
-        let copy_piece = |name: PieceName| async move {
-            copy(piece_name(&name)).await?;
-            if has(to, &piece_name(&name)).await? { Ok(()) } else { copy(loss_name(&name)).await }
+        self.publish(to, |fill| {
+            self.for_each_shard(from, |shard, contents| {
+                let mut objects = BTreeMap::<_, Vec<_>>::new();
+                for span in self.spans(shard, contents) {
+                    objects.entry(span.object.as_str()).or_default().push(span);
+                }
+                block_on(all(objects.iter().map(|(name, it)| fill.object(name, it, from, to))))?;
+                let (segments, mut pieces) = contents.named(from, shard)?;
+                fill.old_history(shard, &segments, from, to)?;
+                pieces.retain(|_| self.head(shard).stamp.files != Files::LeftOut);
+                block_on(all(pieces.iter().map(|name| copy_piece(name, fill)))).map(drop)
+            })
+        })
+    }
+
+    /// Has `fill` write what it needs to `to`, reads that back, and adds the cut unless the store would be
+    /// the worse for it.
+    pub(super) fn publish(
+        &self,
+        to: &dyn Objects,
+        fill: impl Fn(Fill) -> Result<(), Error>,
+    ) -> Result<Findings, Error> {
+        let attempt = |how| fill(how).and_then(|()| self.inspect(to, Scope::ALL));
+        let found = match attempt(Fill::Missing).and_then(Findings::whole) {
+            Err(Error::Damaged(_)) => attempt(Fill::Unsound)?,
+            found => found?,
         };
-        self.for_each_shard(from, |shard, contents| {
-            let names =
-                BTreeSet::from_iter(self.spans(shard, contents).map(|it| it.object.clone()));
-            block_on(all(names.into_iter().map(copy)))?;
-            old::copy(shard, &contents.old_segments(from)?, from, to)?;
-            if self.head(shard).stamp.files != Files::LeftOut {
-                let pieces = self.piece_names(from, (shard, contents))?;
-                block_on(all(pieces.into_iter().map(copy_piece)))?;
-            }
-            Ok(())
-        })?;
-        block_on(self.save(to))
+        let before = match Self::latest(to) {
+            Err(Error::Unfinished(0)) => return block_on(self.save(to)).map(|()| found),
+            Err(error @ Error::Failed(_)) => return Err(error),
+            before => before,
+        };
+        self.check_is_latest()?;
+        if self.lacks_files() || self.damaged_ledger.is_some() {
+            return Err(Error::Worse("it lacks files, or changes of the ledger"));
+        }
+        let (found, draft) = (found.whole()?, Draft::of(to));
+        block_on(self.save(&draft))?;
+        let was_whole = before.is_ok_and(|it| it.check_is_latest().is_ok());
+        if was_whole && Self::latest(&draft)?.check_is_latest().is_err() {
+            return Err(Error::Worse("each has messages that the other lacks"));
+        }
+        block_on(self.save(to)).map(|()| found)
     }
 
-    /// Gives its own store, `to`, the old history that is still elsewhere.
-    pub fn gather_old_history(&self, from: &dyn Objects, to: &dyn Objects) -> Result<(), Error> {
-        self.for_each_shard(to, |shard, it| old::copy(shard, &it.old_segments(to)?, from, to))
+    /// Whether a restore from it would have no more than one from `other`.
+    pub fn is_no_later_than(&self, other: &Self) -> bool {
+        self.ranked_name() >= other.ranked_name()
     }
 
-    fn spans<'a>(&'a self, shard: u16, contents: &'a Contents) -> impl Iterator<Item = &'a Span> {
+    pub(super) fn spans<'a>(
+        &'a self,
+        shard: u16,
+        contents: &'a Contents,
+    ) -> impl Iterator<Item = &'a Span> {
         let later = self.later.iter().filter(move |it| it.shard == shard).map(|it| &it.content);
         contents.spans().chain(later)
     }
 }
 
-/// `None` if the cluster had lost it.
-async fn piece_size(objects: &dyn Objects, name: &PieceName) -> Result<Option<u64>, Error> {
-    match read_piece(objects, name).await? {
-        Some(bytes) => Ok(Some(bytes.len() as u64)),
-        None if has(objects, &loss_name(name)).await? => Ok(None),
-        None => Err(Error::Damaged(piece_name(name))),
+impl Fill {
+    async fn object(
+        self,
+        name: &str,
+        spans: &[&Span],
+        from: &dyn Objects,
+        to: &dyn Objects,
+    ) -> Result<(), Error> {
+        let sound = async |objects| {
+            let found = get(objects, name).await;
+            found.map(|it| it.filter(|object| spans.iter().all(|span| span.is_in(object))))
+        };
+        let is_kept = match self {
+            Self::Missing => has(to, name).await?,
+            Self::Unsound => sound(to).await?.is_some(),
+        };
+        if is_kept {
+            return Ok(());
+        }
+        put(to, name, sound(from).await?.ok_or_else(|| Error::Damaged(name.into()))?).await
+    }
+
+    /// It leaves out what is damaged at `from`, which the reading of the copy reports.
+    pub(super) fn old_history(
+        self,
+        shard: ShardId,
+        segments: &[OldSegment],
+        from: &dyn Objects,
+        to: &dyn Objects,
+    ) -> Result<(), Error> {
+        let copied = match self {
+            Self::Missing => old::copy(shard, segments, from, to),
+            Self::Unsound => old::mend(shard, segments, from, to).map(drop),
+        };
+        if matches!(copied, Err(Error::Damaged(_))) { Ok(()) } else { copied }
+    }
+
+    pub(super) async fn keeps_piece(
+        self,
+        to: &dyn Objects,
+        name: &PieceName,
+    ) -> Result<bool, Error> {
+        match self {
+            Self::Missing => has(to, &piece_name(name)).await,
+            Self::Unsound => Ok(read_piece(to, name).await?.is_some()),
+        }
     }
 }

@@ -9,10 +9,11 @@ use lanternpost_replica::Restore;
 use lanternpost_store::{Shard, Tier};
 use lanternpost_wire::Version;
 
-use super::{Cause, Cut, LaterRecord};
+use super::copying::Fill;
+use super::{Cause, Cut, Findings, LaterRecord};
 use crate::bases::{BaseWriter, PART_BYTES};
-use crate::format::{Files, Head, Lead, Stamp, part_name, piece_name};
-use crate::objects::{Span, all, has, put};
+use crate::format::{Files, Head, Lead, Stamp, part_name};
+use crate::objects::{Span, all, put};
 use crate::pieces::store_piece;
 use crate::{Error, Objects};
 
@@ -31,13 +32,14 @@ pub struct Import {
 }
 
 impl Import {
-    /// Writes every shard of `loaded` to `to`, with the pieces that `piece` gives, and then the cut.
+    /// Writes every shard of `loaded` to `to`, with the pieces that `piece` gives and the old history
+    /// in `from`, and then the cut, as [`Cut::copy`] does. A piece that is `None` was lost by the cluster.
     pub fn write(
         self,
         (mut loaded, later): (Restore<Shard>, Later),
         piece: impl Fn(&PieceName) -> Result<Option<Bytes>, Error>,
-        to: &dyn Objects,
-    ) -> Result<Cut, Error> {
+        (from, to): (&dyn Objects, &dyn Objects),
+    ) -> Result<(Cut, Findings), Error> {
         let Self { authority, version, eras: (era, latest_era), at_ms, leaves_files_out } = self;
         let (claim, mut heads) = (Claim::above(None, latest_era, 0, 0), Vec::new());
         let lead = Lead { claim, term: 0 };
@@ -71,14 +73,24 @@ impl Import {
         }
         cut.causes =
             later.causes.into_iter().map(|(shard, command)| Cause { shard, command }).collect();
-        cut.for_each_shard(to, |shard, contents| {
-            let names = cut.piece_names(to, (shard, contents))?;
-            let store = async |name| match has(to, &piece_name(&name)).await? {
-                true => Ok(()),
-                false => store_piece(to, &name, piece(&name)?).await,
-            };
-            block_on(all(names.into_iter().filter(|_| !leaves_files_out).map(store))).map(drop)
+        let store = async |name: &PieceName, fill: Fill| {
+            if fill.keeps_piece(to, name).await? {
+                return Ok(());
+            }
+            match piece(name) {
+                // The reading of the copy reports it.
+                Err(Error::Damaged(_)) => Ok(()),
+                piece => store_piece(to, name, piece?).await,
+            }
+        };
+        let found = cut.publish(to, |fill| {
+            cut.for_each_shard(to, |shard, contents| {
+                let (segments, pieces) = contents.named(to, shard)?;
+                fill.old_history(shard, &segments, from, to)?;
+                let pieces = pieces.iter().filter(|_| !leaves_files_out);
+                block_on(all(pieces.map(|name| store(name, fill)))).map(drop)
+            })
         })?;
-        block_on(cut.save(to)).map(|()| cut)
+        Ok((cut, found))
     }
 }

@@ -1,5 +1,6 @@
 //! One state of the whole cluster: a head of each shard, and the ledger's records that came after.
 
+mod checking;
 mod choosing;
 mod copying;
 mod importing;
@@ -13,7 +14,7 @@ use lanternpost_store::Tier;
 use lanternpost_wire::{Version, era_rank};
 use minicbor::{Decode, Encode};
 
-pub use self::copying::Findings;
+pub use self::checking::{Findings, Scope};
 pub use self::importing::Import;
 pub use self::restoring::Share;
 use crate::format::{Files, Head};

@@ -11,7 +11,7 @@ use lanternpost_node::backup::Later;
 use lanternpost_replica::{DiskError, Export, ShardId};
 use lanternpost_store::{OldSegment, OldSegments, SentFiles};
 
-use super::Cut;
+use super::{Cut, LaterRecord};
 use crate::contents::{Contents, Loader};
 use crate::format::Files;
 use crate::objects::{AT_ONCE, all};
@@ -70,30 +70,35 @@ impl Cut {
         if self.head(shard).stamp.files == Files::None {
             return Ok(Vec::new());
         }
-        let mut files = SentFiles::default();
-        contents.visit_rows(objects, |key, value| files.see_row(key, value))?;
-        Ok(files.whole_before(u64::MAX).flat_map(|it| PieceName::all(shard, it)).collect())
+        Ok(contents.named(objects, shard)?.1)
     }
 }
 
 impl Contents {
-    /// The segments of the shard's old history that have left its disks.
-    pub(super) fn old_segments(&self, objects: &dyn Objects) -> Result<Vec<OldSegment>, Error> {
-        let mut segments = OldSegments::default();
-        self.visit_rows(objects, |key, value| segments.see_row(key, value))?;
-        Ok(segments.dropped().copied().collect())
-    }
-
-    fn visit_rows(
+    /// Reads the shard's rows. Returns the segments of old history that have left its disks, and the
+    /// pieces that its messages carry.
+    pub(super) fn named(
         &self,
         objects: &dyn Objects,
-        mut visit: impl FnMut(&[u8], Option<&[u8]>),
-    ) -> Result<(), Error> {
+        shard: ShardId,
+    ) -> Result<(Vec<OldSegment>, Vec<PieceName>), Error> {
+        let (mut segments, mut files) = (OldSegments::default(), SentFiles::default());
         let mut loader = Loader::new([&self.rows[..], &self.tail].concat(), BATCH_BYTES);
         while let Some(writes) = block_on(loader.next(objects))? {
-            writes.keys.iter().for_each(|(key, value)| visit(key, value.as_deref()));
+            for (key, value) in &writes.keys {
+                segments.see_row(key, value.as_deref());
+                files.see_row(key, value.as_deref());
+            }
         }
-        Ok(())
+        let pieces = files.whole_before(u64::MAX).flat_map(|it| PieceName::all(shard, it));
+        Ok((segments.dropped().copied().collect(), pieces.collect()))
+    }
+}
+
+impl LaterRecord {
+    /// The rows of it that count.
+    pub(super) async fn read(&self, objects: &dyn Objects) -> Result<Bytes, Error> {
+        self.tier.and_later(&self.content.read(objects).await?).map_err(|_| self.content.damaged())
     }
 }
 
@@ -121,10 +126,9 @@ impl Share<'_> {
     pub fn later(&self) -> Result<Later, Error> {
         let Self { cut, objects, contents } = self;
         let own = Vec::from_iter(cut.later.iter().filter(|it| contents.contains_key(&it.shard)));
-        let records = block_on(all(own.iter().map(|it| it.content.read(&**objects))))?;
+        let records = block_on(all(own.iter().map(|it| it.read(&**objects))))?;
         let mut later = Later::default();
-        for (record, content) in own.into_iter().zip(records) {
-            let kept = record.tier.and_later(&content).map_err(|_| record.content.damaged())?;
+        for (record, kept) in own.into_iter().zip(records) {
             later.records.entry(record.shard).or_default().push(kept);
         }
         later.causes = cut.causes.iter().map(|it| (it.shard, it.command.clone())).collect();

@@ -32,4 +32,5 @@ mod slow;
 mod tools;
 mod unreadable_objects;
 mod uploader;
+mod whole_backups;
 mod world;
