@@ -66,7 +66,7 @@ groups:
         annotations:
           summary: A node lacks pieces of files, or has no room for them. See `cluster status`.
       - alert: LanternpostBackupBehind
-        expr: min by (job) (lanternpost_backup_age_seconds and lanternpost_backup_followed == 1) > 2
+        expr: min by (job) (lanternpost_backup_age_seconds and lanternpost_backup_has_follower == 1) > 2
         for: 1m
         labels:
           severity: critical
@@ -85,6 +85,13 @@ groups:
           severity: critical
         annotations:
           summary: The nodes' backup in the bucket is behind, or lacks some shards.
+      - alert: LanternpostBucketBackupHeldUp
+        expr: max by (job) (lanternpost_bucket_stalled_seconds) > 60 or max by (job) (lanternpost_bucket_restore_refuses) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: A job in the bucket gets no further, or a restore from there would refuse. `cluster status` says why.
       - alert: LanternpostOldHistoryLost
         expr: sum by (job) (lanternpost_bucket_lost_objects) > 0
         for: 5m

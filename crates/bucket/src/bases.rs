@@ -5,11 +5,39 @@ use lanternpost_replica::{ShardId, Writes};
 use lanternpost_store::Moment;
 
 use crate::format::{Base, BaseLink, Lead, Run, Segment, part_name};
-use crate::objects::{Span, hash, put};
+use crate::objects::{Span, all, hash, put};
 use crate::{Error, Objects};
 
-/// The size of a copy's objects, and about the most of a pack.
+/// How much of a copy is read at once, and about the most that is packed at once.
 pub(crate) const PART_BYTES: usize = 8 << 20;
+/// The most writes in one object. With a pack's end, a request stays within the 2 MiB that a store must take.
+pub(crate) const OBJECT_BYTES: usize = 3 << 19;
+/// More than a row or a record takes beyond its bytes, with its entry in an index.
+const ENTRY_BYTES: usize = 80;
+/// More than a base takes to name a part.
+const LINK_BYTES: usize = 512;
+
+/// The same writes in order, in parts that fit `most_bytes`. There is at least one.
+pub(crate) fn split(Writes { keys, records }: Writes, most_bytes: usize) -> Vec<Writes> {
+    let (mut parts, mut filled) = (vec![Writes::default()], 0);
+    let mut part_for = |parts: &mut Vec<Writes>, bytes: usize| {
+        if filled > 0 && filled + bytes + ENTRY_BYTES > most_bytes {
+            parts.push(Writes::default());
+            filled = 0;
+        }
+        filled += bytes + ENTRY_BYTES;
+        parts.len() - 1
+    };
+    for (key, value) in keys {
+        let at = part_for(&mut parts, key.len() + value.as_ref().map_or(0, |it| it.len()));
+        parts[at].keys.insert(key, value);
+    }
+    for (place, record) in records {
+        let at = part_for(&mut parts, record.len());
+        parts[at].records.insert(place, record);
+    }
+    parts
+}
 
 pub(crate) struct BaseWriter<'a> {
     objects: &'a dyn Objects,
@@ -18,6 +46,8 @@ pub(crate) struct BaseWriter<'a> {
     base: Base,
     /// For a copy: see [`BaseLink::moved_bytes`].
     pub moved_bytes: u64,
+    /// The most writes in one object.
+    pub object_bytes: usize,
 }
 
 impl<'a> BaseWriter<'a> {
@@ -28,28 +58,53 @@ impl<'a> BaseWriter<'a> {
         moment: Moment,
         history: Vec<Segment>,
     ) -> Self {
-        Self { objects, owner, moment, base: Base { history, ..Base::default() }, moved_bytes: 0 }
+        let base = Base { history, ..Base::default() };
+        Self { objects, owner, moment, base, moved_bytes: 0, object_bytes: OBJECT_BYTES }
     }
 
     /// Stores the next writes, and returns their size.
     pub async fn add(&mut self, Writes { keys, records }: Writes) -> Result<u64, Error> {
-        let mut bytes = 0;
-        if !keys.is_empty() {
-            let rows = Writes { keys, ..Writes::default() }.encode();
-            bytes += rows.len();
-            let span = self.store("rows", rows).await?;
-            self.base.rows.push(span);
+        let parts = |writes| {
+            split(writes, self.object_bytes).into_iter().filter(|it| *it != Writes::default())
+        };
+        let rows = parts(Writes { keys, ..Writes::default() });
+        let rows = all(Vec::from_iter(rows.map(|it| self.store_rows(it)))).await?;
+        let history = parts(Writes { records, ..Writes::default() });
+        let history = all(Vec::from_iter(history.map(|it| self.store_segment(it)))).await?;
+        let spans = rows.iter().chain(history.iter().flat_map(|it| [&it.runs, &it.index]));
+        let bytes = spans.map(|it| it.bytes).sum();
+        self.base.rows.extend(rows);
+        self.base.history.extend(history);
+        Ok(bytes)
+    }
+
+    async fn store_rows(&self, rows: Writes) -> Result<Span, Error> {
+        self.store("rows", rows.encode()).await
+    }
+
+    async fn store_segment(&self, records: Writes) -> Result<Segment, Error> {
+        let (mut object, index) = runs(&records);
+        let name = part_name("history", self.owner, self.moment.commands, &object);
+        let runs = Span::of(&name, 0, &object);
+        let index = Span::append(&name, &mut object, &cbor::to_vec(&index));
+        put(self.objects, &name, object.into()).await?;
+        Ok(Segment { moment: self.moment, runs, index })
+    }
+
+    /// A long list of parts becomes a chain of bases. Returns the last of them.
+    async fn store_base(&mut self, mut parent: Option<Span>) -> Result<Span, Error> {
+        let most = (self.object_bytes / LINK_BYTES).max(1);
+        let Base { mut rows, mut history, .. } = std::mem::take(&mut self.base);
+        loop {
+            let own_rows = Vec::from_iter(rows.drain(..most.min(rows.len())));
+            let own_history = history.drain(..(most - own_rows.len()).min(history.len())).collect();
+            let base = Base { parent, rows: own_rows, history: own_history };
+            let span = self.store("bases", cbor::to_vec(&base)).await?;
+            if rows.is_empty() && history.is_empty() {
+                return Ok(span);
+            }
+            parent = Some(span);
         }
-        if !records.is_empty() {
-            let (mut object, index) = runs(&Writes { records, ..Writes::default() });
-            let name = part_name("history", self.owner, self.moment.commands, &object);
-            let runs = Span::of(&name, 0, &object);
-            let index = Span::append(&name, &mut object, &cbor::to_vec(&index));
-            bytes += object.len();
-            put(self.objects, &name, object.into()).await?;
-            self.base.history.push(Segment { moment: self.moment, runs, index });
-        }
-        Ok(bytes as u64)
     }
 
     /// Ends a fold on top of `parent`, or else a copy.
@@ -67,8 +122,7 @@ impl<'a> BaseWriter<'a> {
         let (earlier, moved_bytes) =
             parent.map_or((0, self.moved_bytes), |it| (it.history_bytes, it.moved_bytes));
         let history_bytes = self.base.history.iter().fold(earlier, |sum, it| sum + it.runs.bytes);
-        self.base.parent = parent.map(|it| it.span.clone());
-        let span = self.store("bases", cbor::to_vec(&self.base)).await?;
+        let span = self.store_base(parent.map(|it| it.span.clone())).await?;
         Ok(BaseLink {
             span,
             until: self.moment.commands,

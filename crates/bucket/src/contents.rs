@@ -53,7 +53,7 @@ impl Contents {
             if layer.until != reached || layer.since >= reached {
                 return Err(link.damaged());
             }
-            contents.tail.push(layer.writes);
+            contents.tail.extend(layer.more.into_iter().flatten().rev().chain([layer.writes]));
             contents.links.push(link);
             (reached, next) = (layer.since, layer.previous);
         }
@@ -66,8 +66,13 @@ impl Contents {
         self.history.iter().map(|it| &it.runs).chain(&self.rows).chain(&self.tail)
     }
 
+    /// All but the links, which have been read by now.
+    pub fn parts(&self) -> impl Iterator<Item = &Span> {
+        self.data().chain(self.history.iter().map(|it| &it.index))
+    }
+
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
-        self.data().chain(self.history.iter().map(|it| &it.index)).chain(&self.links)
+        self.parts().chain(&self.links)
     }
 }
 

@@ -20,6 +20,8 @@ pub(crate) const FILES: &str = "backup/files/";
 pub(crate) const WRITERS: &str = "backup/writers/";
 /// The kinds of objects that a base has or names.
 pub(crate) const PARTS: [&str; 3] = ["rows", "history", "bases"];
+/// Programs before this version would overlook [`Layer::more`].
+pub(crate) const SPLIT_LAYERS_VERSION: Version = 7;
 
 /// Who writes a shard. A later claim outranks any term, since an old majority's log may be longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -123,6 +125,9 @@ pub(crate) struct Layer {
     /// The layer that ends at `since`.
     #[n(3)]
     pub previous: Option<Span>,
+    /// The rest of the writes, if one object can't hold them. See [`SPLIT_LAYERS_VERSION`].
+    #[n(4)]
+    pub more: Option<Vec<Span>>,
 }
 
 /// A *copy*, which has all the rows and names all the history, or a *fold* of the layers since its parent.

@@ -58,7 +58,7 @@ impl Builder<'_> {
         base.history[0].index = self.part("index", index.into());
         link.span = self.part("base", cbor::to_vec(&base));
         let writes = self.part("writes", writes(2).encode());
-        let layer = Layer { since: 0, until: 1, writes, previous: None };
+        let layer = Layer { since: 0, until: 1, writes, previous: None, more: None };
         let tail = Some(self.part("layer", cbor::to_vec(&layer)));
 
         let (ledger, version, files) = (None, None, Files::None);

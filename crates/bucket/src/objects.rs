@@ -17,7 +17,7 @@ pub(crate) const AT_ONCE: usize = 16;
 
 /// A bucket, or a folder of objects.
 pub trait Objects: Send + Sync {
-    /// Tries an operation once. The error is its cause, in words for an operator.
+    /// Carries an operation out. The error is its cause, in words for an operator.
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
 }
 
@@ -63,7 +63,7 @@ impl From<DiskError> for Error {
 }
 
 /// Some bytes of an object, with their hash. All of a backup hangs together by these.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct Span {
     #[n(0)]
     pub object: String,
@@ -153,7 +153,7 @@ pub(crate) async fn first(objects: &dyn Objects, folder: &str) -> Result<Option<
     let Reply::Names(names) = ask(objects, Op::First { folder: folder.into() }).await? else {
         return Err(Error::Failed("the store's answer makes no sense".into()));
     };
-    Ok(names.first().map(|name| format!("{folder}{name}")))
+    Ok(names.iter().min().map(|name| format!("{folder}{name}")))
 }
 
 /// The names in `folder` that sort after `after`, in order, and both without the folder.
@@ -166,6 +166,7 @@ pub(crate) async fn list(
     let Reply::Names(mut names) = ask(objects, op).await? else {
         return Err(Error::Failed("the store's answer makes no sense".into()));
     };
+    names.retain(|it| it.as_str() > after);
     names.sort_unstable();
     Ok(names)
 }

@@ -88,10 +88,11 @@ impl Floors {
         }
         trim.delete(HOLDS, holds).await?;
         for (shard, floor) in std::mem::take(&mut self.shards) {
-            // A store that does not sync may have lost it since.
-            if get(objects, &floor.name).await?.is_some_and(|it| !it.is_empty()) {
-                trim.shard(shard, &floor, trimmed).await?;
-                self.shards.insert(shard, floor);
+            match trim.shard(shard, &floor, trimmed).await {
+                Ok(()) => _ = self.shards.insert(shard, floor),
+                // Its leader will copy the shard anew. Until then, what came before is all that is left.
+                Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         for (folder, newest) in &self.packs {
@@ -140,25 +141,26 @@ async fn floor(objects: &dyn Objects, shard: ShardId) -> Result<Option<Floor>, E
 }
 
 impl Trim<'_> {
+    /// It deletes nothing unless it has just read the floor.
     async fn shard(
         &mut self,
         shard: ShardId,
         Floor { name, head }: &Floor,
         trimmed: &mut Trimmed,
     ) -> Result<(), Error> {
+        // A store that does not sync may have lost these since.
+        format::unseal::<Pointer>(name, get(self.objects, name).await?)?;
+        head.base.span.read(self.objects).await?;
+        let copy = head.base.serial - u64::from(head.base.folds);
+        let contents = match trimmed.get(&shard) == Some(&copy) {
+            true => None,
+            false => Some(Contents::of_base(self.objects, &head.base.span).await?),
+        };
         let folder = format::pointers(shard);
         self.delete_after(&folder, &name[folder.len()..]).await?;
         self.delete_after(&format!("{RECEIPTS}{folder}"), &name[folder.len()..]).await?;
         self.delete_after(&format::leads(shard), &head.lead.reversed()).await?;
-        let copy = head.base.serial - u64::from(head.base.folds);
-        if trimmed.get(&shard) == Some(&copy) {
-            return Ok(());
-        }
-        let contents = match Contents::of_base(self.objects, &head.base.span).await {
-            // Its leader will copy the shard anew.
-            Err(Error::Damaged(_)) => return Ok(()),
-            read => read?,
-        };
+        let Some(contents) = contents else { return Ok(()) };
         let needed = BTreeSet::from_iter(contents.spans().map(|it| it.object.as_str()));
         let bound = head.lead.at(head.base.until);
         for folder in PARTS.map(|kind| format::parts(kind, shard)) {

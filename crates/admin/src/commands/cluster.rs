@@ -10,11 +10,16 @@ use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
+<<<<<<< HEAD
 use crate::backup_place::{bucket_url, ensure_no_secret};
 use crate::operator::AWAITS_BACKUP;
 use crate::{
     BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site,
 };
+=======
+use crate::backup_place::bucket_url;
+use crate::{BackupPlace, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
+>>>>>>> 3cf57c49 (wip)
 
 /// The exit code of `status` when a shard is unavailable or short of a replica, or the backup or the ledger has failed.
 const UNHEALTHY: u8 = 4;
@@ -277,9 +282,7 @@ impl ClusterArgs {
                 say(json, serde_json::to_value(&status)?, &status)?;
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
-                    && status.bucket_backup.as_ref().is_none_or(|it| {
-                        it.state != BackupState::Stopped && it.lost_objects + it.mending_shards == 0
-                    })
+                    && status.bucket_backup.iter().all(|it| !it.has_failed())
                     && status.old_history.iter().all(|it| it.cause.is_none())
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)

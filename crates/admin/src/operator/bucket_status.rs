@@ -10,6 +10,9 @@ use serde::Serialize;
 use super::BackupState;
 use super::backup_status::KEEPS_UP_MS;
 
+/// A job that is held up for this long counts as a failure, although the backup may keep up.
+const STALLED_MS: u64 = 60_000;
+
 /// The backup that the nodes write to a bucket.
 #[derive(Clone, Debug, Serialize)]
 pub struct BucketBackupStatus {
@@ -21,8 +24,10 @@ pub struct BucketBackupStatus {
     pub age_ms: Option<u64>,
     /// How many shards have no leader that knows the bucket to have them, with their files.
     pub uncopied_shards: usize,
-    /// What has last gone wrong on some node.
+    /// Why the job that has been held up longest on any node is, or why a restore would refuse.
     pub cause: Option<String>,
+    /// For how long that job has been held up.
+    pub stalled_ms: u64,
     /// How many objects the running nodes have found lost or damaged there.
     pub damaged_objects: u64,
     /// How many shards are being copied again for that reason.
@@ -50,28 +55,39 @@ impl BucketBackupStatus {
         ages.retain(|shard, _| !copying.contains(shard));
         let (uncopied_shards, oldest_ms) =
             (shards.saturating_sub(ages.len()), ages.into_values().max());
-        let (age_ms, cause) = (
-            oldest_ms.filter(|_| uncopied_shards == 0),
-            all.clone().find_map(|it| it.trouble.clone()),
-        );
+        let upkeep = || all.clone().map(|it| &it.upkeep);
+        let stalled = all.clone().filter(|it| it.trouble.is_some()).max_by_key(|it| it.stalled_ms);
+        let stalled_ms = stalled.map_or(0, |it| it.stalled_ms);
+        let rival = upkeep().find_map(|it| it.rival.as_ref());
+        let cause = rival.map(|why| format!("a restore would refuse, since {why}"));
+        let cause = cause.or_else(|| stalled?.trouble.clone());
+        let age_ms = oldest_ms.filter(|_| uncopied_shards == 0);
         let state = match age_ms {
+            _ if rival.is_some() => BackupState::Stopped,
             Some(..=KEEPS_UP_MS) => BackupState::Following,
             _ if oldest_ms >= Some(STOPPED_MS) => BackupState::Stopped,
             None if cause.is_some() => BackupState::Stopped,
             _ => BackupState::Behind,
         };
-        let upkeep = || all.clone().map(|it| &it.upkeep);
         Some(Self {
             place: choice.place.clone(),
             state,
             age_ms,
             uncopied_shards,
             cause,
+            stalled_ms,
             damaged_objects: upkeep().map(|it| it.damaged).sum(),
             mending_shards: upkeep().map(|it| it.mending.len()).sum(),
             lost_objects: upkeep().map(|it| it.lost).sum(),
             untrimmed: upkeep().find_map(|it| it.untrimmed.clone()),
         })
+    }
+
+    /// Whether a restore may lose more than it should, or some job has long been held up.
+    pub fn has_failed(&self) -> bool {
+        self.state == BackupState::Stopped
+            || self.lost_objects + self.mending_shards > 0
+            || self.stalled_ms >= STALLED_MS
     }
 }
 
@@ -89,6 +105,10 @@ impl fmt::Display for BucketBackupStatus {
             Some(ms) => write!(f, ": a restore would lose the last {:.1} s", ms as f64 / 1e3),
             None => write!(f, ": {} shards have yet to catch up", self.uncopied_shards),
         }?;
+        if self.state == BackupState::Following && self.stalled_ms >= STOPPED_MS {
+            let cause = self.cause.as_deref().unwrap_or_default();
+            write!(f, "\na job there has been held up for {} s: {cause}", self.stalled_ms / 1_000)?;
+        }
         if self.damaged_objects > 0 {
             write!(f, "\nthe bucket has lost or damaged {} objects; ", self.damaged_objects)?;
             match (self.lost_objects, self.mending_shards) {

@@ -3,6 +3,7 @@
 mod checking;
 mod choosing;
 mod copying;
+mod falling_back;
 mod importing;
 mod restoring;
 

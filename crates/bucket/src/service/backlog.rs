@@ -3,13 +3,14 @@
 //! Followers keep a few seconds too, so that a new leader can go on from the last one's head.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_files::PieceName;
 use lanternpost_node::Time;
-use lanternpost_replica::{ShardId, Tapped};
+use lanternpost_replica::ShardId;
 use lanternpost_store::OldSegment;
 
+use super::kept::{Batch, Kept};
 use super::notes::Recent;
 use super::site::{Leading, Look, Opening};
 use super::{BucketStatus, Pace, Upkeep};
@@ -32,24 +33,24 @@ pub(super) struct State {
     pub packed_bytes: u64,
     /// How many tracks and segments have been begun.
     begun: u64,
-    pub trouble: Option<String>,
     /// Where each shard's layers end in all packs so far, stored or not.
     pub reach: BTreeMap<ShardId, u64>,
     /// Whether a pack is due even if no shard has news.
     pub needs_pack: bool,
     /// What has yet to be looked at again, oldest first.
     pub recent: VecDeque<Recent>,
+    /// How often the store has lost an object that it had had time to sync.
+    pub relapses: u64,
     pub upkeep: Upkeep,
     pub last_damage: Option<(String, u64)>,
 }
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// All writes after this count of commands are in `batches`, which are oldest first.
-    reach: u64,
-    pub batches: VecDeque<Batch>,
-    /// Where they end. `None` before the first look.
-    until: Option<u64>,
+    /// The writes of the replica that leads, if the node has that.
+    pub kept: Kept,
+    /// Those of a second replica, which it has while lanes change.
+    spare: Kept,
     /// As of the last look.
     pub leading: Option<Leading>,
     pub opening: Option<Opening>,
@@ -64,20 +65,12 @@ pub(super) struct Backlog {
     pub spoiled: BTreeSet<String>,
     /// Its lost segments of old history, by number.
     pub lost: BTreeMap<u64, OldSegment>,
+    /// The pieces that the bucket lacks, since no node that answered had them.
+    pub lacked: BTreeSet<PieceName>,
     /// When the last look was whose writes a restore would have.
     saved_ms: Option<u64>,
     /// The Unix time of the last look at which the shard had no later writes anywhere, or 0.
     current_unix_ms: u64,
-}
-
-#[derive(Clone)]
-pub(super) struct Batch {
-    pub writes: Arc<Tapped>,
-    /// Only a leader's writes are whole, since a follower leaves rows in its caches.
-    pub stamp: Option<Stamp>,
-    at_ms: u64,
-    /// The same, if the shard had no later writes anywhere.
-    pub current_ms: Option<u64>,
 }
 
 /// The unbroken layers that a leader writes.
@@ -156,7 +149,7 @@ impl Backlog {
     }
 
     pub fn forget_progress(&mut self) {
-        (self.suspects, self.spoiled, self.lost) = Default::default();
+        (self.suspects, self.spoiled, self.lost, self.lacked) = Default::default();
         (self.track, self.saved_ms, self.is_dropping) = (None, None, false);
     }
 
@@ -166,9 +159,23 @@ impl Backlog {
             self.saved_ms.max(self.track.as_ref().filter(is_saved).and_then(|it| it.seen_ms));
     }
 
-    fn take(&mut self, Look { writes, mut leading, opening, is_current, .. }: Look, now_ms: u64) {
-        if self.until.replace(writes.until) != Some(writes.since) {
-            (self.reach, self.batches) = (writes.since, VecDeque::new());
+    /// Takes the looks at its replicas on this node, of which the first counts.
+    fn take(&mut self, looks: Vec<Look>, now_ms: u64) {
+        let mut looks = looks.into_iter();
+        let Some(Look { lane, writes, mut leading, opening, is_current, .. }) = looks.next() else {
+            return (self.leading, self.opening, self.track) = (None, None, None);
+        };
+        if lane != self.kept.lane {
+            std::mem::swap(&mut self.kept, &mut self.spare);
+            self.track = None;
+        }
+        match looks.next() {
+            Some(Look { lane, writes, .. }) => {
+                let writes = writes.into();
+                self.spare
+                    .push(lane, Batch { writes, stamp: None, at_ms: now_ms, current_ms: None });
+            }
+            None => self.spare = Kept::default(),
         }
         match &mut leading {
             Some(it) if is_current => self.current_unix_ms = it.stamp.at_ms,
@@ -182,29 +189,27 @@ impl Backlog {
         if let Some(track) = self.track.as_mut().filter(|it| it.end() == writes.until) {
             track.seen_ms = track.seen_ms.max(current_ms);
         }
-        self.batches.push_back(Batch { writes: writes.into(), stamp, at_ms: now_ms, current_ms });
+        self.kept.push(lane, Batch { writes: writes.into(), stamp, at_ms: now_ms, current_ms });
         self.note_saved();
     }
 
     fn bytes(&self) -> usize {
-        self.batches.iter().map(|it| it.writes.bytes).sum()
+        self.kept.bytes() + self.spare.bytes()
     }
 
     fn drop_oldest(&mut self) {
-        self.reach = self.batches.pop_front().map_or(self.reach, |it| it.writes.until);
+        if self.spare.batches.is_empty() { &mut self.kept } else { &mut self.spare }.drop_oldest();
     }
 
     /// A leader that has yet to find the bucket's head keeps all that it can.
     fn trim(&mut self, before_ms: u64) {
         let needed_after = match (&self.track, self.leading) {
             (Some(track), _) => track.end(),
-            (None, Some(_)) => self.reach,
+            (None, Some(_)) => self.kept.reach,
             (None, None) => u64::MAX,
         };
-        let is_spare = |it: &Batch| it.at_ms < before_ms && it.writes.until <= needed_after;
-        while self.batches.front().is_some_and(is_spare) {
-            self.drop_oldest();
-        }
+        self.kept.trim(before_ms, needed_after);
+        self.spare.trim(before_ms, u64::MAX);
     }
 }
 
@@ -219,14 +224,14 @@ impl State {
     }
 
     /// Takes a look at all the node's replicas.
-    pub fn take(&mut self, time: Time, looks: Vec<Look>, pace: &Pace) {
+    pub fn take(&mut self, time: Time, mut looks: Vec<Look>, pace: &Pace) {
         self.time = time;
-        for (shard, backlog) in &mut self.shards {
-            if !looks.iter().any(|it| it.shard == *shard) {
-                (backlog.leading, backlog.opening, backlog.track) = (None, None, None);
-            }
+        looks.sort_by_key(|it| (std::cmp::Reverse(it.writes.term), it.lane));
+        let mut by_shard = BTreeMap::from_iter(self.shards.keys().map(|it| (*it, Vec::new())));
+        looks.into_iter().for_each(|look| by_shard.entry(look.shard).or_default().push(look));
+        for (shard, looks) in by_shard {
+            self.shard(shard).take(looks, time.steady_ms);
         }
-        looks.into_iter().for_each(|look| self.shard(look.shard).take(look, time.steady_ms));
         let before_ms = time.steady_ms.saturating_sub(KEPT_PACKS * pace.pack_ms);
         self.shards.values_mut().for_each(|it| it.trim(before_ms));
         let mut sizes = BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (*id, it.bytes())));
@@ -237,7 +242,7 @@ impl State {
             *bytes = self.shard(*shard).bytes();
         }
         for backlog in self.shards.values_mut() {
-            backlog.track.take_if(|it| it.end() < backlog.reach);
+            backlog.track.take_if(|it| it.end() < backlog.kept.reach);
         }
     }
 
@@ -247,11 +252,12 @@ impl State {
         let backlog = self.shard(shard);
         let Leading { lead, stamp: now, .. } = backlog.leading?;
         let stamp = head.map_or(now, |it| it.stamp);
-        backlog.track = (stamp.moment.commands >= backlog.reach).then(|| Track {
+        backlog.track = (stamp.moment.commands >= backlog.kept.reach).then(|| Track {
             id,
             lead,
             stamp,
             seen_ms: backlog
+                .kept
                 .batches
                 .back()
                 .filter(|_| stamp.moment == now.moment)
@@ -266,11 +272,8 @@ impl State {
     }
 
     pub fn status(&self, now_ms: u64) -> BucketStatus {
-        let mut status = BucketStatus {
-            trouble: self.trouble.clone(),
-            upkeep: self.upkeep.clone(),
-            ..BucketStatus::default()
-        };
+        let mut status = BucketStatus { upkeep: self.upkeep.clone(), ..BucketStatus::default() };
+        status.upkeep.rival.take_if(|_| self.shards.get(&0).is_none_or(|it| it.leading.is_none()));
         for (shard, backlog) in &self.shards {
             let Some(Leading { stamp, .. }) = backlog.leading else { continue };
             let Upkeep { mending, lost, wanted, .. } = &mut status.upkeep;

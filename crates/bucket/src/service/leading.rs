@@ -11,9 +11,11 @@ use super::BucketService;
 use super::backlog::State;
 use super::line::Line;
 use super::site::Target;
+use super::stalls::Stall;
 use crate::bases::BaseWriter;
 use crate::contents::{self, Contents, Loader};
 use crate::format::{BaseLink, Head, Lead, Pointer, Segment};
+use crate::receipts::Newest;
 use crate::{Error, Objects, heads};
 
 /// Rows are copied again once the folds have more of them than the last copy, and at least this much.
@@ -27,13 +29,20 @@ struct Leader<'a> {
     lead: Lead,
     /// The last base that is known to be stored. A copy keeps what it can of its history.
     base: Option<BaseLink>,
+    stall: Stall<'a>,
 }
 
 impl BucketService {
     /// It never ends.
     pub(super) async fn lead(&self, target: &Target, shard: ShardId, lead: Lead) {
-        let mut leader =
-            Leader { service: self, line: Line(self, target), shard, lead, base: None };
+        let mut leader = Leader {
+            service: self,
+            line: Line(self, target),
+            shard,
+            lead,
+            base: None,
+            stall: self.stall(),
+        };
         // It comes before any pointer, and stops disks that are too old to know of the backup.
         let (line, mark) = (leader.line, Mark::BackedUp { era: lead.claim.era(), shard });
         let (_, mut track) = join(line.run(mark.put(target.ledger)), leader.take_over()).await;
@@ -45,7 +54,7 @@ impl BucketService {
             track = match outcome {
                 Ok(track) => track,
                 Err(error) => {
-                    self.note_trouble(format!("shard {shard} is copied again, since {error}"));
+                    leader.stall.note(format!("shard {shard} is copied again, since {error}"));
                     self.sleep(self.config.pace.pack_ms).await;
                     None
                 }
@@ -76,16 +85,25 @@ impl Leader<'_> {
     /// The track that goes on from the bucket's head, if the backlog reaches that.
     async fn take_over(&mut self) -> Option<u64> {
         let (service, shard) = (self.service, self.shard);
-        // A line does not fail.
+        // A line does not fail, here or below.
         heads::announce(&self.line, (shard, self.lead), self.line.1.writer).await.ok();
-        let found = heads::find(&self.line, shard).await;
-        let head = found.inspect_err(|error| service.note_trouble(error.to_string())).ok()?.found?;
+        let damaged = heads::find(&self.line, shard).await.ok()?;
+        let Newest { found, lost } = match &damaged.lost {
+            Some(_) => heads::furthest(&self.line, shard).await.ok()?,
+            None => Newest { found: damaged.found, lost: None },
+        };
+        if let Some(name) = &damaged.lost {
+            service.change(|state| state.give_up(shard, name));
+        }
+        let head = found?;
         if head.lead > self.lead {
-            service.note_trouble(format!("a later leader has backed up shard {shard}"));
+            self.stall.note(format!("a later leader has backed up shard {shard}"));
             return pending().await;
         }
-        self.base = Some(head.base.clone());
+        // The parts of a base that is not the latest may be being trimmed.
+        self.base = lost.is_none().then(|| head.base.clone());
         if service.has_passed(shard, head.stamp.moment).await {
+            let head = damaged.lost.is_none().then_some(head)?;
             return service.change(|state| state.begin_track(shard, Some(&head)));
         }
         // Machines that go back with their memory make no opening, so this is their first comparison.
@@ -109,8 +127,8 @@ impl Leader<'_> {
                 backlog.spoiled.clear();
             }
             state.shard(shard).publish(id, &head);
-            state.trouble = None;
         });
+        self.stall.end();
         let pace = &service.config.pace;
         let is_due = |state: &mut State, head: &Head| {
             let folded_at_bytes = state.shard(shard).track(id).map_or(0, |it| it.folded_at_bytes);
@@ -140,22 +158,27 @@ impl Leader<'_> {
     }
 
     async fn fold(&mut self, id: u64, head: &Head) -> Result<(), Error> {
-        let (line, part_bytes) = (self.line, self.service.config.pace.part_bytes);
-        let mut layers = Loader::new(Contents::of_tail(&line, head).await?.tail, part_bytes as u64);
+        let (service, line, pace) = (self.service, self.line, self.service.config.pace);
+        let mut turn = service.fold_turns.take().await;
+        let tail = service.unless_stalled(&mut turn, Contents::of_tail(&line, head)).await?.tail;
+        let mut layers = Loader::new(tail, pace.part_bytes as u64);
         let owner = (self.shard, self.lead);
         let mut writer = BaseWriter::new(&line, owner, head.stamp.moment, Vec::new());
-        while let Some(writes) = layers.next(&line).await? {
-            writer.add(writes).await?;
+        writer.object_bytes = pace.object_bytes();
+        while let Some(writes) = service.unless_stalled(&mut turn, layers.next(&line)).await? {
+            service.unless_stalled(&mut turn, writer.add(writes)).await?;
         }
+        drop(turn);
         self.finish(id, writer, Some(&head.base)).await
     }
 
     /// Copies all rows, and the records that the bucket lacks. Layers go on meanwhile, on `track` or a new one.
     async fn copy(&mut self, track: Option<u64>) -> Result<u64, Error> {
         let (service, line, shard) = (self.service, self.line, self.shard);
-        let _turn = service.copy_turn.acquire().await;
+        let mut turn = service.copy_turn.take().await;
         // A line does not fail, so that is damaged, and is written anew.
-        let (history, ends) = self.shared_history().await.unwrap_or_default();
+        let shared = service.unless_stalled(&mut turn, self.shared_history()).await;
+        let (history, ends) = shared.unwrap_or_default();
         let gone = || Error::Failed("its replica has stopped".into());
         let id = track.or_else(|| service.change(|state| state.begin_track(shard, None)));
         let (id, (moment, export)) = id.zip(service.export(shard).await).ok_or_else(gone)?;
@@ -163,12 +186,14 @@ impl Leader<'_> {
         let moved_bytes = kept.map_or(export.moved_bytes, |it| it.moved_bytes);
         let mut pages = export.pages(ends, service.config.pace.part_bytes);
         let mut writer = BaseWriter::new(&line, (shard, self.lead), moment, history);
-        writer.moved_bytes = moved_bytes;
+        (writer.moved_bytes, writer.object_bytes) =
+            (moved_bytes, service.config.pace.object_bytes());
         while let Some((writes, rest)) = self.next_page(pages).await? {
             pages = rest;
-            let bytes = writer.add(writes).await?;
+            let bytes = service.unless_stalled(&mut turn, writer.add(writes)).await?;
             service.sleep(1_000 * bytes / service.config.copy_bytes_per_s.max(1)).await;
         }
+        drop(turn);
         self.finish(id, writer, None).await.map(|()| id)
     }
 

@@ -7,12 +7,8 @@ use lanternpost_backup::{Op, Reply};
 use super::BucketService;
 use super::notes::Recent;
 use super::site::Target;
-use crate::Objects;
+use crate::{Link, Objects, persist};
 
-/// How long the first try may take. Each later one gets twice as long, up to the second of these.
-const PATIENCE_MS: (u64, u64) = (2_000, 64_000);
-/// The pause after a failure doubles likewise.
-const PAUSE_MS: (u64, u64) = (20, 1_000);
 /// How often a request is tried that may be given up.
 const BRIEF_TRIES: u32 = 6;
 
@@ -20,32 +16,31 @@ const BRIEF_TRIES: u32 = 6;
 #[derive(Clone, Copy)]
 pub(super) struct Line<'a>(pub &'a BucketService, pub &'a Target);
 
-fn doubled((least, most): (u64, u64), times: u32) -> u64 {
-    (least << times.min(16)).min(most)
-}
+impl Link for Line<'_> {
+    fn ask(&self, op: Op, patience_ms: u64) -> BoxFuture<'_, Result<Reply, String>> {
+        let (Self(service, target), stored) = (*self, Recent::of(&op));
+        async move {
+            let reply = service.config.site.ask(&target.place, op, patience_ms).await?;
+            stored.into_iter().for_each(|it| service.state().note_stored(it));
+            Ok(reply)
+        }
+        .boxed()
+    }
 
-impl BucketService {
-    async fn ask(&self, target: &Target, op: Op, failures: u32) -> Result<Reply, String> {
-        let asking = self.config.site.ask(&target.place, op);
-        let answer = self.within(doubled(PATIENCE_MS, failures), asking).await;
-        answer.unwrap_or_else(|| Err("the bucket does not answer in time".into()))
+    fn sleep(&self, ms: u64) -> BoxFuture<'_, ()> {
+        self.0.sleep(ms).boxed()
     }
 }
 
 impl Line<'_> {
-    /// One try, after so many that have failed. `None` after a pause, if this one fails too.
-    pub async fn try_once(self, op: Op, failures: u32) -> Option<Reply> {
-        let Self(service, target) = self;
-        let stored = Recent::of(&op);
-        match service.ask(target, op, failures).await {
-            Ok(reply) => {
-                stored.into_iter().for_each(|it| service.state().note_stored(it));
-                return Some(reply);
-            }
-            Err(cause) => service.note_trouble(cause),
-        }
-        service.sleep(doubled(PAUSE_MS, failures)).await;
-        None
+    /// Asks the store until it answers. The status has the cause meanwhile.
+    async fn insist(self, op: Op) -> Result<Reply, String> {
+        let (mut stall, request) = (self.0.stall(), op.clone());
+        let note = |cause: &str| {
+            stall.note(format!("{cause}, to {}", describe(&request)));
+            true
+        };
+        persist(&self, op, note).await.or_else(|it| it.or_damaged(&request))
     }
 
     fn cached(self, op: &Op) -> Option<Reply> {
@@ -56,16 +51,23 @@ impl Line<'_> {
     }
 }
 
+/// The request with its object's folder, which tells the job and its shard.
+fn describe(op: &Op) -> String {
+    let (verb, name) = match op {
+        Op::Put { name, .. } => ("a write", name),
+        Op::Get { name } | Op::Read { name, .. } => ("a read", name),
+        Op::Delete { name } => ("a deletion", name),
+        Op::List { folder, .. } | Op::First { folder } => ("a listing", folder),
+    };
+    format!("{verb} in {}/", name.rsplit_once('/').map_or("", |it| it.0))
+}
+
 impl Objects for Line<'_> {
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
         async move {
-            let (mut reply, mut failures) = (self.cached(&op), 0);
-            loop {
-                if let Some(reply) = reply {
-                    return Ok(reply);
-                }
-                reply = self.try_once(op.clone(), failures).await;
-                failures += 1;
+            match self.cached(&op) {
+                Some(reply) => Ok(reply),
+                None => self.insist(op).await,
             }
         }
         .boxed()
@@ -74,53 +76,55 @@ impl Objects for Line<'_> {
 
 /// The target's objects as the store has them, for work that holds up no backup.
 pub(super) struct BackgroundAccess<'a> {
-    service: &'a BucketService,
-    target: &'a Target,
-    tries: u32,
-    is_paced: bool,
+    line: Line<'a>,
+    manner: Manner,
+}
+
+enum Manner {
+    Patient,
+    Paced,
+    Brief,
 }
 
 impl<'a> BackgroundAccess<'a> {
     /// No request fails.
     pub fn patient(service: &'a BucketService, target: &'a Target) -> Self {
-        Self { service, target, tries: u32::MAX, is_paced: false }
+        Self { line: Line(service, target), manner: Manner::Patient }
     }
 
     /// The same, at the pace of the node's scrub.
     pub fn paced(service: &'a BucketService, target: &'a Target) -> Self {
-        Self { is_paced: true, ..Self::patient(service, target) }
+        Self { line: Line(service, target), manner: Manner::Paced }
     }
 
     /// A request fails after a few tries, since the key may not allow it.
     pub fn brief(service: &'a BucketService, target: &'a Target) -> Self {
-        Self { tries: BRIEF_TRIES, ..Self::patient(service, target) }
-    }
-
-    async fn repeat(&self, op: Op) -> Result<Reply, String> {
-        let mut failures = 0;
-        loop {
-            let result = self.service.ask(self.target, op.clone(), failures).await;
-            if result.is_ok() || failures + 1 == self.tries {
-                return result;
-            }
-            self.service.sleep(doubled(PAUSE_MS, failures)).await;
-            failures += 1;
-        }
+        Self { line: Line(service, target), manner: Manner::Brief }
     }
 
     async fn in_turn(&self, op: Op) -> Result<Reply, String> {
-        let (service, pace) = (self.service, &self.service.config.pace);
-        let _turn = service.scrub_turn.acquire().await;
-        let reply = self.repeat(op).await?;
+        let (service, pace) = (self.line.0, &self.line.0.config.pace);
+        let mut turn = service.scrub_turn.take().await;
+        let reply = service.unless_stalled(&mut turn, self.line.insist(op)).await?;
         let bytes = if let Reply::Object(Some(it)) = &reply { it.len() as u64 } else { 0 };
         service.state().upkeep.checked_bytes += bytes;
         service.sleep(pace.scrub_gap_ms + 1_000 * bytes / pace.scrub_bytes_per_s.max(1)).await;
         Ok(reply)
     }
+
+    async fn briefly(&self, op: Op) -> Result<Reply, String> {
+        let mut tries = 1..BRIEF_TRIES;
+        let outcome = persist(&self.line, op.clone(), |_| tries.next().is_some()).await;
+        outcome.or_else(|it| it.or_damaged(&op))
+    }
 }
 
 impl Objects for BackgroundAccess<'_> {
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
-        if self.is_paced { self.in_turn(op).boxed() } else { self.repeat(op).boxed() }
+        match self.manner {
+            Manner::Patient => self.line.insist(op).boxed(),
+            Manner::Paced => self.in_turn(op).boxed(),
+            Manner::Brief => self.briefly(op).boxed(),
+        }
     }
 }

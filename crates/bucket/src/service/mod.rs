@@ -6,6 +6,9 @@
 //! | `site` | What it asks of its node and its runtime |
 //! | `notes` | What it notes for its scrub and its trimming |
 //! | `backlog` | Each replica's latest writes, and how far the bucket has them |
+//! | `kept` | The writes of one replica |
+//! | `stalls` | Why each job is held up |
+//! | `turns` | Jobs that take turns |
 //! | `line` | Requests that are repeated until they are answered |
 //! | `packing` | One pack a second, with the latest writes of all those shards |
 //! | `leading` | Taking a shard over, folding its layers, and copying it |
@@ -17,6 +20,7 @@
 
 mod backlog;
 mod files;
+mod kept;
 mod leading;
 mod line;
 mod moving;
@@ -24,6 +28,8 @@ mod notes;
 mod packing;
 mod scrub;
 mod site;
+mod stalls;
+mod turns;
 mod upkeep;
 mod witness;
 
@@ -31,7 +37,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use futures_util::future::{Either, join, join_all, select};
+use futures_util::future::{Either, join, join_all, join3, select};
 use lanternpost_files::{FileService, Runtime};
 use lanternpost_replica::{DiskError, ShardId};
 use serde::{Deserialize, Serialize};
@@ -41,8 +47,13 @@ use self::backlog::State;
 pub use self::notes::Upkeep;
 pub use self::site::Site;
 use self::site::Target;
-use crate::bases::PART_BYTES;
+use self::stalls::Stalls;
+use self::turns::Turns;
+use crate::bases::{OBJECT_BYTES, PART_BYTES};
 use crate::objects::AT_ONCE;
+
+/// How many shards a node folds at once.
+const FOLDS_AT_ONCE: usize = 2;
 
 /// What a node's service is started with.
 pub struct Config {
@@ -67,7 +78,7 @@ pub struct Pace {
     pub fold_ms: u64,
     /// How many folds may follow a copy.
     pub folds_per_copy: u32,
-    /// The size of a copy's objects, and about the most of a pack.
+    /// How much of a copy is read at once, and about the most that is packed at once.
     pub part_bytes: usize,
     /// How much memory may hold writes that the bucket lacks. Past that, a shard's rows are copied again.
     pub backlog_bytes: usize,
@@ -106,6 +117,24 @@ impl Default for Pace {
     }
 }
 
+impl Pace {
+    /// The usual one, for a node that may take so much memory in all.
+    pub fn within(memory_bytes: usize) -> Self {
+        let usual = Self::default();
+        Self {
+            part_bytes: (memory_bytes / 128).clamp(1 << 20, usual.part_bytes),
+            backlog_bytes: (memory_bytes / 8).min(usual.backlog_bytes),
+            cache_bytes: (memory_bytes / 16).min(usual.cache_bytes),
+            ..usual
+        }
+    }
+
+    /// The most writes in one object.
+    fn object_bytes(&self) -> usize {
+        (self.part_bytes / 2).min(OBJECT_BYTES)
+    }
+}
+
 /// How the shards that a node leads stand with the bucket.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketStatus {
@@ -113,8 +142,11 @@ pub struct BucketStatus {
     pub ages_ms: BTreeMap<ShardId, u64>,
     /// The others, whose rows or files it has yet to find there or to copy.
     pub uncopied: Vec<ShardId>,
-    /// What has last gone wrong.
+    /// Why the job that has been held up longest is.
     pub trouble: Option<String>,
+    /// For how long it has been.
+    #[serde(default)]
+    pub stalled_ms: u64,
     /// What its scrub and its trimming have done.
     pub upkeep: Upkeep,
 }
@@ -124,25 +156,29 @@ pub struct BucketService {
     config: Config,
     state: Mutex<State>,
     changed: Notify,
+    stalls: Stalls,
     /// One shard is copied at a time.
-    copy_turn: Semaphore,
+    copy_turn: Turns,
+    fold_turns: Turns,
     piece_turns: Semaphore,
     /// The scrubs of all shards make one request at a time.
-    scrub_turn: Semaphore,
+    scrub_turn: Turns,
     segment_turns: Semaphore,
 }
 
 impl BucketService {
     /// It does nothing until it is [run](Self::run).
     pub fn new(config: Config) -> Arc<Self> {
-        let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Semaphore::new(1));
+        let (state, changed, copy_turn) = (Mutex::default(), Notify::new(), Turns::new(1));
         let [piece_turns, segment_turns] = [AT_ONCE, moving::SEGMENTS_AT_ONCE].map(Semaphore::new);
         Arc::new(Self {
             config,
             state,
             changed,
             copy_turn,
-            scrub_turn: Semaphore::new(1),
+            stalls: Stalls::default(),
+            fold_turns: Turns::new(FOLDS_AT_ONCE),
+            scrub_turn: Turns::new(1),
             piece_turns,
             segment_turns,
         })
@@ -154,8 +190,13 @@ impl BucketService {
             if let Some(target) = self.target().await {
                 let tend = |shard| join(self.keep(&target, shard), self.witness(&target, shard));
                 let shards = join_all((0..target.shards).map(tend));
-                let upkeep = join(self.look_again(&target), self.trim(&target));
-                select(pin!(self.pack(&target)), pin!(join(shards, upkeep))).await;
+                let upkeep = join3(
+                    self.look_again(&target),
+                    self.trim(&target),
+                    self.look_for_rivals(&target),
+                );
+                let work = join3(self.pack(&target), shards, upkeep);
+                select(pin!(self.gather(&target)), pin!(work)).await;
                 *self.state() = State::default();
                 self.end_taps().await;
             }
@@ -165,7 +206,9 @@ impl BucketService {
 
     /// How it stands at this time of the node's steady clock.
     pub fn status(&self, now_ms: u64) -> BucketStatus {
-        self.state().status(now_ms)
+        let (trouble, since_ms) = self.stalls.oldest().unzip();
+        let stalled_ms = since_ms.map_or(0, |it| now_ms.saturating_sub(it));
+        BucketStatus { trouble, stalled_ms, ..self.state().status(now_ms) }
     }
 
     /// Backs a shard up whenever this node leads it. The next leader needs nothing from here.
@@ -205,6 +248,16 @@ impl BucketService {
         self.config.runtime.sleep(ms).await;
     }
 
+    /// Repeats a question to the node until it can answer, so that no check is skipped for want of one.
+    async fn patiently<T, F: Future<Output = Option<T>>>(&self, ask: impl Fn() -> F) -> T {
+        loop {
+            match ask().await {
+                Some(answer) => return answer,
+                None => self.sleep(self.config.pace.pack_ms).await,
+            }
+        }
+    }
+
     async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
         match select(pin!(work), self.config.runtime.sleep(ms)).await {
             Either::Left((result, _)) => Some(result),
@@ -220,12 +273,5 @@ impl BucketService {
         let (done, result) = oneshot::channel();
         self.config.runtime.offload(Box::new(move || drop(done.send(work()))));
         result.await.map_err(|it| DiskError::Failed(it.to_string()))?
-    }
-
-    fn note_trouble(&self, trouble: String) {
-        let is_news = self.state().trouble.replace(trouble.clone()).is_none();
-        if is_news {
-            tracing::warn!("the backup in the bucket is held up: {trouble}");
-        }
     }
 }

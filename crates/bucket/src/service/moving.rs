@@ -114,7 +114,7 @@ impl Mover<'_> {
         let _turn = service.segment_turns.acquire().await;
         let (moment, export) = service.export(self.shard).await.ok_or_else(stopped)?;
         let sizes =
-            SegmentSizes { least_log_bytes: pace.least_log_bytes, most_bytes: pace.part_bytes / 2 };
+            SegmentSizes { least_log_bytes: pace.least_log_bytes, most_bytes: pace.object_bytes() };
         let upload =
             cbor::to_vec(&(self.line.1.writer, service.change(|it| it.next_number()), moment));
         let id = std::array::from_fn(|at| hash(&upload).0[at]);

@@ -5,6 +5,8 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::OldSegment;
 use serde::{Deserialize, Serialize};
 
+use crate::receipts::RECEIPTS;
+
 /// How much of an object's end is compared.
 const END_BYTES: usize = 16;
 
@@ -25,6 +27,9 @@ pub struct Upkeep {
     pub deleted: u64,
     /// Why its last trimming has failed.
     pub untrimmed: Option<String>,
+    /// Why a restore would refuse, on account of a backup that was copied to the bucket.
+    #[serde(default)]
+    pub rival: Option<String>,
 }
 
 /// An object that the store has said it has, and may not have synced.
@@ -38,6 +43,9 @@ pub(super) struct Recent {
 impl Recent {
     pub fn of(op: &Op) -> Option<Self> {
         let Op::Put { name, bytes } = op else { return None };
+        if name.starts_with(RECEIPTS) {
+            return None;
+        }
         let end = bytes.rchunks(END_BYTES).next()?.to_vec();
         Some(Self { name: name.clone(), bytes: bytes.len() as u64, end, at_ms: 0 })
     }

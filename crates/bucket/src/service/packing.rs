@@ -1,22 +1,52 @@
 //! One pack a second, with the latest writes of all the shards that the node leads.
 //!
 //! A pack that has failed is not repeated. The next has its writes too, under a name that outranks it.
-
-use std::pin::{Pin, pin};
+//! Writes that don't fit one object go ahead in further packs, which have only the earlier heads.
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::try_join_all;
 use lanternpost_backup::Op;
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{ShardId, Writes};
 
 use super::BucketService;
-use super::backlog::{Backlog, Batch, State};
+use super::backlog::{Backlog, State};
+use super::kept::Batch;
 use super::line::Line;
 use super::site::Target;
-use crate::format::{self, Head, Layer, PackEnd, Stamp};
+use crate::bases::split;
+use crate::format::{self, Head, Layer, PackEnd, SPLIT_LAYERS_VERSION, Stamp};
 use crate::objects::Span;
 use crate::receipts::put_receipt;
+use crate::{Link, retry};
+
+/// The packs that are being filled.
+struct Packs {
+    writer: u64,
+    /// That of the last.
+    number: u64,
+    object_bytes: usize,
+    /// Their names and their layers.
+    filled: Vec<(String, Vec<u8>)>,
+}
+
+impl Packs {
+    fn begin_next(&mut self) {
+        self.number += 1;
+        self.filled.push((format::pack_name(self.writer, self.number), Vec::new()));
+    }
+
+    fn append(&mut self, content: &[u8]) -> Span {
+        let has_room =
+            |it: &Vec<u8>| it.is_empty() || it.len() + content.len() <= self.object_bytes;
+        if !self.filled.last().is_some_and(|it| has_room(&it.1)) {
+            self.begin_next();
+        }
+        let last = self.filled.len() - 1;
+        let (name, pack) = &mut self.filled[last];
+        Span::append(name, pack, content)
+    }
+}
 
 /// What a pack does for one shard.
 struct Step {
@@ -36,7 +66,7 @@ impl Backlog {
     fn step(&self, shard: ShardId, room_bytes: usize) -> Option<Step> {
         let track = self.track.as_ref()?;
         let (mut batches, mut bytes) = (Vec::<Batch>::new(), 0);
-        for batch in self.batches.iter().filter(|it| it.writes.until > track.end()) {
+        for batch in self.kept.batches.iter().filter(|it| it.writes.until > track.end()) {
             if bytes >= room_bytes && batches.last().is_some_and(|it| it.stamp.is_some()) {
                 break;
             }
@@ -52,14 +82,18 @@ impl Backlog {
 }
 
 impl Step {
-    /// Adds its layer to the pack `name`.
-    fn write(&mut self, name: &str, pack: &mut Vec<u8>) {
+    /// Adds its layer to the packs.
+    fn write(&mut self, packs: &mut Packs) {
+        let may_split = self.stamp.version >= Some(SPLIT_LAYERS_VERSION);
+        let most_bytes = if may_split { packs.object_bytes } else { usize::MAX };
         let writes = self.batches.iter().map(|it| it.writes.merged()).reduce(Writes::then);
-        if let Some(writes) = writes {
+        let parts = writes.into_iter().flat_map(|it| split(it, most_bytes));
+        let mut spans = Vec::from_iter(parts.map(|it| packs.append(&it.encode()))).into_iter();
+        if let Some(writes) = spans.next() {
             let (since, until) = (self.since, self.stamp.moment.commands);
-            let writes = Span::append(name, pack, &writes.encode());
-            let layer = Layer { since, until, writes, previous: self.tail.take() };
-            self.tail = Some(Span::append(name, pack, &cbor::to_vec(&layer)));
+            let more = Some(Vec::from_iter(spans)).filter(|it| !it.is_empty());
+            let layer = Layer { since, until, writes, previous: self.tail.take(), more };
+            self.tail = Some(packs.append(&cbor::to_vec(&layer)));
         }
         self.head.iter_mut().for_each(|head| head.tail.clone_from(&self.tail));
     }
@@ -86,7 +120,7 @@ impl State {
         PackEnd { heads: self.shards.iter().filter_map(head).collect(), reach }
     }
 
-    fn note_pack(&mut self, steps: Vec<Step>, pack: (String, Bytes), cache_bytes: usize) {
+    fn note_pack(&mut self, steps: Vec<Step>, packs: Vec<(String, Bytes)>, cache_bytes: usize) {
         for Step { shard, track: id, batches, stamp, tail, mut head, .. } in steps {
             let backlog = self.shard(shard);
             let Some(track) = backlog.track(id) else { continue };
@@ -96,13 +130,13 @@ impl State {
             head.iter().for_each(|head| backlog.publish(id, head));
             backlog.unpointed = head.or(backlog.unpointed.take());
         }
-        self.packed_bytes += pack.1.len() as u64;
-        self.cache.push_back(pack);
+        self.packed_bytes += packs.iter().map(|it| it.1.len() as u64).sum::<u64>();
+        self.cache.extend(packs);
         let mut bytes: usize = self.cache.iter().map(|it| it.1.len()).sum();
         while bytes > cache_bytes {
             bytes -= self.cache.pop_front().map_or(bytes, |it| it.1.len());
         }
-        (self.trouble, self.needs_pack) = (None, false);
+        self.needs_pack = false;
     }
 }
 
@@ -123,40 +157,66 @@ impl BucketService {
         self.within(pack_ms, election).await;
     }
 
-    /// `None` once `rest` has ended. A further pack within that time is for a failure, a backlog or a new track.
-    async fn next_steps(&self, rest: Pin<&mut impl Future>) -> Option<Vec<Step>> {
-        let steps = |state: &mut State| {
-            Some(state.steps(self.config.pace.part_bytes))
-                .filter(|it| !it.is_empty() || state.needs_pack)
-        };
-        match select(rest, pin!(self.until(steps))).await {
-            Either::Left(_) => None,
-            Either::Right((steps, _)) => Some(steps),
+    /// Takes the replicas' writes, whether or not the bucket answers. It ends once the cluster has left the target.
+    pub(super) async fn gather(&self, target: &Target) {
+        while let Some((time, looks)) = self.look(target).await {
+            self.change(|state| state.take(time, looks, &self.config.pace));
+            self.rest(target).await;
         }
     }
 
-    /// Ends once the cluster has left the target.
+    /// It never ends. A further pack between two looks is for a failure, a backlog or a new track.
     pub(super) async fn pack(&self, target: &Target) {
-        let (pace, mut number, mut failures) = (&self.config.pace, 0, 0);
-        while let Some((time, looks)) = self.look(target).await {
-            let mut rest = pin!(self.rest(target));
-            self.change(|state| state.take(time, looks, pace));
-            while let Some(mut steps) = self.next_steps(rest.as_mut()).await {
-                number += 1;
-                let (name, mut layers) = (format::pack_name(target.writer, number), Vec::new());
-                steps.iter_mut().for_each(|step| step.write(&name, &mut layers));
-                let bytes = format::end_pack(&name, layers, &self.state().pack_end(&steps));
-                let put = Op::Put { name: name.clone(), bytes: bytes.clone() };
-                let line = Line(self, target);
-                if line.try_once(put, failures).await.is_some()
-                    && line.try_once(put_receipt(&name), failures).await.is_some()
-                {
-                    self.change(|state| state.note_pack(steps, (name, bytes), pace.cache_bytes));
+        let (pace, mut stall, mut failures) = (&self.config.pace, self.stall(), 0);
+        let (writer, object_bytes) = (target.writer, pace.object_bytes());
+        let mut packs = Packs { writer, number: 0, object_bytes, filled: Vec::new() };
+        let due = |state: &mut State| {
+            Some(state.steps(pace.part_bytes)).filter(|it| !it.is_empty() || state.needs_pack)
+        };
+        loop {
+            if due(&mut self.state()).is_none() {
+                stall.end();
+            }
+            let mut steps = self.until(due).await;
+            packs.begin_next();
+            steps.iter_mut().for_each(|step| step.write(&mut packs));
+            let filled = std::mem::take(&mut packs.filled);
+            match self.store_packs(target, filled, &steps, retry::patience_ms(failures)).await {
+                Ok(stored) => {
+                    self.change(|state| state.note_pack(steps, stored, pace.cache_bytes));
+                    stall.end();
                     failures = 0;
-                } else {
+                }
+                Err(cause) => {
+                    stall.note(cause.clone());
+                    self.sleep(retry::pause_ms(failures, &cause)).await;
                     failures += 1;
                 }
             }
         }
+    }
+
+    /// The last has the new heads, so it is stored once the others are.
+    async fn store_packs(
+        &self,
+        target: &Target,
+        mut filled: Vec<(String, Vec<u8>)>,
+        steps: &[Step],
+        patience_ms: u64,
+    ) -> Result<Vec<(String, Bytes)>, String> {
+        let (line, end) = (Line(self, target), self.state().pack_end(steps));
+        let earlier_end = self.state().pack_end(&[]);
+        let store = async |(name, layers): (String, Vec<u8>), end: &PackEnd| {
+            let bytes = format::end_pack(&name, layers, end);
+            line.ask(Op::Put { name: name.clone(), bytes: bytes.clone() }, patience_ms).await?;
+            Ok::<_, String>((name, bytes))
+        };
+        let last = filled.pop().unwrap_or_default();
+        let mut stored = try_join_all(filled.into_iter().map(|it| store(it, &earlier_end))).await?;
+        let (name, bytes) = store(last, &end).await?;
+        line.ask(put_receipt(&name, format::end_pack(&name, Vec::new(), &end)), patience_ms)
+            .await?;
+        stored.push((name, bytes));
+        Ok(stored)
     }
 }

@@ -45,16 +45,23 @@ impl BucketService {
             self.sleep(pace.settle_ms).await;
             loop {
                 let pass = join3(scrub.backup(), scrub.waiting_history(), scrub.files());
-                join(pass, self.sleep(pace.scrub_ms)).await;
+                join(pass, self.rest_from_scrub()).await;
             }
         };
         let old = async {
             self.sleep(RESTING_PACKS * pace.pack_ms).await;
             loop {
-                join(scrub.dropped_history(), self.sleep(pace.scrub_ms)).await;
+                join(scrub.dropped_history(), self.rest_from_scrub()).await;
             }
         };
         join3(join(recent, old), scrub.follow_suspicions(), scrub.await_lost()).await;
+    }
+
+    /// The time until the next pass. A store that has gone back may have lost anything.
+    async fn rest_from_scrub(&self) {
+        let relapses = self.state().relapses;
+        let relapse = self.until(|state| (state.relapses > relapses).then_some(()));
+        self.within(self.config.pace.scrub_ms, relapse).await;
     }
 }
 
@@ -129,12 +136,11 @@ impl Scrub<'_> {
                     .track
                     .as_ref()
                     .filter(|it| it.base.as_ref() == Some(&head.base))?;
-                state.note_damage(&name);
                 let pack = state.cache.iter().find(|it| it.0 == name).map(|it| it.1.clone());
-                if pack.is_none() {
-                    state.shard(shard).spoil(name.clone());
-                    // Readers go by the newest pack, which may be what is lost.
-                    state.needs_pack = true;
+                if pack.is_some() {
+                    state.note_damage(&name)
+                } else {
+                    state.give_up(shard, &name)
                 }
                 pack
             });
@@ -180,13 +186,15 @@ impl Scrub<'_> {
 
     /// Empty unless the shard's old history is in the target.
     async fn old_state(&self) -> OldHistory {
-        let state = self.service.read(self.shard, |_, kv| OldHistory::load(kv)).await;
+        let read = || self.service.read(self.shard, |_, kv| OldHistory::load(kv));
+        let state = Some(self.service.patiently(read).await);
         let is_here = |it: &OldHistory| it.policy.iter().any(|it| it.place == self.target.place);
         state.filter(is_here).unwrap_or_default()
     }
 
     async fn segment(&self, number: u64) -> Option<OldSegment> {
-        self.service.read(self.shard, move |_, kv| OldSegment::load(number, kv)).await?
+        let read = || self.service.read(self.shard, move |_, kv| OldSegment::load(number, kv));
+        self.service.patiently(read).await
     }
 
     async fn check_segment(&self, number: u64) {
@@ -235,19 +243,20 @@ impl Scrub<'_> {
     async fn files(&self) -> Option<()> {
         let (service, shard, mut position) = (self.service, self.shard, 0);
         let files = service.config.files.as_ref()?;
-        let copied = service.copier(self.target, shard).await??.position;
+        let copied = service.patiently(|| service.copier(self.target, shard)).await?.position;
         while position < copied {
-            let page = service.config.runtime.file_log(shard, position).await;
-            let page = page.filter(|it| it.until > position)?;
+            let read = || service.config.runtime.file_log(shard, position);
+            let page = Some(service.patiently(read).await).filter(|it| it.until > position)?;
             for event in page.events.iter().take((copied - position) as usize) {
                 let FileEvent::Whole(upload) = event else { continue };
                 for name in PieceName::all(shard, upload) {
-                    if read_piece(&self.paced, &name).await.ok()?.is_none()
-                        && !has(&self.paced, &loss_name(&name)).await.ok()?
-                    {
+                    if read_piece(&self.paced, &name).await.ok()?.is_some() {
+                        continue;
+                    } else if has(&self.paced, &loss_name(&name)).await.ok()? {
+                        service.change(|state| state.shard(shard).lacked.insert(name));
+                    } else {
                         service.state().note_damage(&piece_name(&name));
-                        // The next pass tries again.
-                        service.copy_piece(files, self.target, name).await.ok();
+                        service.insist_on_piece(files, self.target, name).await;
                     }
                 }
             }

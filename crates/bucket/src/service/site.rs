@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
 use lanternpost_node::{Inquiry, NodeLane, Time};
@@ -18,8 +19,9 @@ pub trait Site: Send + Sync {
     /// Runs `act` between two turns of each of its lanes, and then drops it.
     fn visit(&self, act: Arc<dyn Fn(&mut NodeLane) + Send + Sync>);
 
-    /// Tries an operation once, at the place that a [`Choice`](lanternpost_backup::Choice) names.
-    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
+    /// Tries an operation once, at the place that a [`Choice`](lanternpost_backup::Choice) names. It fails
+    /// once it has moved no byte for `patience_ms`.
+    fn ask(&self, place: &str, op: Op, patience_ms: u64) -> BoxFuture<'_, Result<Reply, String>>;
 }
 
 /// The bucket that the service writes to.
@@ -34,6 +36,7 @@ pub(super) struct Target {
 /// What a replica has written since the last look.
 pub(super) struct Look {
     pub shard: ShardId,
+    pub lane: u8,
     pub writes: Tapped,
     pub leading: Option<Leading>,
     pub opening: Option<Opening>,
@@ -82,12 +85,22 @@ impl BucketService {
         all
     }
 
+    /// The answer of one replica. While lanes change, a node may have two, and the one that leads counts.
+    async fn visit_replica<R: Send + 'static>(
+        &self,
+        shard: ShardId,
+        act: impl Fn(&mut NodeLane) -> Option<R> + Send + Sync + 'static,
+    ) -> Option<R> {
+        let answers = self.visit(move |node| Some((node.host().leads(shard), act(node)))).await;
+        answers.into_iter().max_by_key(|(leads, answer)| (*leads, answer.is_some()))?.1
+    }
+
     pub(super) async fn read<R: Send + 'static>(
         &self,
         shard: ShardId,
         look: impl Fn(&mut Shard, &Kv) -> R + Send + Sync + 'static,
     ) -> Option<R> {
-        self.visit(move |node| node.host_mut().read(shard, &look)).await.pop()
+        self.visit_replica(shard, move |node| node.host_mut().read(shard, &look)).await
     }
 
     pub(super) async fn target(&self) -> Option<Target> {
@@ -107,7 +120,7 @@ impl BucketService {
         let copies_files = self.config.files.is_some();
         let look_at_lane = move |node: &mut NodeLane| {
             node.ledger_choice().filter(|it| it.backup() == Some(ledger))?;
-            let (time, host) = (node.time(), node.host_mut());
+            let (time, lane, host) = (node.time(), node.lane(), node.host_mut());
             let (version, era) = (Some(host.active_version()), host.map()?.era);
             let look = |shard| {
                 let writes = host.take_writes(shard)?;
@@ -143,7 +156,7 @@ impl BucketService {
                     .filter(|it| waits(it))
                     .map(|it| Opening { round: it.round, era: host.era() });
                 let is_current = leading.is_some() && host.hears_majority(shard);
-                Some(Look { shard, writes, leading, opening, is_current })
+                Some(Look { shard, lane, writes, leading, opening, is_current })
             };
             Some((time, Vec::from_iter((0..shards).filter_map(look))))
         };
@@ -175,22 +188,22 @@ impl BucketService {
     }
 
     pub(super) async fn export(&self, shard: ShardId) -> Option<(Moment, Export)> {
-        self.visit(move |node| {
+        self.visit_replica(shard, move |node| {
             let host = node.host_mut();
             host.read(shard, |it, _| it.moment()).zip(host.export(shard))
         })
         .await
-        .pop()
     }
 
-    /// Whether the shard's history leads through `moment`. It waits until the replica can say.
+    /// Whether the shard's history leads through `moment`. Only its leader can say, so it waits for that.
     pub(super) async fn has_passed(&self, shard: ShardId, moment: Moment) -> bool {
-        loop {
-            match self.read(shard, move |it, kv| it.has_surely_passed(moment, kv)).await {
-                Some(has_passed) => return has_passed,
-                None => self.sleep(self.config.pace.pack_ms).await,
-            }
-        }
+        let compare = move |node: &mut NodeLane| {
+            let host = Some(node.host_mut()).filter(|it| it.leads(shard))?;
+            let has_passed = host.read(shard, |it, kv| it.has_surely_passed(moment, kv))?;
+            // One that is cut off may have a successor, which has got further.
+            Some(has_passed).filter(|_| has_passed || host.hears_majority(shard))
+        };
+        self.patiently(|| self.visit(compare).map(|mut answers| answers.pop())).await
     }
 
     /// Stops a shard until an operator restores the cluster or trusts its disks.

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use lanternpost_files::PieceName;
+use lanternpost_replica::ShardId;
 
 use super::BucketService;
 use super::backlog::State;
 use super::line::BackgroundAccess;
 use super::notes::Recent;
 use super::site::Target;
+use crate::Cut;
 use crate::format::FILES;
 use crate::objects::read_range;
 use crate::trimming::{Floors, Trimmed};
@@ -23,6 +25,25 @@ impl State {
         self.recent.push_back(Recent { at_ms: self.time.steady_ms, ..object });
     }
 
+    /// Has a shard copied again, without an object that is lost.
+    pub fn give_up(&mut self, shard: ShardId, name: &str) {
+        self.note_damage(name);
+        self.shard(shard).spoil(name.into());
+        // Readers go by the newest pack, which may be what is lost.
+        self.needs_pack = true;
+    }
+
+    /// Has each shard that the node leads check whether it needs this object.
+    fn suspect(&mut self, name: &str) {
+        let led = self.shards.values_mut().filter(|it| it.leading.is_some());
+        led.for_each(|it| _ = it.suspects.insert(name.into()));
+    }
+
+    fn note_relapse(&mut self, name: &str) {
+        self.relapses += 1;
+        self.suspect(name);
+    }
+
     pub fn note_damage(&mut self, name: &str) {
         // Several shards may miss one pack at once.
         let found = Some((name.to_owned(), self.time.steady_ms));
@@ -35,18 +56,31 @@ impl State {
 
 impl BucketService {
     /// Notices what a power cut of the store has taken. It never ends.
+    ///
+    /// A store may also go back further, as in a failover. So the last object that was found sound is looked at
+    /// as often, and always before a later one takes its place.
     pub(super) async fn look_again(&self, target: &Target) {
         let (background, settle_ms) =
             (BackgroundAccess::patient(self, target), self.config.pace.settle_ms);
+        let mut last_sound = None::<Recent>;
         loop {
             let settled = |state: &mut State| {
                 let now_ms = state.time.steady_ms;
-                state.recent.pop_front_if(|it| now_ms >= it.at_ms + settle_ms)
+                let is_due = |it: &mut Recent| now_ms >= it.at_ms + settle_ms;
+                let old = last_sound.take_if(is_due).map(|it| (it, true));
+                old.or_else(|| state.recent.pop_front_if(is_due).map(|it| (it, false)))
             };
-            let Recent { name, bytes, end, .. } = self.until(settled).await;
-            let found = read_range(&background, &name, bytes - end.len() as u64..bytes).await;
-            if found != Ok(Some(Bytes::from(end))) {
-                self.store_again(target, name).await;
+            let (object, was_sound) = self.until(settled).await;
+            let (Recent { name, bytes, end, .. }, now_ms) = (&object, self.state().time.steady_ms);
+            let found = read_range(&background, name, bytes - end.len() as u64..*bytes).await;
+            if found == Ok(Some(Bytes::copy_from_slice(end))) {
+                let at_ms = last_sound.as_ref().map_or(now_ms, |it| it.at_ms);
+                last_sound = Some(Recent { at_ms, ..object });
+            } else {
+                if was_sound {
+                    self.change(|state| state.note_relapse(name));
+                }
+                self.store_again(target, object.name).await;
             }
         }
     }
@@ -56,13 +90,23 @@ impl BucketService {
         let piece = name.strip_prefix(FILES).and_then(PieceName::at);
         if let Some((files, piece)) = self.config.files.as_ref().zip(piece) {
             self.state().note_damage(&name);
-            // The scrub tries again.
-            self.copy_piece(files, target, piece).await.ok();
+            self.insist_on_piece(files, target, piece).await;
         } else {
-            self.change(|state| {
-                let led = state.shards.values_mut().filter(|it| it.leading.is_some());
-                led.for_each(|it| _ = it.suspects.insert(name.clone()));
-            });
+            self.change(|state| state.suspect(&name));
+        }
+    }
+
+    /// Tells the status if a copied cut would make a restore refuse, while this node leads the first shard. It
+    /// never ends.
+    pub(super) async fn look_for_rivals(&self, target: &Target) {
+        let (background, pace) = (BackgroundAccess::patient(self, target), &self.config.pace);
+        loop {
+            self.until(|state| state.shard(0).saved_head().map(drop)).await;
+            // A first copy that has not ended shows in the status anyway.
+            let rival = Cut::rival(&background).await.ok().flatten();
+            let rest_ms = if rival.is_some() { 5 * pace.pack_ms } else { pace.trim_ms };
+            self.state().upkeep.rival = rival;
+            self.sleep(rest_ms.max(pace.pack_ms)).await;
         }
     }
 
@@ -70,8 +114,8 @@ impl BucketService {
     pub(super) async fn trim(&self, target: &Target) {
         let (background, mut trimmed) = (BackgroundAccess::brief(self, target), Trimmed::new());
         loop {
-            let is_saved = |state: &mut State| state.shard(0).saved_head().map(drop);
-            self.until(is_saved).await;
+            // Freeing room must need no write.
+            self.until(|state| state.shard(0).leading.map(drop)).await;
             let floors = Floors::find(&background, target.shards).await;
             // By then the store has synced the pointers, and a reader that could store no hold has had its time.
             self.sleep(self.config.pace.trim_ms).await;

@@ -14,20 +14,18 @@ use futures_util::TryStreamExt;
 use lanternpost_backup::{Op, Reply};
 use lanternpost_node::LedgerResult;
 use object_store::aws::AmazonS3;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
-use tokio::time::timeout;
 
 use crate::s3;
+use crate::s3::listing::Folder;
+use crate::s3::progress::{Progress, while_moving};
 
-/// How long a store may be silent. A long listing takes any time, while names keep coming.
+/// How long a store may be silent, unless the caller says.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-/// How many names a listing asks for at first, and then. Most have one or two, and Garage loads as many rows of
-/// its index as are asked for, whatever the prefix.
-const PAGE_NAMES: [usize; 3] = [16, 128, 1_000];
+/// The folder of the empty objects that show how a bucket lists.
+const PROBES: &str = "probes/";
 
 /// The objects of a cluster's ledgers.
 pub struct Store {
@@ -56,23 +54,30 @@ impl Store {
 
     /// Carries an operation out. It needs a runtime.
     pub async fn run(&self, op: Op) -> LedgerResult {
+        self.run_within(op, PATIENCE).await
+    }
+
+    /// The same, but it fails once no byte has moved for `patience`.
+    pub async fn run_within(&self, op: Op, patience: Duration) -> LedgerResult {
         let attempt = async {
             self.check_in_place()?;
             let reply = match op {
-                Op::Put { name, bytes } => timeout(PATIENCE, self.put(&name, bytes)).await??,
-                Op::Get { name } => timeout(PATIENCE, self.get(&name, None)).await??,
-                Op::Read { name, start, end } => {
-                    timeout(PATIENCE, self.get(&name, Some(start..end))).await??
-                }
-                Op::Delete { name } => timeout(PATIENCE, self.delete(&name)).await??,
-                Op::First { folder } => timeout(PATIENCE, self.first(&folder)).await??,
-                Op::List { folder, after } => {
-                    Reply::Names(self.names(&folder, &after, usize::MAX).await?)
-                }
+                Op::Put { name, bytes } => self.put(&name, bytes).await?,
+                Op::Get { name } => self.get(&name, None).await?,
+                Op::Read { name, start, end } => self.get(&name, Some(start..end)).await?,
+                Op::Delete { name } => self.delete(&name).await?,
+                Op::First { folder } => Reply::Names(Vec::from_iter(self.first(&folder).await?)),
+                Op::List { folder, after } => Reply::Names(self.names(&folder, &after).await?),
             };
             self.check_in_place().map(|()| reply)
         };
-        attempt.await.map_err(|error| cause(&error))
+        while_moving(patience, attempt).await.map_err(|error| cause(&error))
+    }
+
+    /// Fails unless a bucket takes objects, and lists them as S3 does.
+    pub async fn probe(&self) -> Result<(), String> {
+        let Some(folder) = self.in_bucket_at(PROBES) else { return Ok(()) };
+        while_moving(PATIENCE, folder.probe()).await.map_err(|error| cause(&error))
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<Reply> {
@@ -107,34 +112,23 @@ impl Store {
         self.objects.head(&name.into()).await.is_ok_and(|it| it.size <= start)
     }
 
-    /// A bucket lists in order, and a folder does not.
-    async fn first(&self, folder: &str) -> io::Result<Reply> {
-        let names = self.names(folder, "", 1).await?;
-        Ok(Reply::Names(names.into_iter().min().into_iter().collect()))
+    fn in_bucket_at(&self, folder: &str) -> Option<Folder<'_>> {
+        let (bucket, prefix) = self.bucket.as_ref()?;
+        Some(Folder { bucket, prefix: format!("{prefix}/{folder}") })
     }
 
-    /// All names, or at least the `enough` that sort first.
-    async fn names(&self, folder: &str, after: &str, enough: usize) -> io::Result<Vec<String>> {
-        let Some((bucket, prefix)) = &self.bucket else {
-            return self.names_in_folder(folder, after).await;
-        };
-        let folder = format!("{prefix}/{folder}");
-        let offset = (!after.is_empty()).then(|| format!("{folder}{after}"));
-        let (mut names, mut page_token) = (Vec::new(), None);
-        for size in PAGE_NAMES.into_iter().chain(std::iter::repeat(PAGE_NAMES[2])) {
-            let (offset, max_keys) = (offset.clone(), Some(size.min(enough)));
-            let options =
-                PaginatedListOptions { offset, max_keys, page_token, ..Default::default() };
-            let page = timeout(PATIENCE, bucket.list_paginated(Some(&folder), options)).await?;
-            let page = page.map_err(io::Error::other)?;
-            let found = page.result.objects.iter().map(|it| it.location.as_ref());
-            names.extend(found.filter_map(|it| it.strip_prefix(&folder)).map(String::from));
-            page_token = page.page_token;
-            if page_token.is_none() || names.len() >= enough {
-                break;
-            }
+    async fn first(&self, folder: &str) -> io::Result<Option<String>> {
+        match self.in_bucket_at(folder) {
+            Some(folder) => folder.first().await,
+            None => Ok(self.names_in_folder(folder, "").await?.into_iter().min()),
         }
-        Ok(names)
+    }
+
+    async fn names(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        match self.in_bucket_at(folder) {
+            Some(folder) => folder.names(after).await,
+            None => self.names_in_folder(folder, after).await,
+        }
     }
 
     async fn names_in_folder(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
@@ -143,10 +137,9 @@ impl Store {
             "" => self.objects.list(Some(&prefix)),
             _ => self.objects.list_with_offset(Some(&prefix), &offset),
         };
-        let mut names = Vec::new();
-        while let Some(object) =
-            timeout(PATIENCE, listing.try_next()).await?.map_err(io::Error::other)?
-        {
+        let (mut names, progress) = (Vec::new(), Progress::current());
+        while let Some(object) = listing.try_next().await.map_err(io::Error::other)? {
+            progress.note_received();
             names.extend(object.location.as_ref().strip_prefix(folder).map(String::from));
         }
         Ok(names)
@@ -171,9 +164,11 @@ fn cause(error: &io::Error) -> String {
     }
     let text = cause.to_string();
     let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-    code.map_or(text.chars().take(200).collect(), |(code, _)| {
-        format!("the store answers {code:.60}")
-    })
+    match code {
+        Some(("SlowDown", _)) => lanternpost_bucket::SLOW_DOWN.into(),
+        Some((code, _)) => format!("the store answers {code:.60}"),
+        None => text.chars().take(200).collect(),
+    }
 }
 
 #[cfg(test)]

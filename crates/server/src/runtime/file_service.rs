@@ -56,7 +56,7 @@ impl Files {
         let (links, handle) = (PieceLinks::new(keys)?, threads.handle().clone());
         let runtime = Arc::new(Threads { shared: shared.clone(), handle, links });
         let service = FileService::start(config, runtime.clone());
-        let mut pace = lanternpost_bucket::Pace::default();
+        let mut pace = lanternpost_bucket::Pace::within(settings.limits.memory_share(1));
         if shared.faults.borrow().hurries_bucket {
             (pace.pack_ms, pace.fold_ms, pace.folds_per_copy) = (200, 1_000, 2);
             (pace.settle_ms, pace.trim_ms) = (500, 500);
@@ -98,9 +98,9 @@ impl Site for Threads {
         }
     }
 
-    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, LedgerResult> {
+    fn ask(&self, place: &str, op: Op, patience_ms: u64) -> BoxFuture<'_, LedgerResult> {
         let store = self.shared.ledger.store(place);
-        Box::pin(async { store?.run(op).await })
+        Box::pin(async move { store?.run_within(op, Duration::from_millis(patience_ms)).await })
     }
 }
 

@@ -53,6 +53,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     let report = health::report(shared).await?;
     let stats = input::visit(shared, |node| node.stats()).await?;
     let upkeep = &report.bucket_backup.upkeep;
+    let is_in_bucket = report.ledger.choice.iter().any(|it| it.backup().is_some());
     let slowest_follower_ms = input::visit(shared, |node| node.slowest_follower_ms()).await?;
     let (status, counters) = (&report.status, &shared.counters);
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
@@ -126,13 +127,16 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("slow_process", "Whether this node is demoted for its pauses.", is_slow(Cause::Pauses).into()),
         ("slow_replicas", "Whether this node is demoted since its replicas fall behind.", is_slow(Cause::Lag).into()),
         ("slow_nodes", "Nodes of the cluster that are demoted.", status.slow.len() as u64),
-        ("backup_followed", "Whether a backup follows this cluster, or once did.", report.backup.is_some().into()),
-        ("backup_age_seconds", "How much a restore from that backup would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
+        ("backup_followed", "Whether a follower or a bucket backs this cluster up, or once did.", (report.backup.is_some() || is_in_bucket).into()),
+        ("backup_has_follower", "Whether a follower does, or once did.", report.backup.is_some().into()),
+        ("backup_age_seconds", "How much a restore from that follower would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
         ("backup_stopped_shards", "Shards for which that backup has stopped.", report.backup.map_or(0, |lag| lag.stopped_shards as u64)),
         ("backup_slowest_seconds", "The age of the last whole cut of the slowest follower that runs.", slowest_follower_ms / 1000),
         ("backup_silent_followers", "Followers that have stopped, and have not been retired.", report.followers.iter().filter(|it| !it.1).count() as u64),
         ("backup_bucket_age_seconds", "How much a restore from the bucket would lose of the shards that it leads.", report.bucket_backup.ages_ms.values().max().map_or(0, |ms| ms / 1000)),
         ("backup_bucket_uncopied_shards", "Shards that it leads, and has yet to back up to the bucket.", report.bucket_backup.uncopied.len() as u64),
+        ("bucket_stalled_seconds", "For how long the oldest of its jobs in the bucket has been held up.", report.bucket_backup.stalled_ms / 1000),
+        ("bucket_restore_refuses", "Whether a backup that was copied to the bucket would make a restore refuse.", upkeep.rival.is_some().into()),
         ("bucket_scrubbed_bytes", "What its scrub has read from the bucket since it started.", upkeep.checked_bytes),
         ("bucket_damaged_objects", "Objects that it has found lost or damaged there since it started.", upkeep.damaged),
         ("bucket_mending_shards", "Shards that it copies to the bucket again for that reason.", upkeep.mending.len() as u64),

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, select};
 use lanternpost_backup::{Choice, MemoryStore, Op, Reply};
-use lanternpost_bucket::{BucketService, Config, Cut, Error, Hold, Objects, Pace, Site, Upkeep};
+use lanternpost_bucket::{
+    BucketService, Config, Cut, Error, Hold, Objects, Pace, SILENT, Site, Upkeep,
+};
 use lanternpost_files::{PieceDisk, Runtime};
 use lanternpost_node::NodeLane;
 use lanternpost_replica::{DiskError, Restore, ShardId, Writes};
@@ -58,12 +60,14 @@ impl Site for Effects {
         });
     }
 
-    fn ask(&self, place: &str, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+    fn ask(&self, place: &str, op: Op, patience_ms: u64) -> BoxFuture<'_, Result<Reply, String>> {
         let request = (place.into(), op);
         let send = move |world: &mut World, id, done| {
             world.carry(id, request, move |world, result| world.tell(id, done, result))
         };
-        self.ask(send).map(|result| result.unwrap_or(Err("the node has stopped".into()))).boxed()
+        let answer = self.ask(send).map(|it| it.unwrap_or(Err("the node has stopped".into())));
+        let silence = self.sleep(patience_ms).map(|()| Err(SILENT.into()));
+        select(answer.boxed(), silence).map(|first| first.factor_first().0).boxed()
     }
 }
 
@@ -72,7 +76,7 @@ struct Reach(Arc<Effects>, u64);
 
 impl Objects for Reach {
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
-        self.0.sleep(self.1).then(|()| Site::ask(&*self.0, BUCKET, op)).boxed()
+        self.0.sleep(self.1).then(|()| Site::ask(&*self.0, BUCKET, op, 30_000)).boxed()
     }
 }
 

@@ -4,6 +4,7 @@ mod backed_up;
 mod backups;
 mod bucket_backups;
 mod bucket_copies;
+mod bucket_damage;
 mod bucket_upkeep;
 mod busy;
 mod closing;

@@ -1,15 +1,19 @@
 //! Reaching an S3 bucket. Nothing is taken from the environment.
 
+mod connector;
+pub(crate) mod listing;
+pub(crate) mod progress;
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_crypto::Hash;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
-use object_store::client::{HttpClient, HttpConnector};
-use object_store::{ClientOptions, Error, RetryConfig, StaticCredentialProvider};
+use object_store::{Error, RetryConfig, StaticCredentialProvider};
 use serde::{Deserialize, Serialize};
 
 /// Where a bucket is, and the key to it.
@@ -89,7 +93,7 @@ impl Access {
             .with_endpoint(url)
             .with_region(&self.region)
             .with_bucket_name(&self.bucket)
-            .with_http_connector(direct()?)
+            .with_http_connector(connector::Direct::new()?)
             // A bucket with Object Lock takes no object without one.
             .with_checksum_algorithm(Checksum::SHA256)
             .with_disable_bulk_delete(true)
@@ -110,25 +114,4 @@ pub(crate) fn unless_absent<T>(result: object_store::Result<T>) -> io::Result<Op
         Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => Ok(None),
         result => result.map(Some).map_err(io::Error::other),
     }
-}
-
-/// Gives the store a client that talks only to the endpoint, with no redirects and no proxy.
-#[derive(Debug)]
-struct Direct(reqwest::Client);
-
-impl HttpConnector for Direct {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
-    }
-}
-
-fn direct() -> Result<Direct> {
-    let tls = rustls::ClientConfig::clone(&lanternpost_dial::tunnel::WEB);
-    let client = reqwest::Client::builder()
-        .tls_backend_preconfigured(tls)
-        .redirect(reqwest::redirect::Policy::none())
-        .no_proxy()
-        .http1_only()
-        .connect_timeout(Duration::from_secs(3));
-    Ok(Direct(client.build()?))
 }
