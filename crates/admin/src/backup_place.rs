@@ -123,6 +123,7 @@ impl BackupPlace {
             Some(Bucket { store, authority, .. }) => {
                 source.check_authority(authority)?;
                 ensure_may_join(&source, store, to)?;
+                store.probe().with_context(|| format!("can't use {to}"))?;
                 let copied = copy(store).with_context(|| format!("can't copy {self} to {to}"))?;
                 ensure!(
                     Cut::latest(&**store)?.is_no_later_than(&copied.0),

@@ -48,7 +48,12 @@ impl Source {
         match self {
             Self::Follower(backup) => read_folder(backup, purpose),
             Self::Objects(it) => {
-                let found = it.cut.inspect(&*it.store, purpose.scope())?;
+                let found = match it.cut.inspect(&*it.store, purpose.scope()) {
+                    Err(error @ Error::Damaged(_)) if purpose.scope().old_history => {
+                        or_give_up("messages", Err(error.into()))?
+                    }
+                    found => found?,
+                };
                 let summary = judge(&it.cut, found, purpose)?;
                 if purpose.is_check() {
                     read_ledger(&it.store, self.shards(), &it.cut.last_records())?;

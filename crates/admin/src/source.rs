@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use lanternpost_backup::{Chain, Place};
-use lanternpost_bucket::{Cut, Hold};
+use lanternpost_bucket::{Cut, Extent, Hold};
 use lanternpost_files::PieceDisk;
 use lanternpost_node::backup::Later;
 use lanternpost_replica::{Chunks, DiskError, Restore, ShardId};
@@ -133,6 +133,26 @@ impl Source {
             Self::Follower(backup) => (backup.era(), backup.latest_era()),
             Self::Objects(it) => (it.cut.era(), it.cut.eras().1),
         }
+    }
+
+    /// How far it reaches.
+    pub fn extent(&self) -> Extent {
+        match self {
+            Self::Follower(backup) => Extent {
+                era: backup.latest_era(),
+                at_ms: backup.summary().taken_at_s * 1_000,
+                commands: backup.cut.points.iter().map(|it| it.until).collect(),
+            },
+            Self::Objects(it) => it.cut.extent(),
+        }
+    }
+
+    /// Goes back to the latest state whose rows and records are sound, if its own are not.
+    pub fn fall_back(&mut self) -> Result<()> {
+        if let Self::Objects(it) = self {
+            it.cut = it.cut.clone().or_earlier(&*it.store)?;
+        }
+        Ok(())
     }
 
     pub fn last_records(&self) -> Result<Vec<(Chain, Place)>> {

@@ -6,11 +6,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `objects` | The way to a store, and checked parts of its objects |
-<<<<<<< HEAD
 //! | `draft` | Trying writes out on a store, which never sees them |
-=======
 //! | `retry` | Repeating a request, and telling a damaged object from a store that is down |
->>>>>>> 3cf57c49 (wip)
 //! | `format` | What each object holds, and its name |
 //! | `receipts` | Noticing that an object is gone to which nothing links |
 //! | `heads` | Finding how far a shard is backed up |
@@ -37,7 +34,7 @@ mod service;
 mod trimming;
 
 use contents::Contents;
-pub use cut::{Cut, Findings, Import, Scope, Share};
+pub use cut::{Cut, Extent, Findings, Import, Scope, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
 pub use retry::{Failure, Link, SILENT, SLOW_DOWN, persist};

@@ -10,16 +10,9 @@ use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
 use super::{backup, ledger, remark, say, sentence};
-<<<<<<< HEAD
 use crate::backup_place::{bucket_url, ensure_no_secret};
 use crate::operator::AWAITS_BACKUP;
-use crate::{
-    BackupPlace, BackupState, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site,
-};
-=======
-use crate::backup_place::bucket_url;
 use crate::{BackupPlace, ClusterStatus, LedgerState, Operator, RestoreOptions, Restoring, Site};
->>>>>>> 3cf57c49 (wip)
 
 /// The exit code of `status` when a shard is unavailable or short of a replica, or the backup or the ledger has failed.
 const UNHEALTHY: u8 = 4;

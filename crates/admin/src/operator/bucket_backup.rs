@@ -33,8 +33,6 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<()> {
         self.ensure_history_is_in(&access.place().text())?;
-        let probed = self.open_ledger(access)?.probe();
-        probed.with_context(|| format!("can't use {}", access.place()))?;
         self.keep_ledger_in(access)?;
         self.back_up_beside_ledger(access)?;
         self.await_bucket_backup(tell)

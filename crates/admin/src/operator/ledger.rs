@@ -32,6 +32,7 @@ impl Operator {
         let store = self.open_ledger(access)?;
         let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
         let replies = store.run_all(probes).with_context(|| format!("can't use {place}"))?;
+        store.probe().with_context(|| format!("can't use {place}"))?;
         let found = replies.last().map(Survey::of).and_then(|it| it.live());
         // Even if no node answers, since `restore` may need it.
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;

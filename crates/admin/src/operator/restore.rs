@@ -104,6 +104,16 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
+        if *give_up_messages {
+            backup.fall_back()?;
+        } else if let Some(ledger) = &ledger {
+            // The new nodes' backup would take the place of that one.
+            ensure!(
+                !backup.extent().is_outrun_in(&ledger.store)?,
+                "the backup in the bucket of the cluster's ledger has later messages than this one; \
+                 restore from that bucket's URL, or give those up for good with --give-up-messages"
+            );
+        }
         backup.read(Purpose::Restore {
             give_up_messages: *give_up_messages,
             give_up_files: *give_up_files,

@@ -18,7 +18,11 @@ use crate::{Contents, Error, Objects, heads};
 /// of commands may be lower than before. The era's count is left to that of commands, which begins with
 /// it, since a follower's folder also counts restores that it has no part in.
 pub(super) fn rank(Head { lead, stamp, .. }: &Head) -> (u64, u64) {
-    (era_rank(lead.claim.era()) >> ERA_SHIFT, stamp.moment.commands)
+    rank_of(lead.claim.era(), stamp.moment.commands)
+}
+
+pub(super) fn rank_of(era: u64, commands: u64) -> (u64, u64) {
+    (era_rank(era) >> ERA_SHIFT, commands)
 }
 
 /// The head that nodes have written of each shard. The count of `shards` may be unknown.
@@ -163,15 +167,8 @@ impl Cut {
         ask(objects, put_receipt(&name, Default::default())).await.map(drop)
     }
 
-<<<<<<< HEAD
-    /// How its object's name begins. The latest sorts first.
-    pub(super) fn ranked_name(&self) -> String {
-        let (count, era, _) = self.heads.iter().map(rank).max().unwrap_or_default();
-        let commands: u128 = self.heads.iter().map(|it| u128::from(rank(it).2)).sum();
-        let later = self.later.len() as u64;
-=======
     /// Orders the cuts of one cluster.
-    fn order(&self) -> (u64, u128, usize) {
+    pub(super) fn order(&self) -> (u64, u128, usize) {
         let era = self.heads.iter().map(|it| rank(it).0).max().unwrap_or(0);
         (era, self.heads.iter().map(|it| u128::from(rank(it).1)).sum(), self.later.len())
     }
@@ -181,7 +178,6 @@ impl Cut {
         let (time, commands, later) = self.order();
         let count = self.heads.iter().map(|it| rank(it).1 >> INDEX_ERA_SHIFT).max().unwrap_or(0);
         let (era, later) = (time << ERA_SHIFT | count, later as u64);
->>>>>>> 3cf57c49 (wip)
         format!("{CUTS}{:016x}-{:016x}-{:032x}-{:016x}", !count, !era, !commands, !later)
     }
 }

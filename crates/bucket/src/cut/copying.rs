@@ -87,7 +87,7 @@ impl Cut {
 
     /// Whether a restore from it would have no more than one from `other`.
     pub fn is_no_later_than(&self, other: &Self) -> bool {
-        self.ranked_name() >= other.ranked_name()
+        self.order() <= other.order()
     }
 
     pub(super) fn spans<'a>(

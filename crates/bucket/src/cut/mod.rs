@@ -3,6 +3,7 @@
 mod checking;
 mod choosing;
 mod copying;
+mod extent;
 mod falling_back;
 mod importing;
 mod restoring;
@@ -16,6 +17,7 @@ use lanternpost_wire::{Version, era_rank};
 use minicbor::{Decode, Encode};
 
 pub use self::checking::{Findings, Scope};
+pub use self::extent::Extent;
 pub use self::importing::Import;
 pub use self::restoring::Share;
 use crate::format::{Files, Head};

@@ -238,3 +238,13 @@ fn the_backup_keeps_up_while_a_node_has_a_shard_in_two_lanes() {
     assert!((0..2).all(|shard| copy.state(shard).ok().map(|it| it.records)
         == world.state_of(shard).map(|it| it.records)));
 }
+
+#[test]
+fn an_outdated_copy_is_known_by_the_bucket_that_has_more() {
+    let (mut world, [ada, _]) = chatting(11, 2, Pace::default());
+    let early = caught_up(&mut world).cut.extent();
+    world.run_for(10_000);
+    world.say(ada, "@bob", "second");
+    let BucketCopy { cut, objects } = caught_up(&mut world);
+    assert_eq!([early, cut.extent()].map(|it| it.is_outrun_in(&*objects)), [Ok(true), Ok(false)]);
+}
