@@ -5,6 +5,7 @@
 //! | Hashing, key derivation | BLAKE3 | [`struct@Hash`], [`Secret::derive`] |
 //! | Signatures | Ed25519 under the ZIP 215 rules | [`SigningKey`], [`PublicKey`] |
 //! | Sealing to a public key | HPKE with X-Wing | [`KemPublic`], [`KemSecret`] |
+//! | Sealing to a cluster's authority | HPKE with P-256 | [`OperatorKey`] |
 //! | Symmetric encryption | XChaCha20-Poly1305 | [`Secret`] |
 //! | Files | ChaCha20-Poly1305, with a counter as the nonce | [`FileKey`] |
 //! | Recovery | Shamir shares over GF(256), as words | [`RecoverySecret`] |

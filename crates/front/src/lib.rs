@@ -6,6 +6,7 @@
 mod callers;
 mod certificate;
 mod command;
+mod heard;
 mod hearsay;
 mod links;
 mod liveness;
@@ -144,8 +145,9 @@ impl Front {
         let links = Links::new(tunnels.clone(), capacity.try_into()?);
         let nodes = Nodes::new(cluster, read_key(&key)?, links.clone())?;
         let threads = Builder::new_multi_thread().thread_name("handshakes").enable_all().build()?;
+        let (workers, handshakes) = (threads.metrics().num_workers(), Handshakes(Some(threads)));
         let shared = Shared {
-            turns: Turns::new(threads.metrics().num_workers(), capacity.div_ceil(WAITING_SHARE)),
+            turns: Turns::new(workers, capacity.div_ceil(WAITING_SHARE)),
             site: site.map(|make| make(nodes.authority)),
             nodes,
             links,
@@ -158,12 +160,7 @@ impl Front {
         };
         let open = |addr| open(addr).with_context(|| format!("can't listen on {addr}"));
         let (listener, metrics) = (open(listen)?, metrics.map(open).transpose()?);
-        Ok(Self {
-            listener,
-            metrics,
-            handshakes: Handshakes(Some(threads)),
-            shared: Arc::new(shared),
-        })
+        Ok(Self { listener, metrics, handshakes, shared: Arc::new(shared) })
     }
 
     /// Where it listens.

@@ -1,6 +1,6 @@
 //! The cluster's current nodes, which are all that a front ever connects a caller to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
@@ -27,6 +27,7 @@ use tokio::time::{interval, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::heard;
 use crate::links::{Links, Way};
 
 /// Each node in turn is asked for the list, one in this time.
@@ -58,6 +59,8 @@ pub(crate) enum Reached {
 struct Known {
     nodes: BTreeMap<NodeId, Node>,
     retired: Retired,
+    /// The addresses that its files have.
+    saved: BTreeSet<String>,
 }
 
 struct Node {
@@ -105,11 +108,13 @@ impl Known {
 
 impl Nodes {
     pub fn new(file: PathBuf, key: FrontKey, links: Arc<Links>) -> Result<Self> {
-        let authority =
-            read(&file)?.authority().context("the cluster file's certificate is damaged")?;
+        let cluster = read(&file)?;
+        let authority = cluster.authority().context("the cluster file's certificate is damaged")?;
+        let saved = cluster.nodes.into_iter().map(|it| it.addr).collect();
+        let known = Known { saved, ..Known::default() }.into();
         let offering = |protocols| Arc::new(lanternpost_pin::trust(authority, protocols)).into();
         let (asking, linking) = (offering(&[b"http/1.1"]), offering(&[LINK_PROTOCOL, b"http/1.1"]));
-        Ok(Self { authority, file, key, asking, linking, links, known: Mutex::default() })
+        Ok(Self { authority, file, key, asking, linking, links, known })
     }
 
     pub fn count(&self) -> usize {
@@ -207,6 +212,7 @@ impl Nodes {
             return vec![all.swap_remove(turn % all.len())];
         }
         all.extend(read(&self.file).into_iter().flat_map(|it| it.nodes).map(|it| it.addr));
+        all.extend(heard::load(&self.file));
         all.sort();
         all.dedup();
         all
@@ -221,6 +227,11 @@ impl Nodes {
             .filter(|it| it.addr == addr)
             .for_each(|it| it.answered = Some(false));
         known.add(&addr, list.with_context(|| addr.clone())?);
+        if known.nodes.values().any(|it| !known.saved.contains(&it.addr)) {
+            known.saved = known.nodes.values().map(|it| it.addr.clone()).collect();
+            let (file, addresses) = (self.file.clone(), known.saved.clone());
+            tokio::task::spawn_blocking(move || heard::save(&file, &addresses));
+        }
         Ok(())
     }
 

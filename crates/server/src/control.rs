@@ -65,6 +65,10 @@ pub enum Order {
     DropOutgoingAuthority,
     /// The authority [vouches](crate::pki::Authority::vouch) for this connection's further orders.
     Vouch(String),
+    /// Keep these keys of secret settings. They are durable when answered. From version 7.
+    GiveKeys(crate::audit::Keyring),
+    /// Only a node may ask this. Answered [`Reply::Keys`]. From version 7.
+    FetchKeys,
 }
 
 /// An operator's word on the ledger.
@@ -114,6 +118,8 @@ pub enum Reply {
     Digests(Vec<u64>),
     /// The lines that the caller lacks in those parts.
     Lines(Vec<String>),
+    /// Those of the secret settings that count.
+    Keys(crate::audit::Keyring),
     /// In PEM.
     PublicKey(String),
     /// One for each inquiry, and the node's default limits.
@@ -133,6 +139,12 @@ pub struct AuditStatus {
     pub is_between_authorities: bool,
     /// The operators whose followers are connected.
     pub followers: Vec<String>,
+    /// The secret settings whose keys it lacks.
+    #[serde(default)]
+    pub lacking_keys: Vec<crate::audit::SettingName>,
+    /// The keys that it was given before the log could record them, each with its digest.
+    #[serde(default)]
+    pub unrecorded_keys: Vec<(crate::audit::SettingName, String)>,
 }
 
 /// What a node says of itself.

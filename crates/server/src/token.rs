@@ -15,6 +15,7 @@ use lanternpost_store::Closure;
 use lanternpost_wire::cbor;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Keyring;
 use crate::files;
 use crate::ledger::{Access, note};
 use crate::pki::Credentials;
@@ -41,6 +42,9 @@ pub struct Token {
     /// See [`Settings::awaits_backup`]. If so, a byte of 1 follows that of the lanes, which may be 0.
     #[serde(skip)]
     pub awaits_backup: bool,
+    /// The keys of the secret settings. If there are any, they follow those two bytes.
+    #[serde(skip)]
+    pub keyring: Keyring,
     /// The nodes that it first calls.
     pub seeds: Vec<NodeInfo>,
     /// Its key and certificate.
@@ -125,6 +129,7 @@ impl Token {
             .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
         self.credentials.save(dir)?;
         self.invitation_key.save(dir)?;
+        self.keyring.save(dir)?;
         crate::audit::append(dir, &self.ledger.audit)?;
         // A backup's bucket may have old history, which the node reads from there.
         let of_backup = self.ledger.cut.iter().flat_map(|(_, access)| access);
@@ -143,10 +148,12 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = lanternpost_wire::to_bytes(self);
         let closures = self.restore.as_ref().map_or(&[][..], |it| &it.closures);
-        let ending = match self.awaits_backup {
-            true => vec![self.lanes.unwrap_or(0), 1],
+        let keys = (!self.keyring.0.is_empty()).then(|| lanternpost_wire::to_bytes(&self.keyring));
+        let mut ending = match self.awaits_backup || keys.is_some() {
+            true => vec![self.lanes.unwrap_or(0), self.awaits_backup.into()],
             false => Vec::from_iter(self.lanes),
         };
+        ending.extend(keys.unwrap_or_default());
         let ledger =
             (self.ledger != TokenLedger::default() || !ending.is_empty()).then_some(&self.ledger);
         if !closures.is_empty() || ledger.is_some() {
@@ -183,6 +190,11 @@ impl FromStr for Token {
                 let (ledger, rest) = postcard::take_from_bytes(rest).context(DAMAGED)?;
                 (token.ledger, token.lanes) = (ledger, rest.first().copied().filter(|it| *it > 0));
                 token.awaits_backup = rest.get(1) == Some(&1);
+                if let [_, _, keys @ ..] = rest
+                    && !keys.is_empty()
+                {
+                    token.keyring = postcard::from_bytes(keys).context(DAMAGED)?;
+                }
             }
         }
         Ok(token)

@@ -266,7 +266,6 @@ impl ClusterArgs {
             }
             Command::Front(address) => {
                 address.run(&open()?, json)?;
-                super::front::mention_replaced_key(&self.operator);
             }
             Command::People(command) => command.run(&open()?, json)?,
             Command::Operators(command) => command.run(&open()?, json)?,
@@ -280,6 +279,7 @@ impl ClusterArgs {
                     && !status.ledger.has_failed()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()
+                    && status.key_trouble().is_none()
                     && (*give_up_files
                         || !status.has_lost_files() && !status.has_unreadable_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
@@ -461,7 +461,6 @@ impl ClusterArgs {
         let name = &token.node.name;
         let option = if token.needs_backup_folder() { " --backup DIR" } else { "" };
         let path = token.save(&self.operator)?;
-        super::front::mention_replaced_key(&self.operator);
         let text = format!(
             "Copy {} to {name}, and there run: lanternpost node join {name}.token{option}",
             path.display()

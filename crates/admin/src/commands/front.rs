@@ -1,15 +1,15 @@
 //! `cluster front`: naming the cluster's public address.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use clap::Args;
-use lanternpost_server::front_key;
 use lanternpost_wire::WebAddress;
 use serde_json::json;
 
-use super::{remark, say};
+use super::{confirm, say};
 use crate::Operator;
+
+const KEY_IS_ELSEWHERE: &str = "the fronts' key, which another folder has replaced and this \
+    command writes only with --authority,";
 
 #[derive(Args, Debug)]
 pub(super) struct Address {
@@ -18,19 +18,9 @@ pub(super) struct Address {
     /// Where the web app is served. Give the front's URL if that serves it [default: as before, or at first by the front]
     #[arg(long, value_name = "URL")]
     app: Option<WebAddress>,
-    /// Replace the fronts' key, because it has leaked
+    /// Replace the fronts' key, because it has leaked. Each front is cut off until it has the new one
     #[arg(long)]
     new_key: bool,
-}
-
-/// Tells an operator whose nodes need the fronts' key.
-pub(super) fn mention_replaced_key(operator_dir: &Path) {
-    if front_key::is_replaced(operator_dir) {
-        remark(format!(
-            "Copy {} into each node's folder, and then start or restart the node. Until then it trusts the key that was replaced.",
-            front_key::path(operator_dir).display()
-        ));
-    }
 }
 
 impl Address {
@@ -45,6 +35,9 @@ impl Address {
             "the web app can't run at {app}; give it an address without a path, if need be with --app"
         );
         if self.new_key {
+            if !json {
+                confirm("Each front is cut off until you restart it with the new key. Go on?")?;
+            }
             operator.replace_front_key()?;
         }
         let link = operator.set_front(self.url.clone(), app.clone())?.to_string();
@@ -60,13 +53,18 @@ impl Address {
             ),
             None => (" --serve-app", String::new()),
         };
+        let key = operator.has_front_key()?.then_some(key);
+        let key_words = key.as_ref().map_or(KEY_IS_ELSEWHERE.into(), |it| it.display().to_string());
         let text = format!(
-            "Copy {} and {} to each front, and there run:\n  \
+            "Copy {} and {key_words} to each front, and there run:\n  \
              lanternpost front --cluster cluster.json --key front.key --tls-cert FILE --tls-key FILE{option}\n\
              {export}Devices join with this link, and `cluster invite --link` adds an invitation to it:\n  {link}",
             cluster.display(),
-            key.display(),
         );
-        say(json, json!({"link": link, "key_file": key.to_string_lossy()}), text)
+        say(
+            json,
+            json!({"link": link, "key_file": key.as_ref().map(|it| it.to_string_lossy())}),
+            text,
+        )
     }
 }

@@ -11,7 +11,8 @@ use lanternpost_server::audit::objects::{self, Folder};
 use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing};
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
-use lanternpost_server::ledger::Store;
+use lanternpost_server::ledger::{Access, Store};
+use lanternpost_server::pki::Keys;
 
 use super::line::Line;
 use super::{ORDER_TIMEOUT, Operator};
@@ -78,6 +79,13 @@ impl Operator {
         log.add(self.known().lines_in(&[STANDING_PART]));
         stores.iter().chain(ledger).try_for_each(|store| read_store(store, &mut log))?;
         self.learn(log.lines_in(&[STANDING_PART]))?;
+        // The cluster may have been lost while its authority was being replaced.
+        let earlier = Standing::of(&log, &*Keys::trusting_all(self.keys.credentials())?);
+        self.offer(log.add(self.sign_again(earlier, false)?));
+        let keys = Vec::from_iter(
+            backup.access().cloned().into_iter().chain(Access::load_all(&self.dir)?),
+        );
+        self.offer(log.add(self.replace_dead_keys(&keys)?));
         Ok(log.lines().map(|(_, line)| line.clone()).collect())
     }
 
@@ -119,6 +127,7 @@ impl Operator {
         if report.audit.as_ref().is_some_and(|it| it.standing != ours) {
             self.swap_standing(line).ok();
         }
+        report.audit.iter().for_each(|it| drop(self.give_lacking_keys(line, it)));
     }
 
     pub(super) fn swap_standing(&self, line: &mut Line) -> Result<()> {

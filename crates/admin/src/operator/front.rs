@@ -2,20 +2,32 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use lanternpost_server::audit::{SETTINGS_VERSION, SettingName};
 use lanternpost_server::{files, front_key};
 use lanternpost_wire::{AuthorityKey, ClusterFile, FrontKey, JoinLink, WebAddress};
 
 use super::Operator;
+use super::line::Refused;
 
 const LINK: &str = "link.txt";
 
 impl Operator {
-    /// Records where devices find the cluster's fronts and its web app, and writes the fronts' key.
+    /// Records where devices find the cluster's fronts and its web app, and writes the fronts' key if
+    /// this folder [has it](Operator::has_front_key).
     pub fn set_front(&self, front: WebAddress, app: WebAddress) -> Result<JoinLink> {
-        front_key::save(&self.dir, &front_key::load(&self.dir)?)?;
         let link =
             JoinLink { app, front, key: self.authority_key()?, invitation: None, name: None };
+        let (status, value) = (self.status(), (SettingName::Link, link.to_string()));
+        let recorded = self.recorded_link();
+        match status {
+            _ if recorded.as_ref() == Some(&value.1) => {}
+            Ok(status) if status.has_settings() => self.record(&status, value)?,
+            Err(error) if recorded.is_some() || error.is::<Refused>() => return Err(error),
+            // A cluster can get its front before it runs.
+            _ => {}
+        }
+        self.front_key()?.iter().try_for_each(|key| front_key::save(&self.dir, key))?;
         files::publish(&self.dir.join(LINK), &format!("{link}\n"))?;
         Ok(link)
     }
@@ -25,13 +37,40 @@ impl Operator {
         front_key::path(&self.dir)
     }
 
-    /// Draws a new key for the fronts. No earlier secret tells anything about it.
+    /// False if another folder has replaced that key, and the authority's is not at hand.
+    pub fn has_front_key(&self) -> Result<bool> {
+        Ok(self.front_key()?.is_some())
+    }
+
+    fn front_key(&self) -> Result<Option<FrontKey>> {
+        match self.standing().settings.get(&SettingName::FrontKey) {
+            Some(setting) => Ok(self.open_setting(setting).and_then(|it| front_key::parse(&it))),
+            None => front_key::load(&self.dir).map(Some),
+        }
+    }
+
+    /// Has the nodes take a new key for the fronts, and no earlier one. No earlier secret tells anything about it.
     pub fn replace_front_key(&self) -> Result<()> {
-        front_key::save(&self.dir, &FrontKey(rand::random()))
+        let (status, key) = (self.status()?, FrontKey(rand::random()));
+        ensure!(
+            status.has_settings(),
+            "this needs a founded cluster of protocol version {SETTINGS_VERSION}; run `cluster upgrade`"
+        );
+        self.record(&status, front_key::setting(&key))?;
+        front_key::save(&self.dir, &key)
+    }
+
+    fn recorded_link(&self) -> Option<String> {
+        self.open_setting(self.standing().settings.get(&SettingName::Link)?)
     }
 
     /// The link with which devices join, once the cluster has a front.
     pub fn link(&self) -> Result<Option<JoinLink>> {
+        // Another operator may have moved the front.
+        self.survey().ok();
+        if let Some(link) = self.recorded_link() {
+            return Ok(Some(link.parse()?));
+        }
         let path = self.dir.join(LINK);
         let read = || Ok(files::read_text(&path)?.parse()?);
         let link: Result<_> = path.exists().then(read).transpose();

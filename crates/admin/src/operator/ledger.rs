@@ -34,6 +34,8 @@ impl Operator {
         let replies = store.run_all(probes).with_context(|| format!("can't use {place}"))?;
         store.probe().with_context(|| format!("can't use {place}"))?;
         let found = replies.last().map(Survey::of).and_then(|it| it.live());
+        self.survey().ok();
+        self.ensure_key_is_not_replaced(access)?;
         // Even if no node answers, since `restore` may need it.
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
         let status = self.status_for_naming()?;
@@ -46,6 +48,7 @@ impl Operator {
                     })?;
             }
         }
+        self.record_bucket_key(&status, access)?;
         if status.ledger.live().as_ref() == Some(&place) {
             return Ok(());
         }
@@ -191,7 +194,7 @@ impl Operator {
     /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back, and
     /// gives them a key that they have missed. Returns whether there were any.
     pub(super) fn remind_of_ledger(&self, status: &ClusterStatus, roster: &Roster) -> bool {
-        let mut has_told = self.hand_out_history_key(status);
+        let mut has_told = self.hand_out_history_key(status) | self.record_earlier_keys(status);
         let (Some(word), Some(place)) = (&roster.ledger, roster.live_ledger()) else {
             return has_told;
         };

@@ -32,6 +32,7 @@ mod restore;
 mod roster;
 mod rotation;
 mod sealing;
+mod settings;
 mod states;
 mod status;
 mod trust;
@@ -237,6 +238,7 @@ impl Operator {
             node.name
         );
         if !standing.revoked_nodes.is_empty()
+            || !standing.settings.is_empty()
             || standing.current().count() < standing.operators.len()
         {
             token.ledger.audit = self.known().lines_in(&[STANDING_PART]);
@@ -273,6 +275,7 @@ impl Operator {
             credentials: self.authority()?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
+            keyring: self.unseal_keys()?,
             ledger: self.ledger_for_token(roster)?,
         })
     }

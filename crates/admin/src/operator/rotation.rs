@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_server::audit::{Entry, Revoked};
+use lanternpost_server::audit::{Entry, Revoked, Standing};
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::files;
-use lanternpost_server::pki::{Authority, Credentials};
+use lanternpost_server::pki::{Authority, Credentials, Keys};
 use lanternpost_wire::Certified;
 
 use super::operators::SAVING;
@@ -73,16 +73,12 @@ impl Operator {
         status.ensure_has_operators()?;
         let members = self.members_to_rotate(&status)?;
         let authority = self.begin_rotation(&status)?;
-        // What the old key has signed is about to stop counting.
-        let (standing, own) = (self.standing(), self.keys.credentials().public_key()?);
-        let nodes =
-            standing.revoked_in(status.era).into_iter().map(|id| Revoked::Node(status.era, id));
-        let others = standing
-            .operators
-            .iter()
-            .filter(|(_, it)| it.key != own && it.generation >= authority.generation());
-        let revoked = nodes.chain(others.map(|(key, _)| Revoked::Operator(key.clone())));
-        self.tell_most(&status, self.sign_revocations(revoked)?)?;
+        let own = self.keys.credentials().public_key()?;
+        let mut others = self.standing().operators;
+        others.retain(|_, it| it.key != own && it.generation >= authority.generation());
+        let mut lines = self.sign_revocations(others.into_keys().map(Revoked::Operator))?;
+        lines.extend(self.sign_again(self.standing(), true)?);
+        self.tell_most(&status, lines)?;
         for node in &members {
             self.give_key(&authority, node, status.era)
                 .with_context(|| unfinished(&node.info.name))?;
@@ -103,7 +99,34 @@ impl Operator {
             };
             self.wait(ORDER_TIMEOUT, |it| (!is_as_before(it)).then(|| it.summary())).ok();
         }
+        // Other operators have counted until now.
+        self.tell_most(&now, self.sign_again(self.standing(), true)?)?;
         self.keys.drop_outgoing(&self.dir)
+    }
+
+    /// Signs the revocations and settings of `earlier` that would not count under this folder's own
+    /// authority. It replaces a setting of that authority only if the earlier one `still_counts`.
+    pub(super) fn sign_again(&self, earlier: Standing, still_counts: bool) -> Result<Vec<String>> {
+        let credentials = self.keys.credentials();
+        let own = credentials.public_key()?.to_string();
+        let keys = Keys::new(credentials.clone())?;
+        let later = Standing::of(&self.known(), &keys);
+        let nodes = earlier.revoked_nodes.difference(&later.revoked_nodes);
+        let is_back = |key: &&String| {
+            **key != own && later.refusal(key).is_none() && earlier.refusal(key).is_some()
+        };
+        let operators = earlier.operators.keys().filter(is_back).cloned().map(Revoked::Operator);
+        let mut lines =
+            self.sign_revocations(nodes.map(|it| Revoked::Node(it.0, it.1)).chain(operators))?;
+        for (name, setting) in earlier.settings {
+            if later.settings.get(&name).is_none_or(|it| still_counts && setting.is_after(it)) {
+                lines.push(Entry::Setting(setting.signed_by(&credentials)?).line());
+            }
+        }
+        if !lines.is_empty() {
+            lines.push(Entry::operator(&credentials.chain()?).line());
+        }
+        Ok(lines)
     }
 
     /// Every node that stays. One that missed its new key would be shut out.

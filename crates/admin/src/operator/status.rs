@@ -578,6 +578,7 @@ impl fmt::Display for ClusterStatus {
         self.old_history.iter().try_for_each(|history| write!(f, "\n{history}"))?;
         self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
+        self.key_trouble().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         self.unfinished_rotation().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         self.unlike_lanes().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         let troubles = self.map_trouble().or_else(|| self.map_shortage());

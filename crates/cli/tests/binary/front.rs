@@ -213,6 +213,37 @@ fn a_front_and_a_sleeping_device_outlast_every_node_that_they_knew() -> Result<(
 }
 
 #[test]
+fn a_front_restarts_after_every_node_in_its_file_has_gone() -> Result<()> {
+    let mut public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let (front, file) = (public.start_front(&[])?, public.stage.home("copy.json").dir);
+    let (first, deadline) = (fs::read(&file)?, Instant::now() + PATIENCE);
+    public.stage.cluster.add_node()?;
+    public.stage.cluster.wait_ready(PATIENCE)?;
+    while !file.with_extension("heard").exists() {
+        ensure!(Instant::now() < deadline, "the front never keeps the new node's address");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    drop(front);
+    public.stage.cluster.drain(&[0], PATIENCE)?;
+    fs::write(public.stage.cluster.cluster_file(), first)?;
+    let addr = public.ports.take()?;
+    public.start_front_at(&addr, &[]).map(drop)
+}
+
+#[test]
+fn a_front_that_cannot_listen_says_why() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let (cluster, mut command) = (&public.stage.cluster, Command::new(PROGRAM));
+    let taken = std::net::TcpListener::bind("127.0.0.1:0")?;
+    command.args(["front", "--listen", &taken.local_addr()?.to_string(), "--cluster"]);
+    command.arg(cluster.cluster_file()).arg("--key").arg(cluster.operator().front_key_file());
+    let ended = command.output()?;
+    assert_eq!(ended.status.code(), Some(1));
+    assert!(String::from_utf8(ended.stderr)?.contains("can't listen on"));
+    Ok(())
+}
+
+#[test]
 fn a_node_shares_its_handshakes_among_a_fronts_callers_and_not_among_fronts() -> Result<()> {
     let public = Public::new("http", |options| {
         (options.nodes, options.replicas) = (1, 1);
@@ -332,17 +363,13 @@ fn a_front_takes_a_key_that_was_saved_with_a_byte_order_mark() -> Result<()> {
 
 #[test]
 fn a_front_key_that_has_been_replaced_no_longer_counts() -> Result<()> {
-    let mut public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
     let (key, url) =
         (public.stage.cluster.operator().front_key_file(), format!("http://{}", public.addr));
     let leaked = fs::read(&key)?;
     operate(&public.stage, &["front", &url, "--new-key"])?;
     operate(&public.stage, &["front", &url])?;
     assert_ne!(fs::read(&key)?, leaked);
-    let cluster = &public.stage.cluster;
-    fs::copy(&key, cluster.dir().join(&cluster.nodes()[0].name).join("front.key"))?;
-    public.stage.cluster.stop(0)?;
-    public.stage.cluster.restart(0)?;
     let _front = public.start_front(&[])?;
     public.sign_up("alice")?;
     // Only a node that has taken the preamble answers a bad TLS record with an alert.

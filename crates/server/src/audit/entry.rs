@@ -6,6 +6,7 @@ use lanternpost_replica::NodeId;
 use lanternpost_wire::AuthorityKey;
 use serde::{Deserialize, Serialize};
 
+use super::Setting;
 use crate::pki::Credentials;
 
 /// What a line says. Only an act rests on a node's word.
@@ -18,6 +19,8 @@ pub enum Entry {
     Operator(Vec<String>),
     /// A key no longer counts.
     Revocation(Revocation),
+    /// A setting has a new value. From version 7.
+    Setting(Setting),
 }
 
 /// What a node writes before it obeys. The order may still have failed.

@@ -15,7 +15,7 @@ use super::{Act, Entry};
 const FILE: &str = "audit.jsonl";
 /// It has the [`STANDING_PART`] again, so that the log can be rotated or trimmed as any other.
 const STANDING_FILE: &str = "standing.list";
-/// Copies are compared in 256 parts. This one has the certificates and revocations, and so decides who
+/// Copies are compared in 256 parts. This one has the certificates, revocations and settings, and so decides who
 /// counts. Acts are spread over the others by their hashes.
 pub const STANDING_PART: u8 = 0;
 /// Room for an operator's certificates under the last authority that a cluster can have.
@@ -65,7 +65,7 @@ impl AuditLog {
     /// The part that a line belongs in.
     pub fn part_of(line: &str) -> u8 {
         match Entry::parse(line) {
-            Some(Entry::Operator(_) | Entry::Revocation(_)) => STANDING_PART,
+            Some(Entry::Operator(_) | Entry::Revocation(_) | Entry::Setting(_)) => STANDING_PART,
             Some(Entry::Act(_)) | None => Self::id(line).0[0].max(STANDING_PART + 1),
         }
     }

@@ -9,7 +9,7 @@ use lanternpost_replica::NodeId;
 use lanternpost_wire::AuthorityKey;
 use rustls::pki_types::CertificateDer;
 
-use super::{AuditLog, Entry, Revoked, STANDING_PART};
+use super::{AuditLog, Entry, Revoked, STANDING_PART, Setting, SettingName};
 use crate::pki::{Keys, OperatorName, operator_in};
 
 /// The operators under the trusted authority, and what they have revoked.
@@ -19,6 +19,8 @@ pub struct Standing {
     pub operators: BTreeMap<String, Listed>,
     /// Each with the era of its cluster's founding.
     pub revoked_nodes: BTreeSet<(u64, NodeId)>,
+    /// The value of each that counts. It outlasts its signer's revocation, or an earlier one would count again.
+    pub settings: BTreeMap<SettingName, Setting>,
     /// The keys of the trusted authority, and of the one that is replacing it.
     authorities: Vec<AuthorityKey>,
     /// How many authorities came before the trusted one.
@@ -73,11 +75,12 @@ impl Standing {
         authorities.dedup();
         let generation = keys.successor().map_or(0, |it| it.generation as usize);
         let mut standing = Self { authorities, generation, ..Self::default() };
-        let mut revocations = Vec::new();
+        let (mut revocations, mut settings) = (Vec::new(), Vec::new());
         for entry in log.lines_in(&[STANDING_PART]).iter().filter_map(|it| Entry::parse(it)) {
             match entry {
                 Entry::Operator(chain) => standing.operators.extend(list(&chain, keys)),
                 Entry::Revocation(revocation) => revocations.push(revocation),
+                Entry::Setting(setting) => settings.push(setting),
                 Entry::Act(_) => {}
             }
         }
@@ -96,6 +99,14 @@ impl Standing {
                         .entry(key)
                         .and_modify(|it| it.revoked_by = Some(signer.name));
                 }
+            }
+        }
+        for setting in settings {
+            let is_signed = |signer: &Listed| setting.is_signed_by(signer.key);
+            if standing.settings.get(&setting.name).is_none_or(|it| setting.is_after(it))
+                && standing.operators.get(&setting.by).is_some_and(is_signed)
+            {
+                standing.settings.insert(setting.name.clone(), setting);
             }
         }
         standing

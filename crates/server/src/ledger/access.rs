@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Place, Store};
+use crate::audit::SettingName;
 use crate::{files, s3};
 
 /// In a node's folder or the operator's. It holds secrets.
@@ -36,6 +37,12 @@ impl Access {
             Self::Bucket(access) => Store::in_bucket(access, cluster_key),
             Self::SharedFolder(dir) => Store::in_folder(dir),
         }
+    }
+
+    /// How the audit log records it, if it is a bucket's.
+    pub fn setting(&self) -> Option<(SettingName, String)> {
+        let Self::Bucket(access) = self else { return None };
+        Some((SettingName::BucketKey(access.url()), serde_json::to_string(self).ok()?))
     }
 
     /// All that are kept in `dir`, with the latest last.

@@ -6,8 +6,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_crypto::Hash;
+use lanternpost_crypto::{Hash, OperatorKey, Secret};
 use lanternpost_wire::{Certified, TLS_SERVER_NAME};
+use p256::pkcs8::DecodePrivateKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
@@ -118,7 +119,15 @@ impl Authority {
         Ok(rcgen::SigningKey::sign(self.issuer.key(), &digest.0)?)
     }
 
-    /// The same, for devices to check.
+    /// Opens what was [sealed](OperatorKey::seal) to it, or to an authority before it.
+    pub fn open(&self, context: &str, seal: &[u8]) -> Option<Secret> {
+        blocks(&self.text, "PRIVATE KEY").iter().find_map(|key| {
+            let key = p256::SecretKey::from_pkcs8_der(pem::parse(key).ok()?.contents()).ok()?;
+            OperatorKey::open(&key.to_bytes(), context, seal)
+        })
+    }
+
+    /// Signs a digest for devices to check.
     pub fn sign_for_devices(&self, digest: &Hash) -> Result<Vec<u8>> {
         Ok(rcgen::SigningKey::sign(&self.first_key, &digest.0)?)
     }

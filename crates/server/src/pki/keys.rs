@@ -64,6 +64,12 @@ impl Keys {
         Held::new(credentials, None).map(Self::holding)
     }
 
+    /// Trusts the first authority, and so every later one.
+    pub fn trusting_all(credentials: Credentials) -> Result<Arc<Self>> {
+        let first = credentials.authority.clone();
+        Held::new(credentials, Some(first)).map(Self::holding)
+    }
+
     /// Reads them from a folder.
     pub fn load(dir: &Path) -> Result<Arc<Self>> {
         Held::load(dir).map(Self::holding)

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use lanternpost_edge::{Budget, FrontBeat, Heard, Link, NodeBeat, OfFronts};
 use lanternpost_node::NodeLane;
 use lanternpost_replica::Liveness;
-use lanternpost_wire::OnBehalf;
+use lanternpost_wire::{FrontKey, OnBehalf};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -30,6 +30,8 @@ const BACKLOG: usize = 16_384;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(super) type Arrivals = mpsc::UnboundedReceiver<(Arrival, IpAddr)>;
+
+type Proved = (Accepted, watch::Receiver<Option<FrontKey>>);
 
 pub(super) struct Edges {
     /// Each has a runtime of its own. A shared one wakes a second thread for most pushes, to look for work.
@@ -87,16 +89,16 @@ impl Edges {
     }
 }
 
-/// Takes over a link whose front has proved that it has the key.
-pub(super) fn adopt(shared: &Arc<Shared>, tls: Accepted, file: OwnedSemaphorePermit) {
+/// Takes over a link whose front has proved that it has the key. It ends when that is replaced.
+pub(super) fn adopt(shared: &Arc<Shared>, link: Proved, file: OwnedSemaphorePermit) {
     let (own, Edges { threads, dealt, .. }) = (shared.clone(), &shared.edges);
     threads[dealt.fetch_add(1, Relaxed) % threads.len()].spawn(async move {
-        let (_file, Ok(why) | Err(why)) = (file, carry(&own, tls).await);
+        let (_file, Ok(why) | Err(why)) = (file, carry(&own, link).await);
         tracing::debug!("a front's link has ended: {why}");
     });
 }
 
-async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
+async fn carry(shared: &Shared, (mut tls, mut key): Proved) -> io::Result<io::Error> {
     let Shared { edges, settings, .. } = shared;
     tls.get_mut().0.socket.reopen(shared.peers_fd)?;
     let opening = Link::to_front(tls, edges.budget.clone());
@@ -127,7 +129,10 @@ async fn carry(shared: &Shared, mut tls: Accepted) -> io::Result<io::Error> {
             edges.arrivals.send((Arrival { socket, file, vouched }, caller)).ok();
         }
     };
-    let why = link.run(edges.beat.subscribe(), hear, accept).await;
+    let why = tokio::select! {
+        why = link.run(edges.beat.subscribe(), hear, accept) => why,
+        _ = key.changed() => io::Error::other("the fronts' key has been replaced"),
+    };
     edges.change(|fronts| fronts.mark(number, Standing::Gone, Instant::now()));
     Ok(why)
 }

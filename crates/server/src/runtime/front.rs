@@ -15,8 +15,7 @@ use lanternpost_edge::tls::Tls;
 use lanternpost_node::{Gate, HandshakeQueue};
 use lanternpost_replica::{MAX_LANES, NodeId, host_id, lane_of_host, node_of_host};
 use lanternpost_wire::{
-    BINDING_LABEL, FrontKey, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble,
-    SOCKET_PATH,
+    BINDING_LABEL, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble, SOCKET_PATH,
 };
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -115,7 +114,6 @@ enum Greeted {
 pub(super) fn start(
     shared: &Arc<Shared>,
     keys: &Arc<Keys>,
-    front_key: FrontKey,
     threads: usize,
     arrivals: Arrivals,
 ) -> Result<Dialler> {
@@ -129,7 +127,6 @@ pub(super) fn start(
     let admitted = gates.clone();
     let serve = move |mut arrival: Arrival, pass: Pass| {
         let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
-        let front_key = front_key.clone();
         async move {
             let is_in_line = AtomicBool::new(false);
             let greeting = async {
@@ -138,7 +135,10 @@ pub(super) fn start(
                     Some(byte) if byte == PREAMBLE_MARK[0] && arrival.vouched.is_none() => {
                         let mut preamble: Preamble = [0; _];
                         arrival.socket.read_exact(&mut preamble).await?;
-                        let who = front_key.check(&preamble).context("a front has a wrong key")?;
+                        let key = shared.audit.front_key().borrow().clone();
+                        let who = key
+                            .and_then(|it| it.check(&preamble))
+                            .context("a front has a wrong key")?;
                         arrival.vouched = Some(who);
                         if let OnBehalf::Of(caller) = who {
                             return Ok(Greeted::Vouched(arrival, caller));
@@ -146,8 +146,7 @@ pub(super) fn start(
                     }
                     Some(_) => {}
                 }
-                let keys = (&*acceptor, &front_key);
-                let control = greet(&shared, keys, arrival, (pass, &is_in_line)).await?;
+                let control = greet(&shared, &acceptor, arrival, (pass, &is_in_line)).await?;
                 Ok(control.map_or(Greeted::Done, |it| Greeted::Control(Box::new(it))))
             };
             let mut greeting = std::pin::pin!(greeting);
@@ -191,7 +190,7 @@ pub(super) fn start(
 /// Takes a connection through its handshakes and passes it on. Returns it if it is to give orders.
 async fn greet(
     shared: &Arc<Shared>,
-    (acceptor, front_key): (&Acceptor, &FrontKey),
+    acceptor: &Acceptor,
     Arrival { socket, file, vouched }: Arrival,
     (pass, is_in_line): (Pass, &AtomicBool),
 ) -> Result<Option<(Caller, Accepted)>> {
@@ -211,14 +210,14 @@ async fn greet(
         }
         // Boxed, since its state is far larger than a device's.
         Shaken::Other(tls) => {
-            Box::pin(greet_other(shared, (acceptor, front_key), (*tls, file, vouched), share)).await
+            Box::pin(greet_other(shared, acceptor, (*tls, file, vouched), share)).await
         }
     }
 }
 
 async fn greet_other(
     shared: &Arc<Shared>,
-    (acceptor, front_key): (&Acceptor, &FrontKey),
+    acceptor: &Acceptor,
     (mut tls, file, vouched): (Accepted, OwnedSemaphorePermit, Option<OnBehalf>),
     share: &Share,
 ) -> Result<Option<(Caller, Accepted)>> {
@@ -227,8 +226,11 @@ async fn greet_other(
             let binding = tls.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None)?;
             let mut proof = [0; 32];
             tls.read_exact(&mut proof).await?;
-            ensure!(front_key.has_proved(&binding, &proof), "a front has a wrong key");
-            edges::adopt(shared, tls, file);
+            let key = shared.audit.front_key();
+            let has_proved =
+                key.borrow().as_ref().is_some_and(|it| it.has_proved(&binding, &proof));
+            ensure!(has_proved, "a front has a wrong key");
+            edges::adopt(shared, (tls, key), file);
         }
         _ if vouched == Some(OnBehalf::OfItself) => list_nodes(shared, &mut tls).await?,
         // A front is on the open internet, and must not put the rest of this port there.

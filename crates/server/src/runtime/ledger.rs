@@ -63,7 +63,7 @@ impl Routes {
         Ok(routes)
     }
 
-    fn add(&self, access: &Access) {
+    pub fn add(&self, access: &Access) {
         let store = access.open(&self.cluster_key.0).map_err(|error| format!("{error:#}"));
         self.known().stores.insert(access.place().text(), store.map(Arc::new));
     }

@@ -257,8 +257,7 @@ fn serve(dir: &Path) -> Result<()> {
         .files
         .set(file_service::Files::start(&shared, &keys, &InvitationKey::load(dir)?.0, cpus)?)
         .ok();
-    let front_key = crate::front_key::load(dir)?;
-    let dialler = front::start(&shared, &keys, front_key, front_threads, arrivals)?;
+    let dialler = front::start(&shared, &keys, front_threads, arrivals)?;
     process::watch_for_stop(&shared, signals)?;
     front.spawn(audit::keep(shared.clone()));
     front.spawn(stranded::watch(shared.clone()));

@@ -118,6 +118,8 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
             return Ok(Reply::Lines(audit::swap(shared, &parts, lines).await));
         }
         Order::Note(..) | Order::Vouch(_) => {}
+        Order::GiveKeys(keys) => shared.audit.take_keys(keys).await?,
+        Order::FetchKeys => return Ok(Reply::Keys(shared.audit.present_keys())),
         Order::DrawKey => {
             return Ok(Reply::PublicKey(key.insert(crate::pki::new_key()?).public_key_pem()));
         }

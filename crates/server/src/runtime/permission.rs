@@ -3,8 +3,8 @@
 //! | Certificate | May |
 //! |---|---|
 //! | None | Connect as a device |
-//! | A node's | Link, fetch pieces, look, and swap lines of the audit log |
-//! | An operator's | Give every order, and add certificates and signed revocations to the audit log |
+//! | A node's | Link, fetch pieces, look, swap lines of the audit log, and fetch the keys of its settings |
+//! | An operator's | Give every order, and add certificates, and signed revocations and settings, to the audit log |
 //! | A revoked one, or one of a replaced authority | Hear why it is refused |
 //!
 //! An order that changes something also needs fresh word that its caller is not revoked: from most nodes,
@@ -109,7 +109,10 @@ impl Caller {
     ) -> Result<Order> {
         let (name, key) = match (self, &order) {
             (Self::Operator(name, key), _) => (name, key),
-            (Self::Node(node), Some(Order::AuditDigests | Order::SwapAudit(..))) => {
+            (
+                Self::Node(node),
+                Some(Order::AuditDigests | Order::SwapAudit(..) | Order::FetchKeys),
+            ) => {
                 let mut faults = shared.faults.subscribe();
                 faults.wait_for(|it| !it.deaf_to.contains(&node.id)).await?;
                 let verdict = Verdict::on_caller(shared, *node, None).await?;
@@ -174,6 +177,11 @@ async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
         | Order::DrawKey
         | Order::Vouch(_) => {
             return Ok(Need::Look);
+        }
+        // A key does nothing until a setting names it.
+        Order::GiveKeys(_) => return Ok(Need::Look),
+        Order::FetchKeys => {
+            bail!("only nodes and the authority get the keys of fronts and buckets")
         }
         Order::Backup(_)
         | Order::Export(..)
@@ -298,18 +306,29 @@ async fn describe_inquiry(shared: &Shared, inquiry: &Inquiry) -> Option<String> 
     }
 }
 
-/// What a revocation does, and who has signed it if the `caller` has not.
+/// What a revocation or a setting does, and who has signed it if the `caller` has not.
 fn describe_line(
     shared: &Shared,
     map: &Option<ClusterMap>,
     caller: &str,
     line: &str,
 ) -> Option<String> {
-    let Entry::Revocation(revocation) = Entry::parse(line)? else { return None };
     let standing = shared.audit.standing();
     let name = |key: &String| match standing.operators.get(key) {
         Some(listed) => listed.name.to_string(),
         None => format!("with the key {}", fingerprint(key)),
+    };
+    let revocation = match Entry::parse(line)? {
+        Entry::Revocation(revocation) => revocation,
+        Entry::Setting(it) if it.by == caller => return Some(format!("records {}", it.name)),
+        Entry::Setting(it) => {
+            return Some(format!(
+                "passes on that the operator {} has recorded {}",
+                name(&it.by),
+                it.name
+            ));
+        }
+        Entry::Act(_) | Entry::Operator(_) => return None,
     };
     let target = match &revocation.revoked {
         Revoked::Operator(key) => format!("operator {}", name(key)),

@@ -3,6 +3,7 @@
 //! A line counts as soon as it is in memory. The disk, the peers and the ledger get it as soon as they
 //! can, so none of them can hold up a revocation, or the order that is to mend them.
 
+mod keys;
 mod ledger;
 mod peers;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::Result;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_node::{InvitationKeys, NodeLane};
+use lanternpost_wire::FrontKey;
 use rcgen::KeyPair;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -25,7 +27,8 @@ use super::Shared;
 use super::input::visit;
 use crate::audit::objects::Folder;
 use crate::audit::{
-    Act, AuditLog, Entry, Refusal, STANDING_PART, Standing, change_digest, printable,
+    Act, AuditLog, Entry, Keyring, Refusal, STANDING_PART, SettingName, Standing, change_digest,
+    printable,
 };
 use crate::control::AuditStatus;
 use crate::pki::{Keys, OperatorName};
@@ -45,7 +48,10 @@ pub(super) struct Audit {
     dir: PathBuf,
     state: Mutex<State>,
     standing: watch::Sender<Arc<Standing>>,
-    /// Held while the file is written.
+    front_key: watch::Sender<Option<FrontKey>>,
+    /// It counts until the log has one.
+    unrecorded_front_key: FrontKey,
+    /// Held while a file is written.
     writing: Arc<tokio::sync::Mutex<()>>,
     /// For the tasks that pass new lines on: to the disk and the peers, and to each [`Folder`].
     news: Notify,
@@ -61,6 +67,9 @@ pub(super) struct Audit {
 struct State {
     log: AuditLog,
     unsaved: Vec<String>,
+    keyring: Keyring,
+    /// The digests of the keys that the node was given in other ways.
+    keys_in_folder: Vec<(SettingName, String)>,
     /// The lines that each [`Folder`] of the present ledger is known to have.
     in_ledger: [BTreeSet<Hash>; 2],
     backups_noted: BTreeMap<OperatorName, Instant>,
@@ -77,8 +86,10 @@ impl Audit {
         let audit = Self {
             keys,
             dir: dir.into(),
-            state: State { log, unsaved, ..State::default() }.into(),
+            state: State { log, unsaved, keyring: Keyring::load(dir), ..State::default() }.into(),
             standing: watch::Sender::default(),
+            front_key: watch::Sender::default(),
+            unrecorded_front_key: crate::front_key::load(dir)?,
             writing: Arc::default(),
             news: Notify::new(),
             news_for_ledger: Default::default(),
@@ -161,6 +172,7 @@ impl Audit {
     fn review(&self, state: &State) {
         let standing = Standing::of(&state.log, &self.keys);
         self.keys.refuse_nodes(standing.revoked_nodes.clone());
+        self.review_front_key(state, &standing);
         self.standing.send_replace(standing.into());
     }
 
@@ -194,7 +206,11 @@ impl Audit {
         let state = self.state();
         let lines = state.log.lines_in(&[STANDING_PART]);
         let in_ledger = &state.in_ledger[Folder::Standing as usize];
+        let mut unrecorded_keys = state.keys_in_folder.clone();
+        unrecorded_keys.retain(|(name, _)| !self.standing().settings.contains_key(name));
         AuditStatus {
+            lacking_keys: self.lacking_keys(&state),
+            unrecorded_keys,
             standing: state.log.digest(STANDING_PART),
             is_saved: !lines.iter().any(|it| state.unsaved.contains(it)),
             is_in_ledger: lines.iter().all(|it| in_ledger.contains(&AuditLog::id(it))),
@@ -323,6 +339,7 @@ pub(super) async fn swap(shared: &Shared, parts: &[u8], lines: Vec<String>) -> V
 pub(super) async fn keep(shared: Arc<Shared>) {
     tokio::spawn(ledger::keep(shared.clone(), Folder::Standing));
     tokio::spawn(ledger::keep(shared.clone(), Folder::Log));
+    tokio::spawn(keys::keep(shared.clone()));
     spread(&shared).await;
     shared.audit.is_informed.send_replace(true);
     let mut standing = shared.audit.watch();

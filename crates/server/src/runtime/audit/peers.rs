@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use lanternpost_replica::NodeInfo;
 use rand::seq::IndexedRandom;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::audit::Keyring;
 use crate::control::{MAX_LINE_BYTES, Order, Reply};
 use crate::pki::{CONTROL_PROTOCOL, node_behind, node_name};
 use crate::runtime::Shared;
@@ -70,7 +71,17 @@ async fn compare(shared: Arc<Shared>, peer: NodeInfo, extent: Extent) -> bool {
     ended.inspect_err(|error| tracing::debug!("{} has no audit log: {error:#}", peer.name)).is_ok()
 }
 
-async fn try_to_compare(shared: &Shared, peer: &NodeInfo, extent: Extent) -> Result<()> {
+/// Asks one for the keys of the secret settings.
+pub(super) async fn fetch_keys(shared: &Shared) -> Result<Keyring> {
+    let peer = peers(shared).await.choose(&mut rand::rng()).cloned().context("it has no peer")?;
+    let asking = async { ask(&mut call(shared, &peer).await?, Order::FetchKeys).await };
+    match timeout(PATIENCE, asking).await?? {
+        Reply::Keys(keys) => Ok(keys),
+        _ => bail!("it gave no keys"),
+    }
+}
+
+async fn call(shared: &Shared, peer: &NodeInfo) -> Result<BufReader<TlsStream<TcpStream>>> {
     shared.faults.subscribe().wait_for(|it| !it.deaf_to.contains(&peer.id)).await?;
     let (audit, own) = (&shared.audit, Own::of(shared).await?);
     let connector = &TlsConnector::from(audit.keys.client_config(CONTROL_PROTOCOL)?);
@@ -80,7 +91,11 @@ async fn try_to_compare(shared: &Shared, peer: &NodeInfo, extent: Extent) -> Res
         own.check_callee(shared, peer.id, &peer.addr, node_behind(tls.get_ref().1))?;
         Ok(tls)
     };
-    let mut tls = BufReader::new(lanternpost_dial::direct(&peer.addr, greet).await?);
+    Ok(BufReader::new(lanternpost_dial::direct(&peer.addr, greet).await?))
+}
+
+async fn try_to_compare(shared: &Shared, peer: &NodeInfo, extent: Extent) -> Result<()> {
+    let (audit, mut tls) = (&shared.audit, call(shared, peer).await?);
     let Reply::Digests(digests) = ask(&mut tls, Order::AuditDigests).await? else {
         bail!("it gave no digests");
     };
