@@ -45,6 +45,14 @@ impl Incarnation {
         Self { disk: ANY_DISK, ..self.raised_to(date).ended() }
     }
 
+    /// Ends this one, and shows no disk to be old. Doing that again changes nothing.
+    pub(crate) fn vacated(self) -> Self {
+        match self.disk {
+            SEVERAL_DISKS | ANY_DISK => self,
+            _ => Self { number: self.number + 1, disk: SEVERAL_DISKS, tag: ENDED },
+        }
+    }
+
     pub(crate) fn is_of_disk(self, disk: u32) -> bool {
         [disk, ANY_DISK].contains(&self.disk)
     }

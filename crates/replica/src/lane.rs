@@ -1,13 +1,14 @@
 //! A host's place among its node's lanes, and the little that those tell each other.
 //!
-//! Each lane is a whole host, with its own disk, incarnation, fences and links. So every rule about
-//! saved data holds for a lane as it does for a node, and a replica changes lanes as it changes nodes.
+//! Each lane is a whole host, with its own disk, incarnation, fences and links, and a replica changes
+//! lanes as it changes nodes. But a node's lanes are lost together, so copies are counted by nodes.
 //! See `journal/decisions/lanes.md`.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use crate::control::TimesOld;
 use crate::ids::{HostId, host_id, lane_of, node_of_host};
 use crate::stored::Charter;
 use crate::{ClusterMap, NodeId, ShardId, Version};
@@ -38,6 +39,7 @@ pub(crate) struct Board {
     /// The newest that any of them has.
     pub cluster: Option<Arc<(Charter, ClusterMap)>>,
     pub era: u64,
+    pub times_old: TimesOld,
     /// How many lanes each peer runs that the first lane hears.
     pub peers: BTreeMap<NodeId, u8>,
     pub lanes: Vec<LaneState>,

@@ -27,7 +27,8 @@ pub struct Outside {
     /// The node has been in a cluster, as it has once its counter has been written on any machine.
     pub has_joined: bool,
     /// The most meetings with other nodes that its disk has counted. A disk with fewer is not current.
-    pub meetings: u32,
+    /// `None` if the note of them can't be read, and so may have had more than any disk.
+    pub meetings: Option<u32>,
     /// Its cluster is a restored one, so it founds only from a backup.
     pub needs_backup: bool,
     /// It founds a cluster only by [`Host::found`](crate::Host::found), and not as soon as it can.
@@ -39,7 +40,7 @@ impl Outside {
     pub fn rebooted(&self) -> Self {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
         let counted = Count::read(&*self.counter).map_or(0, |count| count.meetings);
-        let meetings = self.meetings.max(counted);
+        let meetings = self.meetings.map(|noted| noted.max(counted));
         let Self { counter, earlier_count, .. } = Self::default();
         Self { has_joined, meetings, counter, earlier_count, ..self.clone() }
     }
@@ -61,7 +62,7 @@ impl Default for Outside {
             earlier_count: Vec::new(),
             authority: 0,
             has_joined: false,
-            meetings: 0,
+            meetings: Some(0),
             needs_backup: false,
             awaits_order: false,
         }

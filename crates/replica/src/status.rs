@@ -137,6 +137,13 @@ pub struct ShardStatus {
     pub in_place: bool,
 }
 
+impl ShardStatus {
+    /// On how many machines its voters are. A node that is changing its lanes can have two.
+    pub fn machines(&self) -> usize {
+        std::collections::BTreeSet::from_iter(&self.voters).len()
+    }
+}
+
 /// What a replica does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use crate::ids::MAP_GROUP;
 use crate::ids::Slot;
 use crate::legacy::v2_map;
-use crate::{ClusterMap, DiskError, NodeId, ShardId};
+use crate::{ClusterMap, DiskError, NodeId, ShardId, node_of_host};
 
 /// The first byte of every record, after which it is in the postcard format. A program reads a disk's
 /// [`Mark`] first, and stops at a later format than its own. So a release that a node can go back from
@@ -31,6 +31,8 @@ pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 pub(crate) const ENDS_KEY: u8 = b'e';
 /// The meetings that the node had had, and that this disk had missed, when it last started.
 pub(crate) const MISSED_MEETINGS_KEY: u8 = b'M';
+/// How often this lane knows its node's disk to have been found old.
+pub(crate) const TIMES_OLD_KEY: u8 = b'O';
 pub(crate) const ACTIVE_VERSION_KEY: u8 = b'v';
 pub(crate) const ERA_KEY: u8 = b'E';
 pub(crate) const BRIEFING_KEY: u8 = b'Q';
@@ -100,6 +102,11 @@ pub(crate) fn replica_id(node: NodeId, added_at: u64) -> ReplicaId {
 
 pub(crate) fn node_of(id: ReplicaId) -> NodeId {
     id as NodeId
+}
+
+/// On how many machines these replicas are. Two in one node's lanes are one copy.
+pub(crate) fn machines<'a>(ids: impl IntoIterator<Item = &'a ReplicaId>) -> usize {
+    BTreeSet::from_iter(ids.into_iter().map(|id| node_of_host(node_of(*id)))).len()
 }
 
 pub(crate) fn added_at(id: ReplicaId) -> u64 {

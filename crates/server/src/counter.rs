@@ -79,10 +79,18 @@ impl Counter for SharedMemory {
     }
 }
 
-/// Version 0.3.0 wrote no number after the text.
-fn meetings_in(joined: &Path) -> u32 {
-    let text = fs::read_to_string(joined).unwrap_or_default();
-    text.split_once(PEER_REPLICAS_TEXT).map_or(0, |(_, number)| number.trim().parse().unwrap_or(1))
+/// `None` if the note is there, but can't be read or is not as a node writes it.
+fn meetings_in(joined: &Path) -> Option<u32> {
+    let text = match fs::read_to_string(joined) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Some(0),
+        read => read.ok()?,
+    };
+    match text.strip_prefix(JOINED_TEXT)? {
+        "" => Some(0),
+        // Version 0.3.0 wrote no number after the text.
+        PEER_REPLICAS_TEXT => Some(1),
+        rest => rest.strip_prefix(PEER_REPLICAS_TEXT)?.trim().parse().ok().filter(|it| *it > 0),
+    }
 }
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
@@ -118,13 +126,17 @@ pub(crate) fn open_lanes(
     Ok(move |lane| {
         let joined = dir.join(if lane == 0 { JOINED.into() } else { format!("{JOINED}.{lane}") });
         let meetings = meetings_in(&joined);
+        if meetings.is_none() {
+            let path = joined.display();
+            tracing::warn!("{path} is damaged, so after a reboot this node does not serve alone");
+        }
         let offset = u64::from(lane) * COUNT_BYTES as u64;
         let (copy, earlier_count) = CountFile::open(dir, offset)?;
         Ok(Outside {
             earlier_count,
             followers: followers.clone(),
             authority: authority(dir)?,
-            has_joined: joined.exists() || may_have_joined,
+            has_joined: meetings.is_none() || joined.exists() || may_have_joined,
             meetings,
             needs_backup,
             awaits_order: true,
@@ -134,7 +146,7 @@ pub(crate) fn open_lanes(
                 copy,
                 joined,
                 note_joining: Once::new(),
-                meetings: meetings.into(),
+                meetings: meetings.unwrap_or(0).into(),
             }),
         })
     })
@@ -226,4 +238,25 @@ fn authority(dir: &Path) -> Result<u64> {
     let key = &store.roots.first().context("the authority has no key")?.subject_public_key_info;
     let hash = Hash::of("lanternpost 1 authority", &[key]);
     Ok(u64::from_be_bytes(std::array::from_fn(|i| hash.0[i])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_makes_a_note_say_that_its_node_has_met_no_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, note) =
+            (dir.path().join(JOINED), format!("{JOINED_TEXT}{PEER_REPLICAS_TEXT}2\n"));
+        assert_eq!(meetings_in(&path), Some(0));
+        fs::write(&path, &note).unwrap();
+        assert_eq!(meetings_in(&path), Some(2));
+        for bit in 0..8 * note.len() {
+            let mut damaged = note.clone().into_bytes();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            assert_ne!(meetings_in(&path), Some(0), "bit {bit}");
+        }
+    }
 }

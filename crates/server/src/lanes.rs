@@ -86,11 +86,20 @@ pub(crate) fn folder(data: &Path, lane: u8) -> PathBuf {
     if lane == 0 { data.into() } else { data.join(format!("lane-{lane}")) }
 }
 
-/// Deletes the folder of a lane that has handed everything over. Half of one would stop a start.
-pub(crate) fn discard(data: &Path, lane: u8) -> Result<()> {
-    let (folder, aside) = (folder(data, lane), data.join("lane-discarded"));
+/// Deletes the folder of a lane that has handed everything over. One that can't be deleted, as when it
+/// is a disk of its own, stays as it is and does no harm.
+pub(crate) fn discard(data: &Path, lane: u8) {
+    let folder = folder(data, lane);
+    if let Err(error) = delete_whole(data, &folder) {
+        tracing::warn!("{} is no longer needed, but can't be deleted: {error:#}", folder.display());
+    }
+}
+
+/// Half of a lane's folder would stop a start.
+fn delete_whole(data: &Path, folder: &Path) -> Result<()> {
+    let aside = data.join("lane-discarded");
     fs::remove_dir_all(&aside).ok();
-    fs::rename(&folder, &aside)?;
+    fs::rename(folder, &aside)?;
     lanternpost_replica::sync_path(data)?;
     Ok(fs::remove_dir_all(aside)?)
 }

@@ -53,3 +53,14 @@ fn a_new_node_gets_the_clusters_number_and_a_lost_lane_is_rebuilt() {
     people.all_send();
     people.check(&cluster.cluster_file());
 }
+
+#[test]
+fn a_node_starts_beside_an_emptied_lane_that_it_cannot_delete() {
+    let mut cluster = Cluster::with(1, |options| (options.shards, options.lanes) = (2, Some(2)));
+    restart_with(&mut cluster, 0, 1);
+    cluster.wait_settled(PATIENCE).unwrap();
+    // No folder can be renamed to this, as none can that is a disk of its own.
+    std::fs::write(cluster.nodes()[0].data.join("lane-discarded"), "").unwrap();
+    restart_with(&mut cluster, 0, 1);
+    assert!(cluster.nodes()[0].data.join("lane-1").exists());
+}

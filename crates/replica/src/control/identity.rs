@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 
+use super::old_disks::Witness;
 use super::{Context, NodeControl, Order};
 use crate::disk::LogOp;
 use crate::ids::{lane_of_host, node_of_host};
@@ -28,6 +29,10 @@ pub(crate) struct Identity {
     /// after any number of them.
     ends: Vec<(Incarnation, u64)>,
     missed_meetings: u32,
+    /// The counter showed at this start that the disk has all of the last process's writes.
+    pub(super) is_vouched_for: bool,
+    /// See [`TimesOld`](super::TimesOld).
+    pub(super) times_old: u64,
 }
 
 impl Identity {
@@ -40,6 +45,8 @@ impl Identity {
             found: None,
             ends: Vec::new(),
             missed_meetings: 0,
+            is_vouched_for: false,
+            times_old: 0,
         }
     }
 }
@@ -91,18 +98,19 @@ impl NodeControl {
             Some(count) if count.is_met_by(own, cx.shared.log.found) => {
                 Count { mark: cx.shared.log.found, run: cx.shared.log.mark.run, ..count }
                     .write(counter)?;
+                self.identity.is_vouched_for = true;
             }
             // A disk that is ahead of the counter has been used on another machine.
             Some(count) if count.incarnation.number >= own.number => {
                 // The count may be of another disk, and a peer may yet show this one to be old.
                 self.identity.ends.push((own, cx.shared.log.found.writes));
                 self.save_ends(cx);
-                self.supersede(cx, count.incarnation);
+                self.supersede(cx, count.incarnation, Witness::ThisStart);
             }
-            _ if let Some(missed) = missed => self.supersede(cx, missed),
+            _ if let Some(missed) = missed => self.supersede(cx, missed, Witness::ThisStart),
             // A disk of version 0.2.0 has no incarnation yet that names it.
             _ if has_missed_meetings && self.has_no_one_to_ask() => {
-                self.supersede(cx, own.next(cx.shared.log.mark.disk, 0));
+                self.supersede(cx, own.next(cx.shared.log.mark.disk, 0), Witness::ThisStart);
             }
             _ => {
                 self.identity.ends.push((own, cx.shared.log.found.writes));
@@ -130,7 +138,8 @@ impl NodeControl {
     fn catch_up_on_meetings(&mut self, cx: &mut Context<impl Machine>) -> Result<bool, OpenError> {
         let stored = cx.shared.disk.log.get(NODE_SLOT, MISSED_MEETINGS_KEY);
         self.identity.missed_meetings = stored.map_or(Ok(0), |bytes| stored::decode(&bytes))?;
-        let missed = self.identity.outside.meetings.saturating_sub(self.meetings());
+        let noted = self.identity.outside.meetings;
+        let missed = noted.map_or(1, |noted| noted.saturating_sub(self.meetings()));
         if missed > 0 {
             self.identity.missed_meetings += missed;
             let value = stored::encode(&self.identity.missed_meetings);
@@ -166,19 +175,29 @@ impl NodeControl {
         self.identity.found = None;
         self.identity.ends.clear();
         self.save_ends(cx);
+        self.disregard_old_disks(cx);
         self.begin_incarnation(cx, self.incarnations.own.raised_to(date));
         self.order(cx, Order::CarryOver);
     }
 
     /// Starts over, since `other` has done things under this node's name that the disk doesn't show.
-    fn supersede(&mut self, cx: &mut Context<impl Machine>, other: Incarnation) {
+    fn supersede(&mut self, cx: &mut Context<impl Machine>, other: Incarnation, witness: Witness) {
         // An incarnation on another disk began with nothing, and so had other replicas.
         if other.is_of_disk(cx.shared.log.mark.disk) {
-            tracing::warn!("this disk is an old one, so its replicas catch up before they vote");
-            self.incarnations.old_before = other.number + 1;
-            self.identity.ends.clear();
-            self.save_ends(cx);
+            self.call_disk_old(cx, other);
+            self.tell_lanes_of_old_disk(cx, witness);
         }
+        self.start_over(cx, other);
+    }
+
+    pub(super) fn call_disk_old(&mut self, cx: &mut Context<impl Machine>, other: Incarnation) {
+        tracing::warn!("this disk is an old one, so its replicas catch up before they vote");
+        self.incarnations.old_before = other.number + 1;
+        self.identity.ends.clear();
+        self.save_ends(cx);
+    }
+
+    pub(super) fn start_over(&mut self, cx: &mut Context<impl Machine>, other: Incarnation) {
         self.begin_incarnation(cx, other);
         (cx.shared.log.mark.run, self.identity.found, self.trust) =
             (cx.shared.rng.random(), None, None);
@@ -196,7 +215,7 @@ impl NodeControl {
     ) {
         let mut found = self.identity.found.iter().chain(&self.identity.ends);
         if found.any(|found| found.0 == incarnation && found.1 < writes) {
-            self.supersede(cx, self.incarnations.own);
+            self.supersede(cx, self.incarnations.own, Witness::Peer);
         }
     }
 
@@ -210,7 +229,7 @@ impl NodeControl {
             if node != self.me() {
                 self.learn(cx, node, heard);
             } else if own.latest(heard) != own {
-                self.supersede(cx, heard);
+                self.supersede(cx, heard, Witness::Peer);
             }
         }
     }

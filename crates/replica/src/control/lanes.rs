@@ -49,13 +49,31 @@ impl NodeControl {
                 || self.map().is_some_and(|map| map.nodes.contains_key(host))
         };
         let named = gone.iter().flat_map(|node| (0..MAX_LANES).map(|lane| host_id(*node, lane)));
-        let running = self.lane.board().peers.clone();
-        let has_ended = |host: &HostId| {
-            running.get(&node_of_host(*host)).is_some_and(|it| lane_of_host(*host) >= *it)
-        };
         let listed = self.map().into_iter().flat_map(|map| map.nodes.keys());
-        let ended = listed.chain(self.incarnations.others.keys()).copied().filter(has_ended);
-        named.filter(is_known).chain(ended).collect()
+        let ended = listed.chain(self.incarnations.others.keys()).copied();
+        named.filter(is_known).chain(ended.filter(|host| self.has_ended(*host))).collect()
+    }
+
+    /// Whether `host` is a lane that its node, which is up, does not run.
+    pub fn has_ended(&self, host: HostId) -> bool {
+        let lane = lane_of_host(host);
+        lane != 0
+            && !self.is_up(host)
+            && self.lane.board().peers.get(&node_of_host(host)).is_some_and(|it| lane >= *it)
+    }
+
+    /// Fences off a lane that [has ended](Self::has_ended), as it would itself on an empty disk.
+    pub fn fence_ended_lane(&mut self, cx: &mut Context<impl Machine>, host: HostId) {
+        let known = self.incarnations.others.get(&host).copied().unwrap_or_default();
+        self.learn(cx, host, known.vacated());
+    }
+
+    /// Whether this lane judges the speed of the node of `host` by that lane of it: by its own
+    /// counterpart, or else by the first. So each node has one ballot, and takes one verdict.
+    pub(super) fn stands_for_its_node(&self, host: HostId) -> bool {
+        let counterpart = host_id(node_of_host(host), self.lane.index);
+        let has_counterpart = self.map().is_some_and(|map| map.nodes.contains_key(&counterpart));
+        host == if has_counterpart { counterpart } else { node_of_host(host) }
     }
 
     /// What the map should say of this node's lanes.
@@ -128,6 +146,7 @@ impl NodeControl {
             (board.cluster.clone(), board.era)
         };
         self.hear_lanes_version(cx);
+        self.hear_of_old_disk(cx);
         let Some((charter, map)) = cluster.as_deref() else { return };
         let fault = if self.cluster_id().is_some_and(|id| id != charter.id) {
             "its lanes hold the data of two clusters"

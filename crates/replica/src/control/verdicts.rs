@@ -63,7 +63,8 @@ impl NodeControl {
         let members = map
             .nodes
             .iter()
-            .filter(|(_, member)| matches!(member.state, NodeState::Active | NodeState::Draining));
+            .filter(|(_, member)| matches!(member.state, NodeState::Active | NodeState::Draining))
+            .filter(|(host, _)| self.stands_for_its_node(**host));
         let (me, own) = (self.me(), self.speeds.votes());
         // A slow node is often silent for a moment, which must not end its verdict.
         let ballot = |(&node, _): (&NodeId, _)| match self.links.peers.get(&node) {
@@ -75,8 +76,8 @@ impl NodeControl {
             _ => None,
         };
         let ballots: Vec<_> = members.clone().filter_map(ballot).collect();
-        let stages = self.speeds.stages.clone();
-        let changed = self.speeds.count(&ballots, members.count());
+        let (stages, members) = (self.speeds.stages.clone(), members.count());
+        let changed = self.speeds.count(&ballots, members);
         if !changed.is_empty() || stages != self.speeds.stages {
             cx.shared.events.push_back(Event::Verdict);
         }

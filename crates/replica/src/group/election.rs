@@ -133,8 +133,7 @@ impl Election {
                 shard: replica.shard(),
                 term,
                 serving: is_current && !awaits_peer_replica,
-                whole: membership.voters_heard(cx, replica, |_| true)
-                    >= cx.control.homes(replica.shard()).len(),
+                whole: membership.is_whole(cx, replica),
                 disks_full,
             }
         });

@@ -101,10 +101,23 @@ fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
 fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
     for has_had_peer_replicas in [false, true] {
         let config = run(1, MemoryDisk::new().disk()).unwrap().control.config.clone();
-        let outside = Outside { meetings: has_had_peer_replicas.into(), ..Outside::default() };
+        let outside =
+            Outside { meetings: Some(has_had_peer_replicas.into()), ..Outside::default() };
         let mut host = Host::<Blank>::open_with(config, (), earlier_disk(), outside, 0).unwrap();
         work(&mut host);
         assert_eq!(host.propose(0, Bytes::new()).is_err(), has_had_peer_replicas);
+    }
+}
+
+#[test]
+fn a_lone_disk_waits_after_a_reboot_if_no_one_can_tell_whether_its_node_has_had_peers() {
+    for meetings in [Some(0), None] {
+        let disk = MemoryDisk::new();
+        let config = run(1, disk.disk()).unwrap().control.config.clone();
+        let outside = Outside { meetings, ..Outside::default() };
+        let mut host = Host::<Blank>::open_with(config, (), disk.disk(), outside, 0).unwrap();
+        work(&mut host);
+        assert_eq!(host.propose(0, Bytes::new()).is_err(), meetings.is_none());
     }
 }
 

@@ -180,6 +180,9 @@ impl<M: Machine> Host<M> {
             self.control(NodeControl::hear_lanes);
         }
         self.control(NodeControl::begin_tick);
+        if self.control.ticks.is_multiple_of(8) {
+            self.answer_for_ended_lanes();
+        }
         self.rafts(RaftHost::tick_retired);
         self.rafts.retry_reads();
         let is_voting_damaged = self.rafts.is_voting_damaged();
@@ -210,6 +213,14 @@ impl<M: Machine> Host<M> {
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);
+    }
+
+    /// A lane that its node no longer runs has lost its replicas, and can't say so itself.
+    fn answer_for_ended_lanes(&mut self) {
+        for (shard, host) in self.rafts.voters_in_ended_lanes(&self.control) {
+            self.control(|it, cx| it.fence_ended_lane(cx, host));
+            self.rafts(|it, cx| it.take_absence(cx, shard, host));
+        }
     }
 
     /// Has a failed read tried again, and says whether one had hung or kept failing by `then_ms`.

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::control::NodeControl;
 use crate::frame::{Answer, Heartbeat, Item};
 use crate::stored::{Members, Position, node_of};
-use crate::{Machine, NodeId, ShardId};
+use crate::{HostId, Machine, NodeId, ShardId};
 
 impl<M: Machine> RaftHost<M> {
     pub fn members_since_term_bumps(&self) -> impl Iterator<Item = (ShardId, Members)> {
@@ -24,6 +24,17 @@ impl<M: Machine> RaftHost<M> {
                 group.distrust(cx);
             }
         });
+    }
+
+    pub fn voters_in_ended_lanes(&self, control: &NodeControl) -> Vec<(ShardId, HostId)> {
+        let voters = self.groups.iter().flat_map(|(shard, group)| {
+            group.replica.applied.members.voters.iter().map(|id| (*shard, node_of(*id)))
+        });
+        voters.filter(|(_, host)| control.has_ended(*host)).collect()
+    }
+
+    pub fn take_absence(&mut self, cx: &mut Context<M>, shard: ShardId, host: HostId) {
+        self.with_group(cx, shard, |group, _| group.take_answer(host, Answer::Absent));
     }
 
     pub(super) fn take_question(

@@ -7,7 +7,7 @@ use crate::control::NodeControl;
 use crate::frame::Capacity;
 use crate::group::Group;
 use crate::shared::Shared;
-use crate::stored::{MAP_GROUP, node_of};
+use crate::stored::{MAP_GROUP, machines, node_of};
 use crate::{
     Machine, NodeId, Role, ShardId, ShardStatus, Slow, Status, lane_of_host, node_of_host,
 };
@@ -80,7 +80,9 @@ impl<M: Machine> RaftHost<M> {
     fn degraded(&self, control: &NodeControl) -> impl Iterator<Item = ShardId> {
         let replicas = control.map().map_or(0, |map| usize::from(map.replicas));
         let is_short = move |group: &&Group<M>| {
-            let wanted = replicas.max(group.replica.applied.members.voters.len());
+            // A node's second voter is no further copy, so it is wanted besides the others.
+            let voters = &group.replica.applied.members.voters;
+            let wanted = voters.len() + replicas.saturating_sub(machines(voters));
             group.replica.is_leader() && group.healthy_voters(control) < wanted
         };
         self.groups.values().map(Box::as_ref).filter(is_short).map(|it| it.replica.shard())

@@ -127,7 +127,7 @@ async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
 
 /// Why a node that says this of itself should not be stopped.
 pub fn against_stopping(status: &Status) -> Option<&'static str> {
-    let lone = |shard: &ShardStatus| shard.voters.len() < 3;
+    let lone = |shard: &ShardStatus| shard.machines() < 3;
     match () {
         () if status.leaders.is_empty() => Some("it has not joined, so it knows of no shard"),
         () if status.leaderless > 0 => Some("some shards have no leader in reach"),

@@ -61,7 +61,7 @@ fn hosts(
         disks.push(open(lane, count.max(found))?);
     }
     while disks.len() > count.into() && disks.pop_if(|disk| disk.is_vacant()).is_some() {
-        lanes::discard(data, disks.len() as u8)?;
+        lanes::discard(data, disks.len() as u8);
     }
     let (config, shard) =
         (host_config(settings, disks.len()), store_config(settings, disks.len() as u16));

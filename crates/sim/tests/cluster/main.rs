@@ -25,6 +25,7 @@ mod ledger;
 mod lending;
 mod limits;
 mod link_order;
+mod machines;
 mod moves;
 mod noise;
 mod old_history;

@@ -182,11 +182,11 @@ fn a_folder_remembers_across_reboots_that_its_node_has_had_fellows() {
     };
     boot().counter.write(&[1]).unwrap();
     let alone = boot();
-    assert!(alone.has_joined && alone.meetings == 0);
+    assert!(alone.has_joined && alone.meetings == Some(0));
     [2, 1].into_iter().for_each(|meetings| alone.counter.note_meetings(meetings));
     boot().counter.write(&[1]).unwrap();
     let grown = boot();
-    assert!(grown.has_joined && grown.meetings == 2);
+    assert!(grown.has_joined && grown.meetings == Some(2));
 }
 
 /// A node that was set up from a backup, and whose data folder is now empty.

@@ -8,7 +8,7 @@ use super::Membership;
 use crate::context::Context;
 use crate::disk::LogOp;
 use crate::group::replica::Replica;
-use crate::stored::{self, Members, ReplicaId, WENT_ALONE_KEY, node_of};
+use crate::stored::{self, Members, ReplicaId, WENT_ALONE_KEY, machines, node_of};
 use crate::{Machine, NodeId};
 
 impl Membership {
@@ -56,7 +56,7 @@ impl Membership {
 
     /// Whether it has its shard's only copy, and so does nothing but make a second.
     pub(crate) fn awaits_peer_replica(&self, replica: &Replica) -> bool {
-        self.went_alone && replica.applied.members.voters.len() == 1
+        self.went_alone && machines(&replica.applied.members.voters) == 1
     }
 
     pub(crate) fn has_gone_alone(&self) -> bool {

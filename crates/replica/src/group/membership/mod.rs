@@ -137,6 +137,17 @@ impl Membership {
             .count()
     }
 
+    /// Whether the voters that answer, with this replica, are on as many machines as the shard should be.
+    pub(super) fn is_whole<M: Machine>(&self, cx: &Context<M>, replica: &Replica) -> bool {
+        let voters = &replica.applied.members.voters;
+        let is_heard = |id: ReplicaId| {
+            id == replica.record.id || self.peer_replica(replica, cx.control, id).is_some()
+        };
+        let is_second = |id| sibling_of(voters, id).is_some_and(|it| it < id && is_heard(it));
+        voters.iter().filter(|id| is_heard(**id) && !is_second(**id)).count()
+            >= cx.control.homes(replica.shard()).len()
+    }
+
     /// Whether a quorum answers and passes `test`. This replica is in it if it `counts`.
     pub(super) fn hears_quorum<M: Machine>(
         &self,
@@ -338,9 +349,12 @@ impl Membership {
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
             return Some(change(replica.salvaging_change(*id), *id));
         }
-        // Only one node at a time has two voters, and only within a swap.
+        // Only one node at a time has two voters, and only within a swap. A shard's only copy stays
+        // in its lane, since no other replica would know that it must not serve alone.
         let has_sibling = |id: &ReplicaId| sibling_of(&members.voters, *id).is_some();
-        let must_wait = |id: &ReplicaId| has_sibling(id) && has_siblings(&members.voters);
+        let must_wait = |id: &ReplicaId| {
+            has_sibling(id) && (has_siblings(&members.voters) || self.awaits_peer_replica(replica))
+        };
         let mut learners = members.learners.iter().filter(|id| !must_wait(id));
         if let Some(id) = learners.find(|id| self.keeps_up(cx, replica, **id, self.changed_at)) {
             let leaver = self.leaver_for(cx, replica, *id).unwrap_or_default();

@@ -8,7 +8,7 @@ use crate::frame::Answer;
 use crate::group::membership::Membership;
 use crate::group::replica::Replica;
 use crate::stored::{Position, ReplicaId, node_of};
-use crate::{Machine, NodeId};
+use crate::{Machine, NodeId, node_of_host};
 
 impl Recovery {
     /// The voters on nodes that are `gone`, if the replica is recovering. Going on without their answers
@@ -105,9 +105,12 @@ impl Recovery {
             !list.voters.contains(&replica.record.id)
                 || list.voters.iter().any(|id| !voters.contains(id) && !has_no_more(*id))
         });
+        let is_third = |host: &NodeId| {
+            voters.iter().all(|id| node_of_host(node_of(*id)) != node_of_host(*host))
+        };
         voters.len() == 2
             && lost.iter().all(|id| is_absent(*id))
-            && self.everyone(cx, replica).len() > 1
+            && self.everyone(cx, replica).iter().any(is_third)
             && !may_have_missed
     }
 }
