@@ -35,6 +35,9 @@ class Upgrade:
         rig.start(*NODES)
         rig.settle()
         self.follow()
+        if has_follower and release_of(rig.program) >= (0, 6, 0):
+            # `dev` keeps the ledger in a folder of its own, and a real cluster in its follower's.
+            rig.operate("ledger", str(rig.backup)).check_returncode()
         people = [*TALKERS, SLEEPER, REMOVED]
         self.shares = {name: rig.join(name, "signup", name)["shares"] for name in people}
         others = [f"@{name}" for name in people[1:]]

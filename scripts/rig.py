@@ -78,9 +78,10 @@ class Home:
 
 
 class Rig:
-    """Founds the cluster with `program`, which also starts all that follows until it is changed."""
+    """Starts everything with `program`, until that is changed."""
 
-    def __init__(self, program: Path, root: Path, shards: int) -> None:
+    def __init__(self, program: Path, root: Path, shards: int | None = None) -> None:
+        """Given `shards`, it has `dev` found the cluster."""
         self.program = program
         # What a node, the "backup" or the "operator" runs instead.
         self.programs: dict[str, Path] = {}
@@ -88,8 +89,13 @@ class Rig:
         self.cluster = root / "cluster"
         self.backup = self.cluster / "backup-0"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.claims: list[socket.socket] = []
+        if shards:
+            self._found(shards)
+
+    def _found(self, shards: int) -> None:
         dev = ["dev", "--dir", str(self.cluster), "--shards", str(shards)]
-        with subprocess.Popen([program, *dev], stdout=subprocess.PIPE) as founder:
+        with subprocess.Popen([self.program, *dev], stdout=subprocess.PIPE) as founder:
             assert founder.stdout and founder.stdout.readline().startswith(b"ready")
             founder.terminate()
         # Local clusters keep off each other's ports by holding the UDP port of the same number.
@@ -119,9 +125,9 @@ class Rig:
         joining = ["--cluster", str(self.cluster / "cluster.json"), "--device", label]
         return self.home(label).run(*args, *joining, "--timeout", "60", stdin=stdin)[-1]
 
-    def operate(self, *args: str) -> subprocess.CompletedProcess[str]:
+    def operate(self, *args: str, folder: str = "operator") -> subprocess.CompletedProcess[str]:
         program = self.programs.get("operator", self.program)
-        argv = [str(program), "cluster", "--operator", str(self.cluster / "operator"), *args]
+        argv = [str(program), "cluster", "--operator", str(self.cluster / folder), *args]
         return subprocess.run(argv, capture_output=True, text=True, check=False)
 
     def tune(self, node: str, **tuning: int) -> None:
@@ -149,11 +155,15 @@ class Rig:
         if "backup" not in self.processes:
             operator = ["--operator", str(self.cluster / "operator")]
             self._spawn("backup", "cluster", *operator, "backup", str(self.backup), "--follow")
+        self.await_backup("backup")
+
+    def await_backup(self, field: str) -> None:
+        """Waits until the backup in that field of the status has all that was saved before."""
         began = time.monotonic()
 
         def is_fresh() -> bool:
             waited_ms = (time.monotonic() - began) * 1000
-            backup = json.loads(self.operate("status", "--json").stdout).get("backup") or {}
+            backup = json.loads(self.operate("status", "--json").stdout).get(field) or {}
             return backup.get("state") == "following" and bool(backup["age_ms"] < waited_ms)
 
         wait_until("the backup keeps up", is_fresh)

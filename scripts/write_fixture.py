@@ -159,9 +159,10 @@ def write(program: Path, release: str, root: Path) -> None:
         else:
             rig.follow()
         if story.is_late:
-            # The follower sees the cluster stop, and the copy does not.
             copy = rig.operate("copy-backup", str(rig.backup), str(rig.cluster / "backup-cold"))
             copy.check_returncode()
+        if release == "0.5.0":
+            # The follower sees the cluster stop, and the copy does not.
             rig.kill(*NODES)
             manifest = rig.backup / "backup.json"
             wait_until("the follower sees the stop", lambda: "is_followed" in manifest.read_text())

@@ -2,7 +2,8 @@
 //!
 //! An archive in `tests/released` holds three nodes' disks, a backup and the homes of six people, with what
 //! those homes showed. One node has it all in its state, one has half, and one has it in its log alone.
-//! From 0.5.0 on, the follower saw the cluster stop, and `backup-cold` is a copy from before that.
+//! From 0.5.0 on, `backup-cold` is a copy of the backup. That release's follower then saw the cluster stop.
+//! From 0.6.0 on there is a ledger, and `scripts/bucket_fixture.py` opens a second archive.
 //! `scripts/write_fixture.py` tells the story. The keys protect nothing else. Never replace an archive.
 
 use std::fs;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Stage};
 use lanternpost_devcluster::Ports;
-use lanternpost_wire::{OLDEST_VERSION, VERSION};
+use lanternpost_wire::{OLDEST_VERSION, VERSION, Version};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -30,6 +31,8 @@ const NOT_STORED: [&str; 2] = ["advice", "wait_ms"];
 struct Released {
     stage: Stage,
     expected: Value,
+    /// The version that is active once its nodes have opened.
+    version: Version,
     _ports: [Ports; 2],
 }
 
@@ -52,9 +55,13 @@ impl Released {
         let expected = serde_json::from_str(&expected)?;
         shell(Command::new("cp").arg("-a").arg(cluster.join("backup-0")).arg(cluster.join(WHOLE)))?;
         retire_follower(&cluster)?;
-        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
+        let has_ledger = cluster.join("ledger").exists();
+        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |options| {
+            options.has_ledger = has_ledger
+        })?;
         stage.cluster.wait_settled(PATIENCE)?;
-        Ok(Self { stage, expected, _ports })
+        let version = if has_ledger { 6 } else { OLDEST_VERSION };
+        Ok(Self { stage, expected, version, _ports })
     }
 
     /// A home that knows the nodes' new addresses, which it learns from a refusal.
@@ -171,7 +178,7 @@ impl Released {
     fn upgrade(&mut self) -> Result<()> {
         self.stage.cluster.follow(PATIENCE)?;
         let versions = self.stage.cluster.operator().upgrade()?;
-        ensure!(versions == (OLDEST_VERSION, VERSION), "{versions:?}");
+        ensure!(versions == (self.version, VERSION), "{versions:?}");
         Ok(())
     }
 
@@ -312,6 +319,11 @@ fn the_nodes_and_homes_of_0_5_0_open_whole() -> Result<()> {
 }
 
 #[test]
+fn the_nodes_and_homes_of_0_6_0_open_whole() -> Result<()> {
+    opens_whole("0.6.0")
+}
+
+#[test]
 fn a_backup_of_0_2_0_restores_whole() -> Result<()> {
     restores_whole("0.2.0", WHOLE)
 }
@@ -332,6 +344,11 @@ fn a_backup_of_0_5_0_restores_whole() -> Result<()> {
 }
 
 #[test]
+fn a_backup_of_0_6_0_restores_whole() -> Result<()> {
+    restores_whole("0.6.0", WHOLE)
+}
+
+#[test]
 fn a_backup_of_0_2_0_restores_whole_as_objects() -> Result<()> {
     restores_whole_after("0.2.0", WHOLE, lanternpost_admin::convert_backup)
 }
@@ -344,6 +361,11 @@ fn a_backup_of_0_5_0_restores_whole_as_objects() -> Result<()> {
 #[test]
 fn a_cold_backup_of_0_5_0_restores_whole() -> Result<()> {
     restores_whole("0.5.0", "backup-cold")
+}
+
+#[test]
+fn a_cold_backup_of_0_6_0_restores_whole() -> Result<()> {
+    restores_whole("0.6.0", "backup-cold")
 }
 
 #[test]
@@ -362,8 +384,22 @@ fn the_bars_and_unsent_texts_of_0_5_0_are_kept() -> Result<()> {
 }
 
 #[test]
+fn the_bars_and_unsent_texts_of_0_6_0_are_kept() -> Result<()> {
+    keeps_bars_and_unsent_texts("0.6.0")
+}
+
+#[test]
 fn an_undoing_that_0_5_0_awaited_is_done_once_its_removal_is_confirmed() -> Result<()> {
-    let mut released = Released::open("0.5.0")?;
+    finishes_an_awaited_undoing("0.5.0")
+}
+
+#[test]
+fn an_undoing_that_0_6_0_awaited_is_done_once_its_removal_is_confirmed() -> Result<()> {
+    finishes_an_awaited_undoing("0.6.0")
+}
+
+fn finishes_an_awaited_undoing(release: &str) -> Result<()> {
+    let mut released = Released::open(release)?;
     released.upgrade()?;
     let (cy, second) = (released.home("cy")?, released.home("cy-2")?);
     let is_muted = || -> Result<bool> {
@@ -379,7 +415,16 @@ fn an_undoing_that_0_5_0_awaited_is_done_once_its_removal_is_confirmed() -> Resu
 
 #[test]
 fn a_file_a_key_and_a_closing_of_0_5_0_are_kept() -> Result<()> {
-    let mut released = Released::open("0.5.0")?;
+    keeps_a_file_a_key_and_a_closing("0.5.0")
+}
+
+#[test]
+fn a_file_a_key_and_a_closing_of_0_6_0_are_kept() -> Result<()> {
+    keeps_a_file_a_key_and_a_closing("0.6.0")
+}
+
+fn keeps_a_file_a_key_and_a_closing(release: &str) -> Result<()> {
+    let mut released = Released::open(release)?;
     released.upgrade()?;
     let (ada, bob, garden) =
         (released.home("ada")?, released.home("bob")?, released.group("garden"));
