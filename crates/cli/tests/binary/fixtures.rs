@@ -41,7 +41,9 @@ pub fn move_nodes(cluster: &Path) -> Result<[Ports; 2]> {
     let (old, mut new) = (Ports::of(&nodes), Ports::default());
     let lists = ["nodes.json", "cluster.json", "operator/cluster.json", "operator/roster.json"];
     let settings = nodes.iter().map(|node| cluster.join(&node.name).join("node.toml"));
-    let files = Vec::from_iter(settings.chain(lists.map(|file| cluster.join(file))));
+    let backups = ["backup-0", "backup-cold"].map(|it| cluster.join(it).join("addresses.json"));
+    let mut files = Vec::from_iter(settings.chain(lists.map(|file| cluster.join(file))));
+    files.extend(backups.into_iter().filter(|it| it.exists()));
     for node in &nodes {
         let (addr, http) = (new.take()?, new.take()?);
         for file in &files {
