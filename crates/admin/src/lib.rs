@@ -5,6 +5,7 @@
 mod archive;
 mod backup_place;
 mod commands;
+mod ledger_reading;
 mod ledger_store;
 mod operator;
 mod reading;
@@ -16,7 +17,7 @@ pub use backup_place::{BackupPlace, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, BucketBackupStatus, ClusterStatus,
-    FollowerStatus, InvitationStatus, Issued, LedgerState, LedgerSummary, NodeStatus,
+    FollowerStatus, InvitationStatus, Issued, LedgerHint, LedgerState, LedgerSummary, NodeStatus,
     OldHistoryState, OldHistoryStatus, Operator, OperatorInfo, RestoreOptions, Restoring, Risk,
     Site, Spread,
 };

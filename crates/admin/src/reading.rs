@@ -2,7 +2,7 @@
 //! called whole restores whole, and a restore refuses before it has claimed anything.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternpost_backup::{Chain, Claim, Mark, Place, Survey};
+use lanternpost_backup::{Chain, Claim, Halt, Mark, Place, Survey};
 use lanternpost_bucket::{Cut, Error, Findings, Scope};
 use lanternpost_server::audit::AuditLog;
 
@@ -97,7 +97,7 @@ fn read_folder(backup: &Backup, purpose: Purpose) -> Result<BackupSummary> {
 }
 
 /// Reads what `store` has of the ledger and the audit log. `applied` has each shard's last record.
-fn read_ledger(store: &LedgerStore, _shards: u16, applied: &[(Chain, Place)]) -> Result<()> {
+fn read_ledger(store: &LedgerStore, shards: u16, applied: &[(Chain, Place)]) -> Result<()> {
     let survey = Survey::of(&store.run(Mark::list())?);
     let claims = store.run_all(applied.iter().map(|(chain, _)| chain.list_claims(None)))?;
     let mut here = Vec::new();
@@ -110,6 +110,11 @@ fn read_ledger(store: &LedgerStore, _shards: u16, applied: &[(Chain, Place)]) ->
     for ((chain, place), record) in here.into_iter().zip(records) {
         let name = place.name(chain);
         place.content(chain, record).with_context(|| format!("{name} is missing or damaged"))?;
+    }
+    // One that its cluster has left is never replayed.
+    match survey.live().map(|ledger| store.inspect(ledger, shards)) {
+        Some(Err(error)) if error.downcast_ref() != Some(&Halt::Dead) => return Err(error),
+        _ => {}
     }
     read_audit_objects(store, &mut AuditLog::default())
 }

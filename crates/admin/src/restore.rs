@@ -1,5 +1,6 @@
 //! Fills a node's data folder from a backup.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
-use lanternpost_server::token::Token;
+use lanternpost_server::token::{SealedLedger, Token};
 use lanternpost_store::{Command, HistoryStep, OldHistory, Shard};
 
 use crate::archive::{Backup, LedgerFolder, Pieces};
@@ -26,7 +27,8 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
     let restore = token.restore.as_ref().context("this token restores nothing")?;
     let (from, backup, mut unreadable) = (backup, Source::of_token(token, backup)?, 0);
     backup.folder().iter().try_for_each(|_| Pieces::of(from).check_link())?;
-    let ledger = open_ledger(token, from)?;
+    let open = |it: &SealedLedger| Ok((it.sealed.ledger, open_ledger(token, it, from)?));
+    let ledgers: BTreeMap<_, _> = token.ledger.sealed.iter().map(open).collect::<Result<_>>()?;
     let data = dir.join(&settings.data);
     let note = data.join(LOADED_FOR);
     let purpose = format!("{} {} {}", restore.backup, restore.era, settings.node.id);
@@ -41,21 +43,22 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
             &config,
             &store_config(settings, settings.cluster.shards),
             restore.era,
-            backup.active_version().max(ledger.is_some().then_some(LEDGER_VERSION)),
+            backup.active_version().max((!ledgers.is_empty()).then_some(LEDGER_VERSION)),
             &mut share.chunks(),
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.
         let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
         unreadable = share.copy_pieces(&settings.files.folder(&data)).map_err(failed)?;
-        let mut get = |op: &Op| match &ledger {
+        let mut get = |ledger, op: &Op| match ledgers.get(&ledger) {
             Some(store) => {
                 store.run(op.clone()).map_err(|it| format!("can't read the ledger: {it}"))
             }
             None => Err("the token names no ledger".into()),
         };
-        let replay = token.ledger.sealed.as_ref().map(|(sealed, _)| LedgerReplay {
-            sealed,
+        let replay = token.ledger.sealed.split_last().map(|(last, earlier)| LedgerReplay {
+            sealed: &last.sealed,
+            previous: earlier.last().map(|it| &it.sealed),
             goes_on: token.ledger.choice.clone(),
             get: &mut get,
         });
@@ -90,9 +93,8 @@ fn relocate(loaded: &mut Restore<Shard>, place: &str) -> Result<(), DiskError> {
 }
 
 /// The ledger that the restore has sealed, or the copy of it in `backup`.
-fn open_ledger(token: &Token, backup: &Path) -> Result<Option<LedgerStore>> {
-    let Some((_, place)) = &token.ledger.sealed else { return Ok(None) };
-    let store = match (&token.ledger.access, Place::parse(place).identity()) {
+fn open_ledger(token: &Token, ledger: &SealedLedger, backup: &Path) -> Result<LedgerStore> {
+    let store = match (&ledger.access, Place::parse(&ledger.place).identity()) {
         (Some(access), _) => access.open(&token.invitation_key.0)?,
         (None, identity) => {
             let folder = LedgerFolder::of(backup, identity.context("the token is damaged")?);
@@ -100,5 +102,5 @@ fn open_ledger(token: &Token, backup: &Path) -> Result<Option<LedgerStore>> {
                 .context("this copy of the backup lacks the ledger; copy the whole folder again")?
         }
     };
-    LedgerStore::new(store).map(Some)
+    LedgerStore::new(store)
 }

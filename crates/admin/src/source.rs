@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use lanternpost_backup::{Chain, Place};
+use lanternpost_backup::{Chain, Choice, LEDGER_VERSION, Place};
 use lanternpost_bucket::{Cut, Extent, Hold};
 use lanternpost_files::PieceDisk;
 use lanternpost_node::backup::Later;
-use lanternpost_replica::{Chunks, DiskError, Restore, ShardId};
+use lanternpost_replica::{Chunks, DiskError, Restore, ShardId, visit_rows};
 use lanternpost_server::ledger::{Access, Store};
 use lanternpost_server::pieces::PieceFolder;
 use lanternpost_server::token::Token;
-use lanternpost_store::Shard;
+use lanternpost_store::{Recorded, Shard};
 use lanternpost_wire::Version;
 
 use crate::archive::{Backup, Pieces};
@@ -153,6 +153,23 @@ impl Source {
             it.cut = it.cut.clone().or_earlier(&*it.store)?;
         }
         Ok(())
+    }
+
+    /// Its cluster's word on the ledger, as its first shard had that.
+    pub fn ledger_word(&self) -> Result<Option<Choice>> {
+        if self.active_version() < Some(LEDGER_VERSION) {
+            return Ok(None);
+        }
+        let mut recorded = Recorded::default();
+        visit_rows(self.share(&[0])?.chunks()(0), |key, value| recorded.see_row(key, value))?;
+        if let Self::Follower(backup) = self {
+            backup.visit_commands(|shard, command| {
+                if shard == 0 {
+                    recorded.see_command(command);
+                }
+            })?;
+        }
+        Ok(recorded.word().cloned())
     }
 
     pub fn last_records(&self) -> Result<Vec<(Chain, Place)>> {

@@ -32,7 +32,7 @@ pub use choice::{Choice, LedgerId};
 pub use claim::Claim;
 pub use halt::Halt;
 pub use history::{History, Holding, Place};
-pub use names::{Chain, Mark, check, is_sound, record_before, with_checksum};
+pub use names::{Chain, Mark, check, is_sound, probe, record_before, with_checksum};
 pub use op::{MemoryStore, Op, Reply};
 pub use opening::{Intent, Opened, Opening, Progress};
 pub use reading::{Found, Reading};

@@ -72,6 +72,12 @@ impl Chain {
     }
 }
 
+/// Stores an empty object, which shows that a store takes the writes of `node`. Each has its own, since
+/// some stores limit how often one object is written.
+pub fn probe(node: u16) -> Op {
+    Op::Put { name: format!("probe-{node}"), bytes: Bytes::new() }
+}
+
 pub(crate) fn parse_number(name: &str) -> Option<u64> {
     u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16)
 }

@@ -31,8 +31,6 @@ pub struct Intent {
     /// Whether an operator has accepted that they may be behind. Otherwise, if they are, they stop
     /// without a claim, so that a stale clone can't stop a live cluster.
     pub is_recovery: bool,
-    /// The eras of restores whose clusters were never founded, and never will be.
-    pub unfounded: Vec<u64>,
 }
 
 /// What an opening has sealed.
@@ -197,11 +195,8 @@ impl Opening {
         let marks = marks.iter().filter_map(|it| Mark::parse(it));
         let marks =
             BTreeSet::from_iter(marks.filter(|it| it.0 == self.chain.ledger).map(|it| it.1));
-        // A later era has sealed this ledger only if it knew that the restore came to nothing.
-        let has_left = |era: u64| {
-            !self.intent.unfounded.contains(&era)
-                && sealed_by.is_none_or(|it| era_rank(it.era()) <= era_rank(era))
-        };
+        // A restore is not founded once a later era has claimed the ledger.
+        let has_left = |era: u64| sealed_by.is_none_or(|it| era_rank(it.era()) <= era_rank(era));
         let ends = |mark: &Mark| match *mark {
             Mark::Ended(era) => has_left(era),
             Mark::Retired | Mark::Next(_) => !self.is_predecessor,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternpost_wire::era_rank;
 use serde::{Deserialize, Serialize};
 
 use crate::{Chain, Halt, History, Intent, LedgerId, Mark, Op, Opening, Progress, Reply};
@@ -32,6 +33,13 @@ impl Survey {
             .into_iter()
             .flatten()
             .any(|it| matches!(it, Mark::Retired | Mark::Next(_)))
+    }
+
+    /// Whether a restored cluster has gone on without `ledger`, and no later recovery has claimed that.
+    pub fn has_ended(&self, ledger: LedgerId, claimed_era: u64) -> bool {
+        let ends =
+            |it: &Mark| matches!(*it, Mark::Ended(era) if era_rank(era) >= era_rank(claimed_era));
+        self.0.get(&ledger).into_iter().flatten().any(ends)
     }
 
     /// The latest ledger that has taken over from `ledger`, if it knows of one.
@@ -76,7 +84,7 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Begins one. Of `intent` it uses the shards, the era, the time, the nonce and the unfounded eras.
+    /// Begins one. Of `intent` it uses the shards, the era, the time and the nonce.
     pub fn new(ledger: LedgerId, intent: &Intent) -> Self {
         let intent =
             Intent { last_claim: None, holding: None, is_recovery: true, ..intent.clone() };

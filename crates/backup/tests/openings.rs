@@ -132,9 +132,12 @@ fn a_record_is_refused_with_a_flipped_bit_or_under_another_name() {
 fn a_ledger_that_a_restore_has_left_opens_only_if_that_came_to_nothing() {
     let (mut store, _) = ledger();
     open(&mut store, recovery(2)).unwrap();
-    store.run(&Mark::Ended(era(2)).put(CHAIN.ledger));
-    assert_eq!(open(&mut store, recovery(3)), Err(Halt::Dead));
-    let back = open(&mut store, Intent { unfounded: vec![era(2)], ..recovery(3) }).unwrap();
+    let (ended, mut founded) = (Mark::Ended(era(2)).put(CHAIN.ledger), store.clone());
+    founded.run(&ended);
+    assert_eq!(open(&mut founded, recovery(3)), Err(Halt::Dead));
+    let back = open(&mut store, recovery(3)).unwrap();
+    // A founding that comes too late writes the mark, sees that claim, and gives up.
+    store.run(&ended);
     assert!(open(&mut store, start(Place { claim: back.claim, number: 0 }, false)).is_ok());
 
     assert_eq!(Survey::of(&store.run(&Mark::list())).live(), Some(CHAIN.ledger));

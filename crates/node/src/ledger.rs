@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_backup::{Choice, Halt, LedgerId, Op, Reply};
+use lanternpost_backup::{Choice, Halt, LedgerId, Op, Place, Reply};
 use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,7 @@ pub(crate) enum Asker {
     Shard(ShardId),
     Naming,
     Removals,
+    Reach,
     OldHistory,
 }
 
@@ -56,6 +57,9 @@ pub struct LedgerStatus {
     /// The nodes whose removal it has seen in the ledger.
     #[serde(default)]
     pub removed_nodes: BTreeSet<NodeId>,
+    /// Why it can't reach the ledger, if other nodes can. It then leads as little as it can.
+    #[serde(default)]
+    pub cut: Option<String>,
     /// The shards that it leads.
     pub shards: BTreeMap<ShardId, ShardLedger>,
 }
@@ -72,6 +76,9 @@ pub struct ShardLedger {
     /// How many records it has written under its claim, while it copies its earlier rows.
     #[serde(default)]
     pub copied_records: u64,
+    /// Its ledger, and the place there after the last record that it has applied.
+    #[serde(default)]
+    pub next: Option<(LedgerId, Place)>,
 }
 
 /// See [`ShardLedger`].

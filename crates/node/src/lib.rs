@@ -31,6 +31,7 @@ mod handshakes;
 mod influx;
 mod invitation;
 mod ledger;
+mod ledger_reach;
 mod links;
 mod locks;
 mod message;

@@ -116,6 +116,9 @@ pub(crate) enum PeerMessage {
     /// These nodes have been removed, although the sender's map may lack that.
     #[n(151)]
     Removed(#[n(0)] Vec<NodeId>),
+    /// Whether the sender has just reached the ledger. If not, it asks the same of the receiver.
+    #[n(152)]
+    LedgerReach(#[n(0)] bool),
     /// Presence for whole shards of accounts. It also asks for the two messages below.
     #[n(170)]
     Homes(#[n(0)] HomeShards),

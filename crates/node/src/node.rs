@@ -59,6 +59,7 @@ pub struct NodeLane {
     /// Peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
+    ledger_reach: crate::ledger_reach::LedgerReach,
     sweep_at_ms: u64,
     influx: Influx,
 }
@@ -112,6 +113,7 @@ impl NodeLane {
                 host,
                 inputs: VecDeque::new(),
                 outputs: VecDeque::new(),
+                ledger_reach: Default::default(),
                 sweep_at_ms: 0,
                 influx: Influx::default(),
             });
@@ -740,6 +742,7 @@ impl NodeLane {
                 self.shards(|it, cx| it.throttle_changes(cx, &accounts))
             }
             PeerMessage::Ledger(word) => self.learn_ledger(word),
+            PeerMessage::LedgerReach(yes) => self.ledger_reach.hear(yes, self.now_ms()),
             PeerMessage::Removed(nodes) => self.learn_removals(&nodes),
             PeerMessage::RelayedLink(packet) => self.take_packet(from, packet),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
@@ -818,6 +821,7 @@ impl NodeLane {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
         self.shards(Shards::sweep);
         self.backups(Backups::sweep);
+        self.weigh_ledger_reach();
         if self.is_first() {
             self.naming(Naming::sweep);
             self.mark_removals();

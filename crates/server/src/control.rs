@@ -46,6 +46,9 @@ pub enum Order {
     RetireBackup(BackupFolder),
     /// From version 6.
     Ledger(LedgerOrder),
+    /// Looks at the claims of so many shards, and whether the ledger still reaches these places.
+    /// Answered [`Reply::LedgerSurvey`]. From version 7.
+    SurveyLedger(u16, Vec<(ShardId, lanternpost_backup::Place)>),
     /// After the reply, the connection is a [link](crate::ledger::link). From version 6.
     HoldLedger(Holder),
     /// Asks for a shard's segments of old history, from this number on. From version 6.
@@ -108,6 +111,8 @@ pub enum Reply {
     Pinned(lanternpost_node::backup::Pin),
     /// A shard's state, and the next few of its segments.
     OldSegments(lanternpost_store::OldHistory, Vec<lanternpost_store::OldSegment>),
+    /// The latest era that has claimed the ledger, and why no recovery could use that, if so.
+    LedgerSurvey(u64, Option<lanternpost_backup::Halt>),
     /// No node has the piece.
     Lost,
     /// The bucket lists the piece and fails to read it, which may be damage or an outage.

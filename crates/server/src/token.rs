@@ -65,12 +65,23 @@ pub struct TokenLedger {
     pub choice: Option<Choice>,
     /// The way to it, unless a follower keeps it.
     pub access: Option<Access>,
-    /// What a restore has sealed, for the node to replay, and the place of that ledger.
-    pub sealed: Option<(Sealed, String)>,
+    /// What a restore has sealed, for the node to replay in this order. It is two ledgers during a move.
+    pub sealed: Vec<SealedLedger>,
     /// If a restore is from a backup of objects: its encoded cut, and the way to it if it is in a bucket.
     pub cut: Option<(Vec<u8>, Option<Access>)>,
     /// Lines of the audit log, so that the node refuses revoked keys from its first moment.
     pub audit: Vec<String>,
+}
+
+/// A ledger that a restore has sealed.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SealedLedger {
+    /// Which of its records count.
+    pub sealed: Sealed,
+    /// Where it is.
+    pub place: String,
+    /// The way to it, unless it is in the backup's folder.
+    pub access: Option<Access>,
 }
 
 /// What the founders of a restored cluster start from.

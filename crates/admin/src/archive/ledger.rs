@@ -120,6 +120,15 @@ impl LedgerFolder {
 }
 
 impl Backup {
+    /// Visits the commands that follow each shard's copy.
+    pub fn visit_commands(&self, mut visit: impl FnMut(u16, &[u8])) -> Result<()> {
+        self.cut.walk(self.log(), |stretch, _| {
+            stretch.entries.commands.iter().for_each(|command| visit(stretch.shard, command));
+            Ok(())
+        })?;
+        Ok(())
+    }
+
     /// The last record that each shard has applied. Nothing in a ledger shows that its last one is gone.
     pub fn last_records(&self) -> Result<Vec<(Chain, Place)>> {
         if self.active_version() < Some(LEDGER_VERSION) {
@@ -129,11 +138,7 @@ impl Backup {
         for (shard, recorded) in (0..).zip(&mut shards) {
             visit_rows(self.chunks(shard), |key, value| recorded.see_row(key, value))?;
         }
-        self.cut.walk(self.log(), |stretch, _| {
-            let recorded = &mut shards[usize::from(stretch.shard)];
-            stretch.entries.commands.iter().for_each(|command| recorded.see_command(command));
-            Ok(())
-        })?;
+        self.visit_commands(|shard, command| shards[usize::from(shard)].see_command(command))?;
         let last = |(shard, recorded): (_, Recorded)| {
             recorded.last().map(|(ledger, place)| (Chain { ledger, shard }, place))
         };

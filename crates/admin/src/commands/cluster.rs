@@ -89,7 +89,7 @@ enum Command {
     },
     /// Wait until every shard is in place, with all its replicas
     Wait {
-        /// Let a copy of the operator's folder found the cluster, which no other copy has
+        /// Let a copy of the operator's folder found the cluster, which no other copy has. Or found a restore whose follower's folder is gone
         #[arg(long)]
         found: bool,
         #[command(flatten)]
@@ -277,6 +277,7 @@ impl ClusterArgs {
                     && status.bucket_backup.iter().all(|it| !it.has_failed())
                     && status.old_history.iter().all(|it| it.cause.is_none())
                     && !status.ledger.has_failed()
+                    && status.ledger.cut_off.is_empty()
                     && status.followers.iter().all(|it| it.running)
                     && !status.has_failing_bucket()
                     && status.key_trouble().is_none()
@@ -385,14 +386,15 @@ impl ClusterArgs {
                 backup::describe(to, &from?.copy_to(&copy?)?, json)?;
             }
             Command::Restore { backup, key, nodes, options } => {
-                let place = key.find(backup, &self.operator)?;
+                let mut options = options.clone();
+                let place = key.find_to_restore(backup, &self.operator, &mut options.ledger)?;
                 let Restoring {
                     tokens,
                     is_noted,
                     begins_quarantine,
                     unused_ledger,
                     has_old_authority,
-                } = open()?.restore_from(&place, nodes, options)?;
+                } = open()?.restore_from(&place, nodes, &options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
                 if !tokens.iter().flat_map(|it| &it.ledger.choice).any(|it| it.has_backup) {

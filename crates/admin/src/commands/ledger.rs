@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{say, sentence};
 use crate::backup_place::{bucket_url, ensure_no_secret};
-use crate::{BackupPlace, Operator};
+use crate::{BackupPlace, LedgerHint, Operator};
 
 /// How long a command stays for the ledger to become whole. The nodes go on with that by themselves.
 pub(super) const COPYING: Duration = Duration::from_secs(60);
@@ -43,6 +43,22 @@ impl BucketKey {
         let Some(file) = &self.credentials else { return Ok(None) };
         let url = bucket_url(place).context("write a bucket as https://HOST/BUCKET")?;
         Ok(Some(Access::Bucket(s3::Access::at(url, &self.region, AccessKey::read(file)?)?)))
+    }
+
+    /// The backup at `place`. The key is for the ledger's bucket if that is named, or if `place` is a folder.
+    pub fn find_to_restore(
+        &self,
+        place: &Path,
+        operator_dir: &Path,
+        ledger: &mut LedgerHint,
+    ) -> Result<BackupPlace> {
+        ledger.url.iter().try_for_each(|url| ensure_no_secret(Path::new(url)))?;
+        if ledger.url.is_none() && bucket_url(place).is_some() {
+            return self.find(place, operator_dir);
+        }
+        let key = self.credentials.as_deref().map(AccessKey::read).transpose()?;
+        ledger.key = key.map(|key| (self.region.clone(), key));
+        BackupPlace::find(place, operator_dir)
     }
 
     /// The way to `place`, if that is a bucket.

@@ -63,10 +63,10 @@ impl Operator {
     }
 
     /// Every line that this folder, a backup or its ledger has, for the nodes of a restore.
-    pub(super) fn audit_log_for(
+    pub(super) fn audit_log_for<'a>(
         &self,
         backup: &Source,
-        ledger: Option<&LedgerStore>,
+        ledgers: impl Iterator<Item = &'a LedgerStore>,
     ) -> Result<Vec<String>> {
         let (mut log, mut stores) = (AuditLog::default(), Vec::new());
         if let Some(dir) = backup.folder().map(Backup::dir) {
@@ -77,7 +77,10 @@ impl Operator {
         }
         stores.extend(backup.access().map(|it| self.open_ledger(it)).transpose()?);
         log.add(self.known().lines_in(&[STANDING_PART]));
-        stores.iter().chain(ledger).try_for_each(|store| read_store(store, &mut log))?;
+        stores
+            .iter()
+            .chain(Vec::from_iter(ledgers))
+            .try_for_each(|store| read_store(store, &mut log))?;
         self.learn(log.lines_in(&[STANDING_PART]))?;
         // The cluster may have been lost while its authority was being replaced.
         let earlier = Standing::of(&log, &*Keys::trusting_all(self.keys.credentials())?);

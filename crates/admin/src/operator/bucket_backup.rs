@@ -4,8 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_backup::{Choice, Mark, Op};
-use lanternpost_server::control::LedgerOrder;
+use lanternpost_backup::{Mark, Op};
 use lanternpost_server::ledger::Access;
 
 use super::ledger::PROBE;
@@ -33,23 +32,8 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<()> {
         self.ensure_history_is_in(&access.place().text())?;
-        self.keep_ledger_in(access)?;
-        self.back_up_beside_ledger(access)?;
+        self.name_ledger_in(access, true)?;
         self.await_bucket_backup(tell)
-    }
-
-    /// Has the nodes back up beside the ledger that has just been named there.
-    pub fn back_up_beside_ledger(&self, access: &Access) -> Result<()> {
-        let is_named = |it: &ClusterStatus| it.ledger.live() == Some(access.place());
-        self.wait(STUCK, |it| (!is_named(it)).then(|| it.ledger.to_string()))?;
-        let status = self.status()?;
-        let word = status.ledger.choice.clone().filter(|_| is_named(&status));
-        let word = Choice { has_backup: true, ..word.context("the ledger has moved meanwhile")? };
-        self.order_ledger(status.best_addr()?, LedgerOrder::Learn(word.clone()))?;
-        let _lock = lock(&self.dir)?;
-        let mut roster = self.roster()?;
-        roster.see_ledger(word);
-        self.save(&roster)
     }
 
     /// Brings the bucket at `url` up to all that is saved. Unless the nodes write there, this machine

@@ -1,6 +1,7 @@
 //! Closing accounts, and opening them again.
 //!
-//! The operator's folder keeps each decision, so that it holds after any loss of the cluster's data.
+//! The cluster and its ledger keep each decision. The operator's folder notes those that have taken
+//! effect, so that they also hold after a recovery with no ledger.
 
 use anyhow::{Context, Result, bail};
 use lanternpost_identity::AccountId;
@@ -44,27 +45,15 @@ impl Operator {
     }
 
     /// Gives every decision and removal to the nodes that answer, so that no shard serves in `era` without them.
-    pub(super) fn brief(
-        &self,
-        status: &ClusterStatus,
-        era: u64,
-        serving: &[u16],
-        unfounded: &[u64],
-    ) -> Result<()> {
+    pub(super) fn brief(&self, status: &ClusterStatus, era: u64, serving: &[u16]) -> Result<()> {
         let all = self.closures()?;
         let removed = Some(Vec::from_iter(self.roster()?.retired)).filter(|it| !it.is_empty());
         for node in status.nodes.iter().filter(|it| it.report.is_some()) {
             let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
             for some in all.chunks(AT_ONCE).chain(all.is_empty().then_some(&[][..])) {
                 let (closures, serving) = (some.into(), serving.into());
-                let unfounded = (!unfounded.is_empty()).then(|| unfounded.into());
-                let briefing = lanternpost_node::Briefing {
-                    era,
-                    closures,
-                    serving,
-                    unfounded,
-                    removed: removed.clone(),
-                };
+                let briefing =
+                    lanternpost_node::Briefing { era, closures, serving, removed: removed.clone() };
                 line.ask(&Order::Brief(briefing))?;
             }
         }
@@ -85,9 +74,7 @@ impl Operator {
         found: Option<Vec<GroupFactId>>,
     ) -> Result<(AccountInfo, BackedUp)> {
         let AccountInfo { account, name, .. } = desk.named(name)?;
-        let Outcome::Profile { closure: held, .. } = desk.ask(Inquiry::Profile(account))?? else {
-            bail!("the node's answer does not fit the question");
-        };
+        let held = held_closure(desk, account)?;
         let lock = lock(&self.dir)?;
         // A restore's tokens hold the decisions that were made before them.
         let mut roster = self.roster()?;
@@ -107,11 +94,24 @@ impl Operator {
         let signature = closes.then(sign).transpose()?.map(Into::into);
         let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
         let closure = Closure { account, name, at_ms, signature, last_facts, repeated_ms };
-        all.push(closure.clone());
-        files::write_json(&self.dir.join(CLOSURES), &all)?;
+        all.push(closure);
+        let told = tell(desk, all[all.len() - 1..].into());
+        // A decision that was refused must not take effect at some later recovery.
+        let is_held = |it: Box<Closure>| it.decided_ms() == decided_ms;
+        if told.is_ok() || held_closure(desk, account).is_ok_and(|it| it.is_some_and(is_held)) {
+            files::write_json(&self.dir.join(CLOSURES), &all)?;
+        }
         drop(lock);
-        let backed_up = tell(desk, vec![closure])?;
+        let backed_up = told?;
         Ok((desk.with_id(account)?, backed_up))
+    }
+}
+
+/// The latest decision that the account's shard has.
+fn held_closure(desk: &mut Desk, account: AccountId) -> Result<Option<Box<Closure>>> {
+    match desk.ask(Inquiry::Profile(account))?? {
+        Outcome::Profile { closure, .. } => Ok(closure),
+        _ => bail!("the node's answer does not fit the question"),
     }
 }
 

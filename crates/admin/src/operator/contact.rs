@@ -129,6 +129,8 @@ impl Operator {
         if self.remind_of_ledger(&first, &roster) | self.begin_sign_ups(&first) {
             first = self.survey().map(|(contact, roster)| contact.status(&roster))?;
         }
+        // A folder that can't be written is no witness.
+        self.witness_ledger(&first).ok();
         let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
         // Replicas answer at different moments, so a busy cluster's never agree within one look.
         std::thread::sleep(holdings::HEARING);
@@ -183,7 +185,11 @@ impl Operator {
         );
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
-        if roster.first_founder() != Some(first) || !roster.allow_founding(disk) {
+        if roster.first_founder() != Some(first) {
+            return Ok(false);
+        }
+        self.hand_over_ledger(&roster)?;
+        if !roster.allow_founding(disk) {
             return Ok(false);
         }
         self.save(&roster)?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use lanternpost_server::pki::AUTHORITY_KEY;
 
+use super::sealing::OutOfReach;
 use super::{Operator, ROSTER, Roster, lock};
 
 /// Copying the folder takes less than this, and founding a cluster takes more.
@@ -37,11 +38,6 @@ impl Operator {
         Ok(roster.place.is_some_and(|place| place != here))
     }
 
-    /// The eras of restores that came to nothing. Only the folder that began them can tell.
-    pub(super) fn unfounded(&self, roster: &Roster) -> Result<Vec<u64>> {
-        Ok(if self.is_unproven_copy(roster)? { Vec::new() } else { roster.unfounded.clone() })
-    }
-
     /// Whether another copy of this folder may have begun eras that `roster` does not know of.
     pub(super) fn may_have_missed_eras(&self, roster: &Roster) -> Result<bool> {
         match roster.place {
@@ -67,12 +63,16 @@ impl Operator {
         )
     }
 
-    /// Takes the operator's word that no other copy of this folder has founded what it is to found.
+    /// Takes the operator's word that no other copy of this folder has founded what it is to found, and
+    /// that a ledger which a restore leaves behind is gone if it is out of reach.
     pub fn vouch_for_founding(&self) -> Result<()> {
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         if roster.first_founder().is_some() {
             roster.place = Some(self.place()?);
+        }
+        if self.hand_over_ledger(&roster).is_err_and(|it| it.is::<OutOfReach>()) {
+            roster.restore.iter_mut().for_each(|it| it.ledger = None);
         }
         self.save(&roster)
     }

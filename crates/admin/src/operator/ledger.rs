@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_backup::{Choice, LEDGER_VERSION, Mark, Op, Survey};
+use lanternpost_backup::{Chain, Choice, LEDGER_VERSION, Mark, Op, Survey};
 use lanternpost_replica::NodeState;
 use lanternpost_server::control::{LedgerOrder, Order};
 use lanternpost_server::ledger::{Access, Place, Store};
@@ -23,17 +23,18 @@ impl Operator {
     /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.
     pub fn keep_ledger_in(&self, access: &Access) -> Result<()> {
         self.ensure_history_stays(&access.place().text())?;
-        self.name_ledger_in(access)
+        self.name_ledger_in(access, false)
     }
 
-    /// The same, wherever old history is.
-    pub(super) fn name_ledger_in(&self, access: &Access) -> Result<()> {
+    /// The same, wherever old history is. The nodes back up there too if that `adds_backup`, or if they
+    /// have done so beside the last ledger. One word says both, so no interruption parts them.
+    pub fn name_ledger_in(&self, access: &Access, adds_backup: bool) -> Result<()> {
         let place = access.place();
         let store = self.open_ledger(access)?;
         let probes = [Op::Put { name: PROBE.into(), bytes: Default::default() }, Mark::list()];
         let replies = store.run_all(probes).with_context(|| format!("can't use {place}"))?;
         store.probe().with_context(|| format!("can't use {place}"))?;
-        let found = replies.last().map(Survey::of).and_then(|it| it.live());
+        let found = replies.last().map(Survey::of).unwrap_or_default();
         self.survey().ok();
         self.ensure_key_is_not_replaced(access)?;
         // Even if no node answers, since `restore` may need it.
@@ -49,19 +50,32 @@ impl Operator {
             }
         }
         self.record_bucket_key(&status, access)?;
-        if status.ledger.live().as_ref() == Some(&place) {
-            return Ok(());
-        }
-        // A restore takes a store's latest ledger, so a rehearsal must begin none beside the real one.
-        let own = status.ledger.choice.as_ref().and_then(Choice::retired).map(|it| it.0);
-        ensure!(
-            found.is_none() || found == own || place == Place::SharedFolder,
-            "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
-             cluster uses it any more, first run `cluster retire-backup {place}`"
-        );
-        self.move_ledger(&status, LedgerOrder::Name(place.text()))?;
-        // A backup in a bucket moves with its ledger.
-        status.bucket_backup.iter().try_for_each(|_| self.back_up_beside_ledger(access))
+        let last = status.ledger.choice.as_ref();
+        let word = match last.filter(|_| status.ledger.live().as_ref() == Some(&place)) {
+            Some(word) if word.has_backup || !adds_backup => return Ok(()),
+            Some(word) => word.clone(),
+            None => {
+                // A restore takes a store's latest ledger, so a rehearsal must begin none beside the real one.
+                let is_own = |id| {
+                    last.is_some_and(|it| it.id == id || it.retired().is_some_and(|it| it.0 == id))
+                };
+                ensure!(
+                    found.live().is_none_or(is_own) || place == Place::SharedFolder,
+                    "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
+                     cluster uses it any more, first run `cluster retire-backup {place}`"
+                );
+                self.ensure_may_move(&status)?;
+                let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+                let least = found.ledgers().map(|it| it.saturating_add(1)).fold(now_ms, u64::max);
+                Choice::after(last, place.text(), least)
+            }
+        };
+        let word = Choice { has_backup: adds_backup || status.bucket_backup.is_some(), ..word };
+        self.order_ledger(status.best_addr()?, LedgerOrder::Learn(word.clone()))?;
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        roster.see_ledger(word);
+        self.save(&roster)
     }
 
     /// Has the follower that runs on `dir` keep the ledger.
@@ -69,7 +83,9 @@ impl Operator {
         let status = self.status_for_naming()?;
         self.ensure_history_stays("")?;
         let path = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
-        self.move_ledger(&status, LedgerOrder::NameFollower(path.to_string_lossy().into()))
+        self.ensure_may_move(&status)?;
+        let order = LedgerOrder::NameFollower(path.to_string_lossy().into());
+        self.order_ledger(status.best_addr()?, order)
     }
 
     fn status_for_naming(&self) -> Result<ClusterStatus> {
@@ -81,15 +97,15 @@ impl Operator {
         Ok(status)
     }
 
-    /// That retires the last ledger, which shards that don't serve may need.
-    fn move_ledger(&self, status: &ClusterStatus, order: LedgerOrder) -> Result<()> {
+    /// A move retires the last ledger, which shards that don't serve may need.
+    fn ensure_may_move(&self, status: &ClusterStatus) -> Result<()> {
         self.ensure_latest(status)?;
         ensure!(
             status.ledger.live().is_none() || status.unavailable == 0,
             "nothing was changed, since the ledger can move only while every shard serves ({})",
             status.progress()
         );
-        self.order_ledger(status.best_addr()?, order)
+        Ok(())
     }
 
     /// Nodes that a later recovery has left behind would confirm changes beside its cluster.
@@ -136,8 +152,20 @@ impl Operator {
             return Ok(false);
         };
         let store = self.open_ledger(&access)?;
-        let found = Survey::of(&store.run(Mark::list())?).live();
-        store.run_all(found.map(|it| Mark::Retired.put(it))).map(|_| true)
+        let Some(ledger) = Survey::of(&store.run(Mark::list())?).live() else { return Ok(true) };
+        if let Some(used) = status.ledger.live()
+            && status.ledger.choice.as_ref().is_some_and(|it| it.id == ledger)
+        {
+            bail!(
+                "nothing was changed, since the ledger there is the one that these nodes use, in {used}. \
+                 To give it up, name that. To have them use this address, run `cluster ledger {}`",
+                access.place()
+            );
+        }
+        // Some other cluster may use it after all, which must not go on as if it were whole.
+        store
+            .run_all((0..status.shards as u16).map(|shard| Chain { ledger, shard }.put_notice()))?;
+        store.run(Mark::Retired.put(ledger)).map(|_| true)
     }
 
     /// Retires the ledger if `name` is its bucket, or the folder of its stopped follower. Says whether it has.
@@ -164,8 +192,11 @@ impl Operator {
     pub(crate) fn retire_ledger(&self, status: &ClusterStatus) -> Result<()> {
         let Some(word) = status.ledger.choice.clone() else { return Ok(()) };
         let word = Choice { is_retired: true, ..word };
+        // This is the last chance to learn from it which eras have been spent.
+        let survey = status.ledger.cause.is_none().then(|| self.survey_ledger(status));
         let lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
+        survey.into_iter().flatten().for_each(|(era, _)| roster.spend(era));
         roster.see_ledger(word.clone());
         self.save(&roster)?;
         drop(lock);
@@ -174,8 +205,9 @@ impl Operator {
             .try_for_each(|it| self.order_ledger(&it.info.addr, LedgerOrder::Learn(word.clone())))
     }
 
-    /// Fails unless shards could open the ledger, since a recovery has each wait for that.
-    pub(super) fn ensure_ledger_answers(&self, status: &ClusterStatus) -> Result<()> {
+    /// Fails unless shards could open the ledger, since a recovery has each wait for that. Gives the
+    /// latest era that has claimed it.
+    pub(super) fn ensure_ledger_answers(&self, status: &ClusterStatus) -> Result<u64> {
         let trouble = |ClusterStatus { ledger, .. }: &ClusterStatus| {
             let is_damaged = ledger.state == LedgerState::Damaged;
             let is_down = ledger.cause.is_some().then_some(LedgerState::Down);
@@ -188,7 +220,22 @@ impl Operator {
         {
             bail!("nothing was changed, since {trouble}");
         }
-        Ok(())
+        // It may have been retired since `status` was taken.
+        let is_retired = self.roster()?.ledger.is_some_and(|it| {
+            it.is_retired && status.ledger.choice.as_ref().is_some_and(|word| word.id == it.id)
+        });
+        let advice =
+            "If it can't be mended, repeat this with --without-ledger, which begins a quarantine";
+        match (!is_retired).then(|| self.survey_ledger(status)) {
+            None => Ok(0),
+            Some(Ok((era, None))) => Ok(era),
+            Some(Ok((_, Some(halt)))) => bail!("nothing was changed, since {halt}. {advice}"),
+            Some(Err(error)) => {
+                bail!(
+                    "nothing was changed, since no node can read the ledger ({error:#}). {advice}"
+                )
+            }
+        }
     }
 
     /// Tells nodes of a ledger that they have forgotten, as when their whole folders were put back, and

@@ -22,6 +22,8 @@ pub struct LedgerSummary {
     pub waiting_shards: usize,
     /// Why it is down.
     pub cause: Option<String>,
+    /// Why some nodes can't reach it while others can, which then lead the shards.
+    pub cut_off: Vec<String>,
     /// Whether the cluster is new, and takes no sign-up until it has a whole backup.
     pub awaits_backup: bool,
     /// The latest word on it.
@@ -120,6 +122,7 @@ impl LedgerSummary {
         let is_unrecorded = |it: &&&ShardLedger| it.serves && it.stage <= LedgerStage::Opening;
         Self {
             state,
+            cut_off: reports.clone().filter_map(|it| it.ledger.cut.clone()).collect(),
             awaits_backup: reports.clone().any(|it| it.awaits_backup)
                 && choice.as_ref().is_none_or(|it| it.first_whole.is_none()),
             whole_shards: shards()

@@ -63,8 +63,7 @@ impl Operator {
             self.add_bucket(access)?;
             gather()?;
         }
-        self.name_ledger_in(access)?;
-        self.back_up_beside_ledger(access)?;
+        self.name_ledger_in(access, true)?;
         self.await_bucket_backup(tell)?;
         // More may have been dropped before the backup moved.
         let status = gather()?;

@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_server::ledger::Place;
 use lanternpost_server::token::{Restore, Token, TokenLedger};
 use lanternpost_wire::era_rank;
 
-use super::{Operator, Site, declarations, lock};
+use super::{LedgerHint, Operator, Site, declarations, lock};
 use crate::BackupPlace;
 use crate::reading::Purpose;
 
@@ -31,6 +32,9 @@ pub struct RestoreOptions {
     /// Neither read nor claim the ledger. Changes that the backup lacks are lost, and a quarantine begins
     #[arg(long)]
     pub without_ledger: bool,
+    /// Where else to look for the ledger, and with what key.
+    #[command(flatten)]
+    pub ledger: LedgerHint,
     /// With no ledger and a copy of the operator's folder: at most how many restores and `trust-disk`s that has missed
     #[arg(long, value_name = "COUNT")]
     pub missed: Option<u8>,
@@ -71,7 +75,7 @@ impl Operator {
         &self,
         backup: &BackupPlace,
         sites: &[Site],
-        RestoreOptions { give_up_files, give_up_messages, off, without_ledger, missed }: &RestoreOptions,
+        RestoreOptions { give_up_files, give_up_messages, off, without_ledger, ledger, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
         self.authority()?;
         let mut backup = backup.open()?;
@@ -91,10 +95,22 @@ impl Operator {
         let old = roster.current().map(|it| (&it.name, &it.addr)).chain(unknown.map(|it| (it, it)));
         let left = old.filter(|(_, addr)| sites.iter().all(|site| site.addr != **addr));
         declarations::ensure_off(left.map(|(name, _)| name.as_str()), off)?;
-        roster.unfounded = self.unfounded(&roster)?;
-        let mut ledger = match without_ledger {
+        if *give_up_messages {
+            backup.fall_back()?;
+        }
+        backup.read(Purpose::Restore {
+            give_up_messages: *give_up_messages,
+            give_up_files: *give_up_files,
+        })?;
+        let word = match backup.ledger_word()? {
+            Some(word) => Some(word.merge(roster.ledger.as_ref())),
+            None => roster.ledger.clone(),
+        };
+        let ledger = match without_ledger {
             true => None,
-            false => self.find_ledger(&backup, &roster).context(DO_WITHOUT)?,
+            false => {
+                self.find_ledger((&backup, word.as_ref()), &roster, ledger).context(DO_WITHOUT)?
+            }
         };
         // A ledger knows of every era in which its cluster has served.
         ensure!(
@@ -104,22 +120,15 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        if *give_up_messages {
-            backup.fall_back()?;
-        } else if let Some(ledger) = &ledger {
+        if let Some(ledger) = ledger.as_ref().filter(|_| !give_up_messages) {
             // The new nodes' backup would take the place of that one.
             ensure!(
-                !backup.extent().is_outrun_in(&ledger.store)?,
+                !backup.extent().is_outrun_in(ledger.store())?,
                 "the backup in the bucket of the cluster's ledger has later messages than this one; \
                  restore from that bucket's URL, or give those up for good with --give-up-messages"
             );
         }
-        backup.read(Purpose::Restore {
-            give_up_messages: *give_up_messages,
-            give_up_files: *give_up_files,
-        })?;
-        ledger.iter_mut().try_for_each(|it| it.check_against(&backup)).context(DO_WITHOUT)?;
-        let audit = self.audit_log_for(&backup, ledger.as_ref().map(|it| &it.store))?;
+        let audit = self.audit_log_for(&backup, ledger.iter().flat_map(|it| it.stores()))?;
         if let Some(by) = self.revoked_by()? {
             bail!(
                 "{by} has revoked this operator's folder; `cluster operator add` makes a new one"
@@ -128,19 +137,19 @@ impl Operator {
         let (standing, generation) = (self.standing(), self.keys.credentials().chain()?.len() - 1);
         // That can take hours, in which nodes may have come back.
         self.ensure_stopped(&roster, &addresses)?;
-        ledger.iter().for_each(|it| roster.spend(it.claimed_era));
+        ledger.iter().for_each(|it| roster.spend(it.claimed_era()));
         roster.spend_missed(missed.unwrap_or(0), latest_era)?;
         roster.place = Some(self.place()?);
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
         let (era, founders) = roster.begin_restore(sites, latest_era, now_s)?;
+        roster.restore.iter_mut().for_each(|it| it.ledger = ledger.as_ref().map(|it| it.word()));
         self.save(&roster)?;
-        let sealed = ledger.map(|it| it.seal(era, &roster.unfounded)).transpose();
+        let sealed = ledger.map(|it| it.seal(era)).transpose();
         let sealed = sealed.context(DO_WITHOUT)?.unwrap_or_default();
-        let mut ledger = TokenLedger { cut: backup.for_token(), audit, ..sealed };
-        if let Some(word) = &mut ledger.choice {
-            // The new nodes go on with a backup beside the ledger.
-            word.has_backup = backup.access().is_some_and(|it| it.place().text() == word.place)
-                || roster.ledger.as_ref().is_some_and(|it| it.backup() == Some(word.id));
+        let ledger = TokenLedger { cut: backup.for_token(), audit, ..sealed };
+        // It has just been seen to write, and later tokens need it.
+        ledger.access.iter().try_for_each(|it| it.save(&self.dir))?;
+        if let Some(word) = &ledger.choice {
             roster.see_ledger(word.clone());
             self.save(&roster)?;
         }
@@ -153,16 +162,15 @@ impl Operator {
         };
         self.note(format!("restores the cluster from the backup {}", backup.id()))?;
         backup.keep_held();
-        let is_whole = ledger.sealed.as_ref().is_some_and(|(it, _)| it.is_whole);
+        let is_whole = ledger.sealed.last().is_some_and(|it| it.sealed.is_whole);
         Ok(Restoring {
             tokens: founders.iter().map(issue).collect::<Result<_>>()?,
             is_noted,
             has_old_authority: standing.operators.values().any(|it| it.generation > generation),
             begins_quarantine: !is_whole,
-            unused_ledger: roster
-                .live_ledger()
-                .filter(|_| ledger.sealed.is_none())
-                .map(|it| it.name().into()),
+            unused_ledger: word
+                .filter(|it| !it.is_retired && ledger.sealed.is_empty())
+                .map(|it| Place::parse(&it.place).name().into()),
         })
     }
 }

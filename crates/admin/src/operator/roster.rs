@@ -61,15 +61,15 @@ pub(super) struct Roster {
     /// The latest era in which nodes may have served, even if those that answer have gone back.
     #[serde(default)]
     latest_era: u64,
-    /// The eras of the restores that it has begun, and never ordered to be founded.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unfounded: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct PendingRestore {
-    era: u64,
+    pub era: u64,
     pub founders: Vec<NodeInfo>,
+    /// The ledger that it has sealed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger: Option<Choice>,
     /// The old cluster has gone on since, so the tokens would undo what it did.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cancelled: bool,
@@ -105,7 +105,6 @@ impl Roster {
             ledger: None,
             ledger_era: 0,
             latest_era: 0,
-            unfounded: Vec::new(),
         };
         roster.nodes = roster.founders(sites)?;
         Ok(roster)
@@ -229,10 +228,13 @@ impl Roster {
         });
         [spent, backup_era].into_iter().for_each(|era| self.spend(era));
         let era = self.next_era(now_s)?;
-        self.restore =
-            Some(PendingRestore { era, founders: founders.clone(), is_cancelled: false });
+        self.restore = Some(PendingRestore {
+            era,
+            founders: founders.clone(),
+            ledger: None,
+            is_cancelled: false,
+        });
         self.founding = Founding::Due;
-        self.unfounded.push(era);
         Ok((era, founders))
     }
 
@@ -284,7 +286,6 @@ impl Roster {
     /// Notes an era in which nodes may have served.
     pub fn may_have_served(&mut self, era: u64) {
         self.latest_era = std::cmp::max_by_key(self.latest_era, era, |it| era_rank(*it));
-        self.unfounded.retain(|it| *it != era);
         self.spend(era);
     }
 
@@ -303,12 +304,21 @@ impl Roster {
         if self.ledger.as_ref().is_none_or(|known| known.id < word.id) {
             self.ledger_era = self.era;
         }
+        // A restore may have found the same ledger at another address.
+        if let Some(known) = self.ledger.as_mut().filter(|it| it.id == word.id) {
+            known.place.clone_from(&word.place);
+        }
         self.ledger = Some(word.merge(self.ledger.as_ref()));
     }
 
     /// The node that is to found the cluster, unless that has been seen done.
     pub fn first_founder(&self) -> Option<&NodeInfo> {
         self.awaited().chain(self.current()).next().filter(|_| self.founding != Founding::Done)
+    }
+
+    /// The restore that is to be founded, unless the order for that has been given before.
+    pub fn due_restore(&self) -> Option<&PendingRestore> {
+        self.restore.as_ref().filter(|_| self.founding == Founding::Due)
     }
 
     /// Says whether the cluster may be founded on this disk. It then may on no other.

@@ -1,175 +1,235 @@
-//! A restore's part in the ledger: it finds the live one, claims it, and seals what it holds.
+//! A restore's part in the ledger: it checks the live one, claims it, seals what it holds, and at the
+//! founding ends one that stays behind.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-use anyhow::{Context, Result};
-use lanternpost_backup::{
-    Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Op, Recovery, Survey,
-};
-use lanternpost_server::ledger::{Access, Place, Store};
-use lanternpost_server::token::TokenLedger;
+use anyhow::{Context, Result, ensure};
+use lanternpost_backup::{Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Recovery, Sealed};
+use lanternpost_server::ledger::{Access, Place};
+use lanternpost_server::token::{SealedLedger, TokenLedger};
 use lanternpost_store::ROLL_CALL_VERSION;
 use lanternpost_wire::era_rank;
 
+use super::ledger_search::{LedgerHint, Search, Shelf, Trail};
+use super::roster::PendingRestore;
 use super::{Operator, Roster};
-use crate::archive::{Backup, LedgerFolder};
+use crate::archive::LedgerFolder;
+use crate::ledger_reading::records;
 use crate::ledger_store::LedgerStore;
 use crate::source::Source;
 
-/// How many records are held in memory while they are checked.
-const BATCH: usize = 256;
+type Positions = BTreeMap<u16, lanternpost_backup::Place>;
+
+/// The folder of a ledger that a restore leaves behind can't be written.
+#[derive(Debug)]
+pub(super) struct OutOfReach(Place);
+
+impl std::fmt::Display for OutOfReach {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "the ledger in {} must be told that the cluster goes on without it. Run this where that \
+             folder is. If it is gone for good, run `cluster wait --found`",
+            self.0
+        )
+    }
+}
 
 /// A ledger that its cluster has not gone on without.
 pub(super) struct LiveLedger {
-    pub store: LedgerStore,
-    place: Place,
-    /// `None` in a follower's folder, which the restored cluster leaves.
-    access: Option<Access>,
-    id: LedgerId,
-    shards: u16,
+    latest: Reading,
+    /// The ledger that it took over from, for as long as it lacks some of what that has.
+    previous: Option<Reading>,
+    /// Whether the nodes backed up beside it.
+    has_backup: bool,
+}
+
+/// One ledger, as it stands before the claim.
+struct Reading {
+    shelf: Shelf,
+    found: Sealed,
+    is_previous: bool,
     /// The latest era in which any shard has claimed it.
-    pub claimed_era: u64,
+    claimed_era: u64,
     /// The last record that the backup has of each shard. No node replays an earlier one.
-    applied: BTreeMap<u16, lanternpost_backup::Place>,
+    applied: Positions,
 }
 
 impl Operator {
-    /// Looks in the backup's own folder or bucket, and in the stores that this folder has keys to. It writes nothing.
+    /// Finds the live ledger of the cluster of `backup`, whose latest `word` on that is given, and reads
+    /// all that a restore needs of it. It writes nothing. `None` if there is known to be none at hand.
     pub(super) fn find_ledger(
         &self,
-        backup: &Source,
+        (backup, word): (&Source, Option<&Choice>),
         roster: &Roster,
+        hint: &LedgerHint,
     ) -> Result<Option<LiveLedger>> {
         let leads_up_to_it = backup.active_version() >= Some(ROLL_CALL_VERSION)
             && era_rank(backup.eras().0) >= era_rank(roster.ledger_era);
         if !leads_up_to_it {
             return Ok(None);
         }
-        let mut found = Vec::new();
-        for (store, place, access) in self.stores(backup, roster)? {
-            let marks = store.run(Mark::list()).with_context(|| format!("can't read {place}"))?;
-            let survey = Survey::of(&marks);
-            found
-                .extend(survey.ledgers().max().map(|id| (id, survey.live(), store, place, access)));
-        }
-        let Some((id, Some(_), store, place, access)) = found.into_iter().max_by_key(|it| it.0)
-        else {
+        let mut search = Search::begin(self, backup, hint)?;
+        let Some(Trail { latest: (id, shelf), previous }) = search.follow(word)? else {
             return Ok(None);
         };
-        let shards = backup.shards();
-        let claims = (0..shards).map(|shard| Chain { ledger: id, shard }.list_claims(None));
-        let claimed = store.run_all(claims)?.iter().filter_map(Claim::highest).max();
-        let claimed_era = claimed.map_or(0, Claim::era);
-        let is_left = roster.ledger.as_ref().is_some_and(|it| (it.id, it.is_retired) > (id, false))
-            || era_rank(roster.era) > era_rank(claimed_era);
-        let ledger =
-            LiveLedger { store, place, access, id, shards, claimed_era, applied: BTreeMap::new() };
-        Ok((!is_left && !ledger.is_dead(&roster.unfounded)?).then_some(ledger))
+        let (is_begun, place) = (shelf.has(id), shelf.place.clone());
+        let mut latest = match Reading::begin(id, shelf, backup.shards(), false) {
+            Err(error) if error.downcast_ref() == Some(&Halt::Dead) => return Ok(None),
+            reading => reading?,
+        };
+        let applied = backup.last_records()?;
+        let read_previous = |(id, place)| {
+            let shelf = search.locate(id, &place)?.filter(|it| it.has(id)).context("it is gone")?;
+            let mut reading = Reading::begin(id, shelf, backup.shards(), true)?;
+            reading.check(&applied).map(|()| reading)
+        };
+        // It may have been given up as lost. With or without it, the restore begins a quarantine.
+        let previous = previous.filter(|_| !latest.found.is_whole).map(read_previous);
+        let previous = previous.and_then(|it: Result<_>| it.ok());
+        let has_backup = backup.access().is_some_and(|it| it.place() == place)
+            || word.is_some_and(|it| it.has_backup && latest.shelf.access.is_some());
+        let claimed_era = latest_era(latest.claimed_era, previous.as_ref());
+        if era_rank(roster.era) > era_rank(claimed_era) {
+            return Ok(None);
+        }
+        ensure!(is_begun || previous.is_some(), "{place} does not have the cluster's ledger");
+        let seen = self.seen_of_ledger(id)?.into_iter();
+        (latest.shelf.store)
+            .check_reaches(seen.map(|(shard, place)| (Chain { ledger: id, shard }, place)))
+            .with_context(|| {
+                format!("{place} lacks changes that this folder has seen confirmed")
+            })?;
+        latest.check(&applied)?;
+        Ok(Some(LiveLedger { latest, previous, has_backup }))
     }
 
-    /// A store that the ledger is known to have left need not answer.
-    fn stores(
-        &self,
-        backup: &Source,
-        roster: &Roster,
-    ) -> Result<Vec<(LedgerStore, Place, Option<Access>)>> {
-        let mut stores = Vec::new();
-        if let Some(dir) = backup.folder().map(Backup::dir)
-            && let Some(LedgerFolder { path, identity }) = LedgerFolder::original(dir)?
-        {
-            let place = Place::Follower { path: dir.to_string_lossy().into(), identity };
-            stores.push((LedgerStore::new(Store::in_folder(&path)?)?, place, None));
+    /// What is due just before a restore is founded. It fails if another recovery has
+    /// claimed the ledger since. A follower's folder is told only now that the cluster has left it, so
+    /// that until then any operator can go back to the old nodes.
+    pub(super) fn hand_over_ledger(&self, roster: &Roster) -> Result<()> {
+        let Some(&PendingRestore { era, ledger: Some(ref word), .. }) = roster.due_restore() else {
+            return Ok(());
+        };
+        let shards = roster.plan.shards;
+        let ensure_own = |claimed_era| {
+            ensure!(
+                era_rank(claimed_era) <= era_rank(era),
+                "another restore or `trust-disk` has claimed the ledger since `cluster restore`, so its \
+                 tokens found nothing. Stop the new nodes. To restore after all, run `cluster restore` again"
+            );
+            Ok(())
+        };
+        let place = Place::parse(&word.place);
+        if place.identity().is_none() {
+            // The new nodes look too, and wait for a bucket that is down.
+            let access = Access::load(&self.dir, &place)?;
+            let claimed = access.map(|it| claimed_era(&self.open_ledger(&it)?, word.id, shards));
+            return claimed.into_iter().flatten().try_for_each(ensure_own);
         }
-        let all = Access::load_all(&self.dir)?;
-        let last = all.last().map(Access::place);
-        let wanted = if roster.ledger.is_some() { roster.live_ledger() } else { last };
-        for access in
-            all.into_iter().filter(|it| Some(it.place()) == wanted || Some(it) == backup.access())
-        {
-            stores.push((self.open_ledger(&access)?, access.place(), Some(access)));
+        let advice = || OutOfReach(place.clone());
+        let folder = LedgerFolder::original(Path::new(place.name())).with_context(advice)?;
+        let folder = folder.filter(|it| Some(it.identity) == place.identity());
+        let store = folder.with_context(advice)?.open().with_context(advice)?;
+        // The mark counts for nothing under a later claim, which in turn has either seen it or is seen here.
+        ensure_own(claimed_era(&store, word.id, shards)?)?;
+        store.run(Mark::Ended(era).put(word.id)).with_context(advice)?;
+        ensure_own(claimed_era(&store, word.id, shards)?)
+    }
+}
+
+fn claimed_era(store: &LedgerStore, ledger: LedgerId, shards: u16) -> Result<u64> {
+    let claims =
+        store.run_all((0..shards).map(|shard| Chain { ledger, shard }.list_claims(None)))?;
+    Ok(claims.iter().filter_map(Claim::highest).max().map_or(0, Claim::era))
+}
+
+fn latest_era(era: u64, other: Option<&Reading>) -> u64 {
+    std::cmp::max_by_key(era, other.map_or(0, |it| it.claimed_era), |it| era_rank(*it))
+}
+
+fn recovery(ledger: LedgerId, intent: &Intent, is_previous: bool) -> Recovery {
+    let recovery = Recovery::new(ledger, intent);
+    if is_previous { recovery.of_predecessor() } else { recovery }
+}
+
+impl Reading {
+    fn begin(id: LedgerId, shelf: Shelf, shards: u16, is_previous: bool) -> Result<Self> {
+        let claimed_era = claimed_era(&shelf.store, id, shards)?;
+        let intent = Intent { shards, ..Intent::default() };
+        let found = shelf.store.recover(recovery(id, &intent, is_previous).only_reading())?;
+        Ok(Self { shelf, found, is_previous, claimed_era, applied: Positions::new() })
+    }
+
+    /// Reads the last record that the backup has `applied` of each shard, and all later ones, so that
+    /// no node finds damage hours into its loading.
+    fn check(&mut self, applied: &[(Chain, lanternpost_backup::Place)]) -> Result<()> {
+        let own = applied.iter().copied().filter(|(chain, _)| chain.ledger == self.found.ledger);
+        self.applied = own.clone().map(|(chain, place)| (chain.shard, place)).collect();
+        let later = records(&self.found, |shard| self.applied.get(&shard).copied());
+        self.shelf.store.check_records(own.chain(later))
+    }
+
+    fn word(&self) -> Choice {
+        Choice::found(self.found.ledger, self.shelf.place.text())
+    }
+
+    fn seal(self, era: u64) -> Result<SealedLedger> {
+        let Self { shelf: Shelf { store, place, access, .. }, found, .. } = &self;
+        let intent = Intent {
+            shards: found.histories.len() as u16,
+            era,
+            now_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            nonce: rand::random(),
+            ..Intent::default()
+        };
+        if self.is_previous {
+            store.run(Mark::Retired.put(found.ledger))?;
         }
-        Ok(stores)
+        let sealed = store.recover(recovery(found.ledger, &intent, self.is_previous))?;
+        let is_new = |(chain, place): &(Chain, lanternpost_backup::Place)| {
+            let next = lanternpost_backup::Place { number: place.number + 1, ..*place };
+            !found.histories[usize::from(chain.shard)].reaches(next)
+        };
+        store
+            .check_records(records(&sealed, |it| self.applied.get(&it).copied()).filter(is_new))?;
+        Ok(SealedLedger { sealed, place: place.text(), access: access.clone() })
     }
 }
 
 impl LiveLedger {
-    /// Runs a recovery up to its first write.
-    fn is_dead(&self, unfounded: &[u64]) -> Result<bool> {
-        let mut recovery = self.recovery(self.claimed_era, unfounded)?;
-        let is_read = |ops: &[(u16, Op)]| !ops.iter().any(|it| matches!(it.1, Op::Put { .. }));
-        self.drive(&mut recovery, is_read)?;
-        match recovery.outcome() {
-            Some(Err(Halt::Dead)) => Ok(true),
-            outcome => Ok(outcome.transpose().map(|_| false)?),
-        }
+    pub fn store(&self) -> &LedgerStore {
+        &self.latest.shelf.store
     }
 
-    /// Fails if it lacks a record that `backup` has applied, on which `node join` would fail.
-    pub fn check_against(&mut self, backup: &Source) -> Result<()> {
-        let mut records = backup.last_records()?;
-        records.retain(|(chain, _)| chain.ledger == self.id);
-        self.applied = records.iter().map(|(chain, place)| (chain.shard, *place)).collect();
-        self.check_records(records.into_iter())
+    /// With that of the ledger before it, if that is needed.
+    pub fn stores(&self) -> impl Iterator<Item = &LedgerStore> {
+        self.previous.iter().chain([&self.latest]).map(|it| &*it.shelf.store)
     }
 
-    /// Stops the old cluster's changes for good, and fixes which records the new nodes replay.
-    pub fn seal(self, era: u64, unfounded: &[u64]) -> Result<TokenLedger> {
-        let mut recovery = self.recovery(era, unfounded)?;
-        self.drive(&mut recovery, |_| true)?;
-        let sealed = recovery.outcome().context("the recovery has not ended")??;
-        self.check_records((0..).zip(&sealed.histories).flat_map(|(shard, history)| {
-            history
-                .places(self.applied.get(&shard).copied())
-                .map(move |place| (Chain { ledger: sealed.ledger, shard }, place))
-        }))?;
-        if self.access.is_none() {
-            self.store.run(Mark::Ended(era).put(self.id))?;
-        }
-        let place = self.place.text();
-        let goes_on = Choice::found(self.id, place.clone());
-        let choice = self.access.is_some().then_some(goes_on);
+    /// The latest era in which any shard has claimed it.
+    pub fn claimed_era(&self) -> u64 {
+        latest_era(self.latest.claimed_era, self.previous.as_ref())
+    }
+
+    /// Stops the old cluster's changes for good, and fixes which records the new nodes replay. They go
+    /// on with a ledger in a bucket.
+    pub fn seal(self, era: u64) -> Result<TokenLedger> {
+        let Self { latest, previous, has_backup } = self;
+        let (word, access) = (latest.word(), latest.shelf.access.clone());
+        let choice = access.is_some().then_some(Choice { has_backup, ..word });
+        let sealed = previous.into_iter().chain([latest]).map(|it| it.seal(era));
         Ok(TokenLedger {
             choice,
-            access: self.access,
-            sealed: Some((sealed, place)),
+            access,
+            sealed: sealed.collect::<Result<_>>()?,
             ..Default::default()
         })
     }
 
-    fn recovery(&self, era: u64, unfounded: &[u64]) -> Result<Recovery> {
-        let intent = Intent {
-            shards: self.shards,
-            era,
-            now_ms: std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64,
-            nonce: rand::random(),
-            unfounded: unfounded.into(),
-            ..Intent::default()
-        };
-        Ok(Recovery::new(self.id, &intent))
-    }
-
-    fn drive(&self, recovery: &mut Recovery, may_run: impl Fn(&[(u16, Op)]) -> bool) -> Result<()> {
-        while let Some(round) = Some(recovery.ops()).filter(|it| !it.is_empty() && may_run(it)) {
-            let (shards, ops): (Vec<_>, Vec<_>) = round.into_iter().unzip();
-            for (shard, reply) in shards.into_iter().zip(self.store.run_all(ops)?) {
-                recovery.handle(shard, reply);
-            }
-        }
-        Ok(())
-    }
-
-    /// So that no node finds damage hours into its loading.
-    fn check_records(
-        &self,
-        mut records: impl Iterator<Item = (Chain, lanternpost_backup::Place)>,
-    ) -> Result<()> {
-        while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
-            let replies =
-                self.store.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;
-            for ((chain, place), reply) in batch.iter().zip(replies) {
-                place.content(*chain, reply)?;
-            }
-        }
-        Ok(())
+    /// The least word on it.
+    pub fn word(&self) -> Choice {
+        self.latest.word()
     }
 }

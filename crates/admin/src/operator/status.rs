@@ -570,6 +570,9 @@ impl fmt::Display for ClusterStatus {
         }
         write!(f, "\n{}", self.summary())?;
         write!(f, "\n{}", self.ledger)?;
+        for cause in &self.ledger.cut_off {
+            write!(f, "\na node can't reach the ledger, and leaves the lead to others ({cause})")?;
+        }
         if self.ledger.awaits_backup {
             write!(f, "\n{}", super::AWAITS_BACKUP)?;
         }

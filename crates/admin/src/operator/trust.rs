@@ -157,7 +157,7 @@ impl Operator {
                 node.info.name
             );
         }
-        self.ensure_ledger_answers(status)?;
+        let claimed_era = self.ensure_ledger_answers(status)?;
         // The operator may have taken long over the evidence.
         let spares_none = status.serving.is_empty() || status.doubts_all();
         let mut serving = if spares_none { Vec::new() } else { self.status()?.serving };
@@ -172,10 +172,11 @@ impl Operator {
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         roster.see_era(status.present_era());
-        let unfounded = self.unfounded(&roster)?;
+        // Another copy of the folder may have begun eras that only the ledger knows of.
+        roster.spend(claimed_era);
         let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
         self.save(&roster)?;
-        self.brief(status, era, &serving, &unfounded)?;
+        self.brief(status, era, &serving)?;
         let gone = status.nodes.iter().filter(|it| is_gone(it) || retired.contains(&it.info.id));
         let order = Order::TrustDisk(gone.map(|node| node.info.id).collect(), era);
         lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))

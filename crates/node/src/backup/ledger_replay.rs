@@ -1,7 +1,7 @@
 //! Brings a restored shard up to the history that the restore has sealed.
 
 use bytes::Bytes;
-use lanternpost_backup::{Chain, Choice, Claim, Halt, Op, Place, Reply, Sealed};
+use lanternpost_backup::{Chain, Choice, Claim, Halt, LedgerId, Op, Place, Reply, Sealed};
 use lanternpost_replica::{DiskError, Restore, ShardId};
 use lanternpost_store::ledger::{GateStep, LedgerStep, OpeningDate, replay_steps};
 use lanternpost_store::{Command, Shard};
@@ -10,10 +10,12 @@ use lanternpost_store::{Command, Shard};
 pub struct LedgerReplay<'a> {
     /// What `cluster restore` has sealed.
     pub sealed: &'a Sealed,
-    /// That ledger, if the new cluster is to go on with it.
+    /// The ledger that this one was taking over from, if it still lacks some of what that has.
+    pub previous: Option<&'a Sealed>,
+    /// The later ledger, if the new cluster is to go on with it.
     pub goes_on: Option<Choice>,
-    /// Reads the ledger, or a copy of it.
-    pub get: &'a mut dyn FnMut(&Op) -> Result<Reply, String>,
+    /// Reads one of those ledgers, or a copy of it.
+    pub get: &'a mut dyn FnMut(LedgerId, &Op) -> Result<Reply, String>,
 }
 
 /// Installs the backup's own `later` records, and then the `ledger`'s. Without one, the shard drops
@@ -43,18 +45,23 @@ pub(super) fn replay(
         steps.into_iter().try_for_each(|step| take(restore, step))
     };
     let (followed, holding) = (machine.gate().ledger(), machine.holding());
+    let word = machine.gate().choice.as_ref().map(|it| (it.id, it.is_retired));
     later.iter().try_for_each(|record| install(restore, record))?;
-    if let Some(LedgerReplay { sealed, get, .. }) = &mut ledger {
-        let chain = Chain { ledger: sealed.ledger, shard };
-        let holding = holding.filter(|_| followed == Some(sealed.ledger));
-        let history = sealed.histories.get(usize::from(shard)).ok_or_else(damaged)?;
-        let first = holding.map(|it| it.next);
-        if first.is_some_and(|next| !history.reaches(next)) {
-            return Err(damaged());
-        }
-        for place in history.places(first) {
-            let reply = get(&place.get(chain)).map_err(DiskError::Failed)?;
-            install(restore, &place.content(chain, reply).map_err(|_| damaged())?)?;
+    if let Some(LedgerReplay { sealed, previous, get, .. }) = &mut ledger {
+        // A shard that had left the earlier ledger has later rows than that.
+        let previous = previous.filter(|it| word <= Some((it.ledger, false)));
+        for sealed in previous.into_iter().chain([*sealed]) {
+            let chain = Chain { ledger: sealed.ledger, shard };
+            let holding = holding.filter(|_| followed == Some(sealed.ledger));
+            let history = sealed.histories.get(usize::from(shard)).ok_or_else(damaged)?;
+            let first = holding.map(|it| it.next);
+            if first.is_some_and(|next| !history.reaches(next)) {
+                return Err(damaged());
+            }
+            for place in history.places(first) {
+                let reply = get(chain.ledger, &place.get(chain)).map_err(DiskError::Failed)?;
+                install(restore, &place.content(chain, reply).map_err(|_| damaged())?)?;
+            }
         }
     }
     let is_whole = ledger.as_ref().is_some_and(|it| it.sealed.is_whole);

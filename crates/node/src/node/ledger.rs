@@ -62,6 +62,10 @@ impl NodeLane {
             Asker::Shard(shard) => self.shards(|it, cx| it.ledger_done(cx, shard, number, result)),
             Asker::OldHistory => self.shards(|it, cx| it.run_fetched(cx, number, result)),
             Asker::Naming => self.naming.done(number, &result),
+            Asker::Reach => {
+                let now_ms = self.now_ms();
+                self.ledger_reach.done(number, result, (&mut self.links, now_ms));
+            }
             Asker::Removals => {
                 let era = self.host.map().map_or(0, |map| map.era);
                 let nodes = self.removals.done(era, number, &result);
@@ -109,8 +113,17 @@ impl NodeLane {
             has_marked_retirement: self.naming.has_marked_retirement(),
             removed_nodes: (self.removals.marked(self.naming.choice.as_ref()).cloned())
                 .unwrap_or_default(),
+            cut: self.ledger_reach.cut().cloned(),
             shards,
         }
+    }
+
+    pub(super) fn weigh_ledger_reach(&mut self) {
+        let (word, now_ms) = (self.naming.choice.as_ref(), self.now_ms());
+        let is_doubted = self.shards.has_ledger_outage(now_ms);
+        let probe = self.ledger_reach.sweep(word, is_doubted, (&self.links, now_ms));
+        self.outputs.extend(probe.map(|it| Output::Ledger(it.into())));
+        self.host.set_cut_off(self.ledger_reach.cut().is_some());
     }
 
     /// Refuses these nodes from now on, although the map may lack their removal.

@@ -249,12 +249,16 @@ impl Shards {
     /// until the shard has taken the skip or the jump that closes it.
     fn tend_ledger(&mut self, cx: &mut Context, shard: ShardId, may_poll: bool) {
         if cx.leads(shard) && !self.reconciling.is_opening(cx, shard) {
-            self.keepers.tend(cx, shard, self.reconciling.unfounded(), may_poll);
+            self.keepers.tend(cx, shard, may_poll);
         }
     }
 
     pub fn learn_ledger(&mut self, word: lanternpost_backup::Choice) {
         self.keepers.choice = Some(word);
+    }
+
+    pub fn has_ledger_outage(&self, now_ms: u64) -> bool {
+        self.keepers.has_outage(now_ms)
     }
 
     pub fn ledger_done(

@@ -31,10 +31,6 @@ pub struct Briefing {
     /// The shards that serve, and so lose nothing by the trust.
     #[n(2)]
     pub serving: Vec<ShardId>,
-    /// The eras of restores whose clusters were never founded, so that the ledger is still this one's.
-    #[n(3)]
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unfounded: Option<Vec<u64>>,
     /// The nodes that have been removed, whatever the trusted disks say.
     #[n(4)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -122,11 +118,6 @@ impl Reconciling {
     /// Whether a shard that this node leads has yet to apply its jump or its skip.
     pub fn is_opening(&self, cx: &mut Context, shard: ShardId) -> bool {
         self.must_jump(cx, shard) || !self.reuses_places && due_skip(cx, shard).is_some()
-    }
-
-    /// See [`Briefing::unfounded`].
-    pub fn unfounded(&self) -> &[u64] {
-        self.briefing.unfounded.as_deref().unwrap_or_default()
     }
 
     /// Whether this node's replica has yet to apply what comes first after a loss. Until then it would

@@ -62,6 +62,8 @@ pub(crate) struct NodeControl {
     pub unfit: bool,
     /// A link that it lacks is the only reason for that.
     pub is_only_cut: bool,
+    /// See [`Host::set_cut_off`](crate::Host::set_cut_off).
+    pub is_cut_off: bool,
     /// A write to the disk is overdue.
     pub disk_hung: bool,
     pub disk_full: bool,
@@ -168,6 +170,7 @@ impl NodeControl {
             stopping: false,
             unfit: false,
             is_only_cut: false,
+            is_cut_off: false,
             disk_hung: false,
             disk_full: false,
             identity: Identity::new(outside),

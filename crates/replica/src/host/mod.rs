@@ -90,6 +90,12 @@ impl<M: Machine> Host<M> {
         self.control.next_tick_ms = 0;
     }
 
+    /// Says whether it lacks a link to something outside the cluster that leaders need, and that other
+    /// nodes reach. It then hands over leadership, as it does when it lacks a link to a node.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.control.is_cut_off = is_cut_off;
+    }
+
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
         self.rafts(|it, cx| it.take_outcome(cx, done));
@@ -202,7 +208,7 @@ impl<M: Machine> Host<M> {
         self.shared.news |= self.control.ticks.is_multiple_of(4)
             && (self.control.heartbeat.degraded != self.rafts.knows_of_degraded(&self.control)
                 || self.control.heartbeat.behind != self.rafts.laggards());
-        let is_cut = self.control(NodeControl::weigh_reach);
+        let is_cut = self.control(NodeControl::weigh_reach) || self.control.is_cut_off;
         let is_failing =
             self.control.stopping || is_voting_damaged || self.control.disk_full || is_stalled;
         let unfit = is_failing || is_cut;

@@ -74,7 +74,10 @@ async fn status_now(shared: &Shared) -> Result<Status> {
 async fn ledger_status(shared: &Shared) -> Result<LedgerStatus> {
     let mut lanes = visit_lanes(shared, NodeLane::ledger_status).await?.into_iter();
     let mut status = lanes.next().unwrap_or_default();
-    status.shards.extend(lanes.flat_map(|lane| lane.shards));
+    for lane in lanes {
+        status.cut = status.cut.or(lane.cut);
+        status.shards.extend(lane.shards);
+    }
     Ok(status)
 }
 

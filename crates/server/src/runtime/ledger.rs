@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use lanternpost_backup::{Choice, LedgerId, Mark, Op, Survey};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lanternpost_backup::{Chain, Choice, Claim, Halt, LedgerId, Mark, Op, Reading, Survey};
 use lanternpost_node::{LedgerRequest, LedgerResult, NodeLane};
 use lanternpost_replica::BackupFolder;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -16,13 +17,15 @@ use tokio::time::timeout;
 
 use super::Shared;
 use super::input::{Input, visit};
-use crate::control::{Holder, LedgerOrder};
+use crate::control::{Holder, LedgerOrder, Reply};
 use crate::ledger::link::{Asker, PULSE};
 use crate::ledger::{Access, Place, Store, note};
 use crate::token::InvitationKey;
 
 /// How long the node waits for one operation.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How many shards a survey looks at side by side.
+const AT_ONCE: usize = 32;
 
 /// The ways from this node to ledgers.
 pub(super) struct Routes {
@@ -134,6 +137,12 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
                 0 => anyhow!("no follower of {path:?} is running"),
                 _ => anyhow!("several followers have a folder at {path:?}; stop all but one"),
             })?;
+            // The present ledger is about to be retired.
+            let probed = shared
+                .ledger
+                .run(&place.text(), lanternpost_backup::probe(shared.settings.node.id))
+                .await;
+            probed.map_err(|cause| anyhow!("nothing was changed, since {place} fails: {cause}"))?;
             let place = visit(shared, move |node| as_first_named(node, &place)).await?;
             Box::pin(obey(shared, LedgerOrder::Name(place))).await
         }
@@ -146,6 +155,36 @@ pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()>
             spawn_blocking(move || word.iter().try_for_each(|it| note::write(&dir, it))).await?
         }
     }
+}
+
+/// Carries out [`Order::SurveyLedger`](crate::control::Order::SurveyLedger).
+pub(super) async fn survey(
+    shared: &Shared,
+    shards: u16,
+    seen: Vec<(u16, lanternpost_backup::Place)>,
+) -> Result<Reply> {
+    let word = visit(shared, |node| node.ledger_choice()).await?.filter(|it| !it.is_retired);
+    let Choice { id: ledger, place, .. } = &word.context("the node knows of no ledger")?;
+    let ask = |op| shared.ledger.run(place, op).map_err(anyhow::Error::msg);
+    let seen = &BTreeMap::from_iter(seen);
+    let look = |shard| async move {
+        let chain = Chain { ledger: *ledger, shard };
+        let claim = Claim::highest(&ask(chain.list_claims(None)).await?);
+        let Some(next) = seen.get(&shard) else { return Ok((claim, None)) };
+        let mut reading = Reading::new(chain, Some(*next));
+        loop {
+            match reading.handle(ask(reading.op()).await?) {
+                Ok(None) => {}
+                ended => return anyhow::Ok((claim, ended.err())),
+            }
+        }
+    };
+    let looks: Vec<_> = stream::iter(0..shards).map(look).buffered(AT_ONCE).try_collect().await?;
+    let era = looks.iter().filter_map(|it| it.0).max().map_or(0, Claim::era);
+    let marks = Survey::of(&ask(Mark::list()).await?);
+    let is_dead = marks.is_retired(*ledger) || marks.has_ended(*ledger, era);
+    let halt = looks.iter().find_map(|it| it.1).or(is_dead.then_some(Halt::Dead));
+    Ok(Reply::LedgerSurvey(era, halt))
 }
 
 /// A follower that has outlived a restore holds no ledger of this cluster.

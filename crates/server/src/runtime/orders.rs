@@ -156,6 +156,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
             probe_disk(shared).await?;
         }
         Order::Ledger(order) => ledger::obey(shared, order).await?,
+        Order::SurveyLedger(shards, seen) => return ledger::survey(shared, shards, seen).await,
         Order::HoldLedger(_) => bail!("this node is not in that backup's cluster"),
         Order::Found(disk) => {
             visit(shared, move |node| node.host_mut().found(disk)).await?;

@@ -175,6 +175,7 @@ async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
         | Order::ReportUsage
         | Order::AuditDigests
         | Order::DrawKey
+        | Order::SurveyLedger(..)
         | Order::Vouch(_) => {
             return Ok(Need::Look);
         }

@@ -320,9 +320,10 @@ impl World {
         let version = version.max(sealed.as_ref().map(|_| LEDGER_VERSION));
         let mut objects = self.ledger_store(place).clone();
         for id in self.node_ids() {
-            let (disk, get) = (MemoryDisk::new(), &mut |op: &_| Ok(objects.run(op)));
+            let (disk, get) = (MemoryDisk::new(), &mut |_, op: &_| Ok(objects.run(op)));
             let ledger = sealed.as_ref().map(|sealed| LedgerReplay {
                 sealed,
+                previous: None,
                 goes_on: goes_on.clone(),
                 get,
             });

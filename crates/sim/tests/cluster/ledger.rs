@@ -451,3 +451,25 @@ fn disks_whose_unwritten_record_is_not_the_ledgers_do_not_pass_for_a_power_cut()
     world.boot_on(disks);
     reaches(&mut world, LedgerStage::Halted(Halt::Forked));
 }
+
+#[test]
+fn a_node_that_alone_cannot_reach_the_ledger_leads_nothing_until_it_can() {
+    let (mut world, it) = with_ledger(1);
+    let leaders =
+        |world: &mut World| Vec::from_iter((0..Setup::default().shards).map(|it| world.leader(it)));
+    world.run_for(10_000);
+    let usual = leaders(&mut world);
+    assert!(usual.contains(&Some(3)));
+    world.set_ledger_up(BUCKET, false);
+    assert!(!world.run_until(40_000, |world| leaders(world) != usual));
+    world.set_ledger_up(BUCKET, true);
+    assert!(!world.run_until(40_000, |world| leaders(world) != usual));
+
+    world.set_cut_from_ledger(3, true);
+    let leads_nothing = |world: &mut World| !leaders(world).contains(&Some(3));
+    assert!(world.run_until(40_000, leads_nothing));
+    assert!(!world.run_until(60_000, |world| !leads_nothing(world)));
+    it.remove_laptop(&mut world);
+    world.set_cut_from_ledger(3, false);
+    assert!(world.run_until(60_000, |world| leaders(world) == usual));
+}

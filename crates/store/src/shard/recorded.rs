@@ -1,6 +1,6 @@
 //! How much of its ledger a shard has applied, read from a backup without loading it.
 
-use lanternpost_backup::{LedgerId, Place};
+use lanternpost_backup::{Choice, LedgerId, Place};
 use lanternpost_wire::cbor::Tagged;
 
 use super::queue::Queue;
@@ -47,6 +47,11 @@ impl Recorded {
             }
             _ => {}
         }
+    }
+
+    /// The shard's latest word on the cluster's ledger.
+    pub fn word(&self) -> Option<&Choice> {
+        self.gate.choice.as_ref()
     }
 
     /// The ledger that the shard follows, and the last record of it that the shard has applied.

@@ -3,6 +3,7 @@
 mod backups;
 mod churn;
 mod disasters;
+mod finding;
 mod first_backup;
 mod old_history;
 mod operating;

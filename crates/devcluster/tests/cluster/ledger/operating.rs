@@ -13,7 +13,7 @@ use crate::founding::{copy_operator, site};
 use crate::s3_server::{KEY_ID, S3Server};
 use crate::world::{Cluster, PATIENCE, wait_until};
 
-fn command(cluster: &Cluster, line: &str) -> String {
+pub fn command(cluster: &Cluster, line: &str) -> String {
     format!("cluster --operator {}/operator {line}", cluster.dir().display())
 }
 
@@ -23,7 +23,7 @@ fn status(cluster: &Cluster) -> (Option<i32>, String) {
     (output.status.code(), String::from_utf8(output.stdout).unwrap())
 }
 
-fn followed(nodes: usize) -> (Cluster, Ada) {
+pub fn followed(nodes: usize) -> (Cluster, Ada) {
     let mut cluster = Cluster::with(nodes, |it| it.replicas = nodes as u8);
     let ada = Ada::sign_up(&cluster);
     cluster.follow(PATIENCE).unwrap();
@@ -31,7 +31,11 @@ fn followed(nodes: usize) -> (Cluster, Ada) {
 }
 
 /// Tokens for a node at the first one's address.
-fn begin_restore(cluster: &Cluster, operator: &Operator, from: &Path) -> anyhow::Result<Restoring> {
+pub fn begin_restore(
+    cluster: &Cluster,
+    operator: &Operator,
+    from: &Path,
+) -> anyhow::Result<Restoring> {
     let options = RestoreOptions { missed: Some(0), ..Default::default() };
     operator.restore_with(from, &[site("new", &cluster.nodes()[0].addr)], &options)
 }

@@ -178,7 +178,7 @@ impl Story {
     async fn back_up(&mut self) -> Result<()> {
         block_in_place(|| self.local.cluster.operator().keep_ledger_in(&self.s3.access))?;
         let playing = self.load("a backup").await?.play_calm().await?;
-        block_in_place(|| self.local.cluster.operator().back_up_beside_ledger(&self.s3.access))?;
+        block_in_place(|| self.local.cluster.operator().name_ledger_in(&self.s3.access, true))?;
         playing.last_phase_ends().await;
         let cost = playing.end(&mut self.found).await?;
         self.note_cost("backup", cost);

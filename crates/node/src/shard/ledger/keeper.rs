@@ -32,7 +32,6 @@ pub(super) struct Duty<'a> {
     pub shard: ShardId,
     /// The node's latest word on the ledger.
     pub choice: Option<&'a Choice>,
-    pub unfounded: &'a [u64],
     pub lookout: &'a Lookout,
     pub may_poll: bool,
 }
@@ -321,7 +320,7 @@ impl Keeper {
     ) -> Option<Task> {
         let is_open = it.gate.closed.is_none() && !it.state.is_replaying;
         let Some(claim) = it.state.claim.filter(|_| is_open) else {
-            return Some(Task::Open(Opening::new(chain, intent(cx, duty, it)).into()));
+            return Some(Task::Open(Opening::new(chain, intent(cx, it)).into()));
         };
         let next = Place { claim, number: it.state.applied };
         let age_ms = self.checked_ms.map_or(u64::MAX, |at_ms| cx.now_ms.saturating_sub(at_ms));
@@ -361,7 +360,7 @@ impl Keeper {
     }
 }
 
-fn intent(cx: &mut Context, duty: &Duty, it: &Standing) -> Intent {
+fn intent(cx: &mut Context, it: &Standing) -> Intent {
     Intent {
         shards: cx.shards(),
         era: it.date.era,
@@ -371,7 +370,6 @@ fn intent(cx: &mut Context, duty: &Duty, it: &Standing) -> Intent {
         holding: it.holding,
         knows_backup: it.gate.choice.as_ref().and_then(Choice::backup).is_some(),
         is_recovery: it.is_recovery(),
-        unfounded: duty.unfounded.to_vec(),
     }
 }
 

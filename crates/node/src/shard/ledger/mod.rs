@@ -65,7 +65,7 @@ impl Keepers {
     }
 
     /// Does what is due in a shard that this node leads, and that has logged all that follows a loss.
-    pub fn tend(&mut self, cx: &mut Context, shard: ShardId, unfounded: &[u64], may_poll: bool) {
+    pub fn tend(&mut self, cx: &mut Context, shard: ShardId, may_poll: bool) {
         let Some(gate) = cx.host.read(shard, |it, _| it.gate().clone()) else { return };
         if let Some(word) = gate.choice.as_ref().filter(|_| gate.choice > self.choice) {
             cx.links.send(cx.links.me, PeerMessage::Ledger(word.clone()));
@@ -73,7 +73,7 @@ impl Keepers {
             return;
         }
         let (choice, lookout) = (self.choice.as_ref(), &*self.lookout);
-        let duty = Duty { shard, choice, unfounded, lookout, may_poll };
+        let duty = Duty { shard, choice, lookout, may_poll };
         self.keepers.entry(shard).or_default().tend(cx, &duty);
     }
 
@@ -95,6 +95,11 @@ impl Keepers {
         cx.host.read(shard, |it, _| it.is_closed()) == Some(true)
     }
 
+    /// Whether any shard's request has long gone unanswered.
+    pub fn has_outage(&self, now_ms: u64) -> bool {
+        self.keepers.values().any(|it| it.line.outage(now_ms).is_some())
+    }
+
     pub fn witness(&mut self, shard: ShardId, round: u64) {
         self.keepers.entry(shard).and_modify(|keeper| keeper.witnessed = Some(round));
     }
@@ -107,7 +112,7 @@ impl Keepers {
 
     pub fn status(&self, cx: &mut Context, shard: ShardId, is_due: bool) -> Option<ShardLedger> {
         let keeper = self.keepers.get(&shard);
-        let (stage, is_closed, copied_records) = cx.host.read(shard, |machine, _| {
+        let (stage, is_closed, copied_records, next) = cx.host.read(shard, |machine, _| {
             let (gate, state) = (machine.gate(), machine.ledger());
             let stage = match gate.halt.or(keeper.and_then(|it| it.trouble)) {
                 _ if is_due || gate.choice < self.choice => LedgerStage::Opening,
@@ -122,9 +127,10 @@ impl Keepers {
                 }
                 None => LedgerStage::Copying,
             };
-            (stage, gate.closed.is_some(), if state.is_copying { state.applied } else { 0 })
+            let next = gate.ledger().zip(machine.holding().map(|it| it.next));
+            (stage, gate.closed.is_some(), if state.is_copying { state.applied } else { 0 }, next)
         })?;
         let outage = keeper.and_then(|it| it.line.outage(cx.now_ms)).map(Into::into);
-        Some(ShardLedger { stage, serves: !is_closed && !is_due, outage, copied_records })
+        Some(ShardLedger { stage, serves: !is_closed && !is_due, outage, copied_records, next })
     }
 }

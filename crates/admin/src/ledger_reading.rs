@@ -1,0 +1,66 @@
+//! The one reading of a ledger, by which `verify` and `restore` say whether it is whole.
+
+use anyhow::{Context, Result};
+use lanternpost_backup::{Chain, Intent, LedgerId, Place, Reading, Recovery, Sealed};
+
+use crate::ledger_store::LedgerStore;
+
+/// How many records are held in memory while they are checked.
+const BATCH: usize = 256;
+
+impl LedgerStore {
+    /// What a restore would take from `ledger`, with every record read. It writes nothing. An error that
+    /// is a [`Halt`](lanternpost_backup::Halt) is the ledger's own, and any other leaves its state unknown.
+    pub fn inspect(&self, ledger: LedgerId, shards: u16) -> Result<Sealed> {
+        let intent = Intent { shards, ..Intent::default() };
+        let sealed = self.recover(Recovery::new(ledger, &intent).only_reading())?;
+        self.check_records(records(&sealed, |_| None)).map(|()| sealed)
+    }
+
+    /// Runs it to its end.
+    pub fn recover(&self, mut recovery: Recovery) -> Result<Sealed> {
+        while let round @ [_, ..] = &recovery.ops()[..] {
+            let replies = self.run_all(round.iter().map(|(_, op)| op.clone()))?;
+            round
+                .iter()
+                .zip(replies)
+                .for_each(|((shard, _), reply)| recovery.handle(*shard, reply));
+        }
+        Ok(recovery.outcome().context("the recovery has not ended")??)
+    }
+
+    /// Fails unless each chain still has all that comes before its place.
+    pub fn check_reaches(&self, places: impl Iterator<Item = (Chain, Place)>) -> Result<()> {
+        let mut readings = Vec::from_iter(places.map(|(chain, it)| Reading::new(chain, Some(it))));
+        while !readings.is_empty() {
+            let replies = self.run_all(readings.iter().map(Reading::op))?;
+            for (mut reading, reply) in std::mem::take(&mut readings).into_iter().zip(replies) {
+                if reading.handle(reply)?.is_none() {
+                    readings.push(reading);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless all of these are as they were written.
+    pub fn check_records(&self, mut records: impl Iterator<Item = (Chain, Place)>) -> Result<()> {
+        while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
+            let replies = self.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;
+            for ((chain, place), reply) in batch.iter().zip(replies) {
+                place.content(*chain, reply)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each shard's records, from the `first` that is wanted of it.
+pub(crate) fn records(
+    sealed: &Sealed,
+    first: impl Fn(u16) -> Option<Place>,
+) -> impl Iterator<Item = (Chain, Place)> {
+    (0..).zip(&sealed.histories).flat_map(move |(shard, history)| {
+        history.places(first(shard)).map(move |it| (Chain { ledger: sealed.ledger, shard }, it))
+    })
+}

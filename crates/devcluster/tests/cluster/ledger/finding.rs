@@ -1,0 +1,164 @@
+//! A recovery finds the live ledger, and knows an outdated one, from whichever operator's folder it is run.
+
+use lanternpost_admin::LedgerState;
+use lanternpost_server::files;
+use lanternpost_server::ledger::Access;
+use lanternpost_wire::ERA_SHIFT;
+
+use super::operating::{begin_restore, command, followed};
+use super::{Ada, keep_ledger_in, wait_for};
+use crate::commands::Shell;
+use crate::founding::{back_up, copy_operator, join};
+use crate::s3_server::S3Server;
+use crate::world::{Cluster, PATIENCE, wait_until};
+
+fn lone() -> Cluster {
+    Cluster::with(1, |it| it.replicas = 1)
+}
+
+fn keep_ledger_in_folder(cluster: &Cluster, shell: &Shell) {
+    std::fs::create_dir(shell.path("store")).unwrap();
+    cluster.operator().keep_ledger_in(&Access::SharedFolder(shell.path("store"))).unwrap();
+    wait_for(cluster, LedgerState::Whole);
+}
+
+#[test]
+fn a_ledger_that_has_gone_back_is_refused_by_a_folder_that_has_seen_more() {
+    let (mut cluster, shell) = (lone(), Shell::new());
+    let ada = Ada::sign_up(&cluster);
+    keep_ledger_in_folder(&cluster, &shell);
+    back_up(&cluster, &shell.path("nightly"));
+    files::copy_dir(&shell.path("store"), &shell.path("snapshot")).unwrap();
+    ada.remove_stolen();
+    cluster.status().unwrap();
+    cluster.kill(0).unwrap();
+    std::fs::remove_dir_all(shell.path("store")).unwrap();
+    std::fs::rename(shell.path("snapshot"), shell.path("store")).unwrap();
+    let refusal =
+        begin_restore(&cluster, cluster.operator(), &shell.path("nightly")).err().unwrap();
+    assert!(format!("{refusal:#}").contains("that this folder has seen"), "{refusal:#}");
+}
+
+#[test]
+fn any_folder_can_go_back_before_a_restore_is_founded_and_that_ends_its_tokens() {
+    let ((mut cluster, ada), shell) = (followed(1), Shell::new());
+    let other = copy_operator(&cluster, &shell.path("other"));
+    ada.remove_stolen();
+    ada.phone.set_online(false);
+    cluster.kill(0).unwrap();
+    cluster.kill_follower().unwrap();
+    let backup = cluster.backup_dir();
+    let token = begin_restore(&cluster, &other, &backup).unwrap().tokens.remove(0);
+    cluster.restart(0).unwrap();
+    cluster.wait_for_status("it answers", |_| true);
+    let _follower =
+        shell.start(&command(&cluster, &format!("backup {} --follow", backup.display())));
+    let stopped = cluster.wait_for_status("all have stopped", |it| {
+        it.ledger.state == LedgerState::Superseded && it.unavailable == it.shards
+    });
+    cluster.operator().trust_disks(&stopped).unwrap();
+    ada.assert_removal_holds_with_no_quarantine();
+    wait_for(&cluster, LedgerState::Whole);
+    let era = cluster.operator().report(&cluster.nodes()[0].addr).unwrap().era;
+    assert!(era >> ERA_SHIFT > token.restore.as_ref().unwrap().era >> ERA_SHIFT);
+
+    cluster.kill(0).unwrap();
+    let _new = join(&shell, &token, "new", &format!("--backup {}", backup.display()));
+    let refusal = other.wait_settled(PATIENCE).unwrap_err();
+    assert!(format!("{refusal:#}").contains("tokens found nothing"), "{refusal:#}");
+}
+
+#[test]
+fn a_closing_that_was_refused_does_not_take_effect_at_a_recovery() {
+    let (mut cluster, _ada) = followed(1);
+    cluster.kill_follower().unwrap();
+    cluster.wait_for_status("every shard has noticed", |it| {
+        let mut shards =
+            it.nodes.iter().flat_map(|it| &it.report).flat_map(|it| it.ledger.shards.values());
+        shards.all(|it| it.outage.is_some())
+    });
+    cluster.operator().close_account("ada").err().unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    cluster.operator().trust_disks(&wait_for(&cluster, LedgerState::Whole)).unwrap();
+    assert!(!cluster.operator().account("ada").unwrap().closed);
+}
+
+mod bucket {
+    use super::*;
+
+    fn key(server: &S3Server) -> String {
+        format!("--region here --credentials {}", server.s3.credentials.display())
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_folder_that_knows_nothing_of_the_ledger_asks_for_its_key_and_then_uses_it() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        copy_operator(&cluster, &shell.path("other"));
+        keep_ledger_in(&cluster, &server);
+        back_up(&cluster, &shell.path("nightly"));
+        cluster.kill(0).unwrap();
+        let restore =
+            format!("cluster --operator other restore nightly new={}", cluster.nodes()[0].addr);
+        shell.fails(&restore, &format!("ledger is in {}", server.access().url()));
+        let output = shell.output(&format!("{restore} {}", key(&server)));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !said.contains("quarantine"), "{said}");
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_removal_outlasts_a_restore_while_the_ledger_moves() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        let ada = Ada::sign_up(&cluster);
+        keep_ledger_in(&cluster, &server);
+        back_up(&cluster, &cluster.backup_dir());
+        ada.remove_stolen();
+        [&ada.phone, &ada.tablet].into_iter().for_each(|it| it.set_online(false));
+        keep_ledger_in_folder(&cluster, &shell);
+        cluster.kill(0).unwrap();
+        // As if the nodes had been lost before their first write there.
+        std::fs::remove_dir_all(shell.path("store")).unwrap();
+        std::fs::create_dir(shell.path("store")).unwrap();
+        std::fs::remove_file(cluster.dir().join("operator/ledger-seen.json")).unwrap();
+        cluster.restore().unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+        ada.stolen.0.set_online(true);
+        let synced = ada.runtime.block_on(ada.stolen.0.sync());
+        assert!(matches!(synced, Err(lanternpost_client::Error::Removed { .. })), "{synced:?}");
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn the_live_ledger_is_known_at_another_address_and_its_backup_moves_with_one_word() {
+        let (cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        let url = server.access().url();
+        let other = url.replace("http://", "HTTP://");
+        shell.run(&command(&cluster, &format!("backup {url} --follow {}", key(&server))));
+        shell.run(&command(&cluster, &format!("verify {other} {}", key(&server))));
+        shell.fails(&command(&cluster, &format!("retire-backup {other}")), "these nodes use");
+        shell.run(&command(&cluster, &format!("ledger {other}")));
+        wait_until("the move is logged", || {
+            cluster.log_tail(0).contains(&format!("and a backup in {other:?}"))
+        });
+        assert!(!cluster.log_tail(0).contains("moves the ledger"));
+        let status = wait_for(&cluster, LedgerState::Whole);
+        assert_eq!(status.bucket_backup.unwrap().place, other);
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_ledger_is_found_by_its_id_when_its_address_is_gone() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        keep_ledger_in(&cluster, &server);
+        back_up(&cluster, &shell.path("nightly"));
+        cluster.kill(0).unwrap();
+        // With no key to it, the known address is as good as gone.
+        std::fs::remove_file(cluster.dir().join("operator/ledger-access.json")).unwrap();
+        let other = server.access().url().replace("http://", "HTTP://");
+        let restore = format!("restore nightly new={} --ledger {other}", cluster.nodes()[0].addr);
+        let output = shell.output(&command(&cluster, &format!("{restore} {}", key(&server))));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !said.contains("quarantine"), "{said}");
+    }
+}
