@@ -55,7 +55,7 @@ def _options() -> argparse.Namespace:
     add(
         "--careful",
         action="store_true",
-        help="hand keys around, and keep a follower, as 0.6.0 needs",
+        help="avoid three bugs of 0.6.0 that hide all others",
     )
     add("--minio", type=_program, metavar="PROGRAM", help="keep the buckets in a real MinIO")
     add("--garage", type=_program, metavar="PROGRAM", help="keep the buckets in a real Garage")

@@ -32,17 +32,16 @@ def _note_promises(world: World, status: Result, asked: float) -> dict[Backup, f
     bucket, followers = part(status.last, "bucket_backup"), part(status.last, "backup")
     in_bucket = world.backup_at(bucket.get("place", ""))
     if status.ok and in_bucket and bucket["state"] == "following":
-        reaches[in_bucket] = asked - bucket["age_ms"] / 1000
+        reaches[in_bucket] = asked - _LAG_S
     if status.ok and followers.get("state") == "following":
-        # With several followers, the age may be that of the best.
-        lag_s = max(followers["age_ms"] / 1000, _LAG_S * (len(world.followed) > 1))
         for backup in world.followed:
             if backup.follower and backup.follower.keeps_up():
-                reaches[backup] = asked - lag_s
+                reaches[backup] = asked - _LAG_S
     for backup, reach in reaches.items():
         world.has_written(backup, {it for it, at in world.people.facts.items() if at < reach})
-    if part(status.last, "old_history").get("is_durable"):
-        # History leaves the disks within a second here, and not after a day, so followers lag.
+    old = part(status.last, "old_history")
+    if old and (old["is_durable"] or len(world.followed) > 1):
+        # Here history leaves the disks in a second, not a day. A follower may lag unless awaited.
         for backup in world.followed:
             backup.is_promised = False
     return reaches
@@ -141,7 +140,6 @@ def _await_old_history(world: World, backup: Backup) -> None:
 
 
 def after_step(world: World) -> None:
-    settle(world)
     for backup in world.followed:
         if backup.is_due and not backup.is_promised:
             _await_old_history(world, backup)

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from check.drive.program import Setting
 from check.procedures import judge
 from check.procedures.isolation import isolate
 from check.procedures.machines import Machines, site
+from check.procedures.moments import whole_throughout
 from check.procedures.people import People
 from check.procedures.program import Program
 from check.procedures.s3 import real
@@ -83,7 +85,7 @@ def play(plan: Plan, folder: Path) -> None:
     """It leaves its processes to the end of its namespace."""
     isolate()
     world = _world(plan, folder)
-    with door(world.store.serve):
+    with door(world.store.serve), closing(world.people.setting.record):
         _found(world)
         for number in range(1, plan.count + 1):
             # Each step has its own dice, so that the timing of one does not change the next.
@@ -94,7 +96,9 @@ def play(plan: Plan, folder: Path) -> None:
             if world.is_careful:
                 world.hand_over_keys(world.acting.folder)
             world.people.live(world.dice)
-            STEPS[name](world)
+            with whole_throughout(world):
+                STEPS[name](world)
+                judge.settle(world)
             judge.after_step(world)
         world.say("at the end")
         judge.try_backups(world, world.dice.sample(world.backups, min(3, len(world.backups))))

@@ -13,8 +13,8 @@ from check.procedures.world import World
 
 GIVE_UP = "--give-up-messages"
 NO_LEDGER = "--without-ledger"
-_MISSED = ["--missed", "2"]
-PLAIN: list[list[str]] = [[], _MISSED]
+_MISSED = "--missed"
+PLAIN: list[list[str]] = [[], [_MISSED]]
 """Options with which a restore gives nothing up."""
 LEDGERLESS = [[NO_LEDGER, *more, *rest] for more in ([], [GIVE_UP]) for rest in PLAIN]
 ANY = [*PLAIN, *([GIVE_UP, *rest] for rest in PLAIN), *LEDGERLESS]
@@ -46,8 +46,9 @@ def begin(
     """Tries each way in turn. It gives the one that worked, and how the earlier were refused."""
     refusals: dict[str, None] = {}
     for way in ways:
+        count = [str(world.recoveries)] * (_MISSED in way)
         for spelling in _spellings(world, backup, names):
-            result = operate("restore", backup.place, *map(site, names), *way, *spelling)
+            result = operate("restore", backup.place, *map(site, names), *way, *count, *spelling)
             if result.ok:
                 return way, "; ".join(refusals)
             refusals[str(result)] = None

@@ -38,6 +38,8 @@ class Trial:
     """Whether `status` has promised a restore with no quarantine."""
     is_alone: bool = False
     """Whether every other bucket is lost too."""
+    outcasts: int | None = None
+    """How many of them had been put out by then, if the store is of an earlier moment."""
     ways: list[list[str]] | None = None
     afterwards: Callable[[Run], None] | None = None
 
@@ -121,7 +123,7 @@ class Trial:
         has_moved = not {*names} & {*FOUNDERS}
         witnesses = Witnesses(world.people, self.folder, cluster if has_moved else None)
         witnesses.read(owed)
-        witnesses.shut_out(world.people.outcasts)
+        witnesses.shut_out(world.people.outcasts[: self.outcasts])
         witnesses.stay_closed(owed)
         if self.has_ledger:
             witnesses.need_no_one(world.people.newcomers)

@@ -52,6 +52,8 @@ class World:
     backups: list[Backup] = field(default_factory=list)
     gone: list[str] = field(default_factory=list)
     """The nodes that have left."""
+    recoveries: int = 0
+    """How many restores and `trust-disk`s a folder may have missed."""
     has_old_history: bool = False
     has_lost_bucket: bool = False
     """Whether a bucket is gone that some folder's backup may name for its old history."""

@@ -30,8 +30,10 @@ def error(status: int, code: str) -> Answer:
 
 
 class Memory:
-    def __init__(self, objects: Objects) -> None:
-        self._objects, self._lock = objects, threading.Lock()
+    def __init__(self) -> None:
+        self._objects: Objects = {}
+        self._lock = threading.Lock()
+        self.writes: list[Request] = []
 
     def snapshot(self) -> Objects:
         with self._lock:
@@ -40,9 +42,11 @@ class Memory:
     def answer(self, request: Request) -> Answer:
         with self._lock:
             if request.method == "PUT":
+                self.writes.append(request)
                 self._objects[request.path] = request.body
                 return Answer(200, headers=_describe(request.body))
             if request.method == "DELETE":
+                self.writes.append(request)
                 self._objects.pop(request.path, None)
                 return Answer(204)
             if "/" not in request.path:

@@ -17,9 +17,11 @@ class Store:
     """With a real server, memory only mirrors what that has taken, so that clones are quick."""
 
     def __init__(self, folder: Path, real: Server | None = None) -> None:
-        self._folder, self._real, self._memory = folder, real, Memory({})
+        self._folder, self._real, self._memory = folder, real, Memory()
         self._keys: list[str] = []
         self._buckets: set[str] = set()
+        self.harmed_at = 0
+        """The count of writes when the check itself last changed an object."""
         self.trouble: Trouble | None = None
         self.key = folder / "no.key"
         """The file with the newest key, which opens every bucket."""
@@ -42,11 +44,26 @@ class Store:
     def end_old_keys(self) -> None:
         self._keys = self._keys[-1:]
 
-    def clone(self) -> "Store":
+    def clone(self, writes: int | None = None) -> "Store":
+        """The store as it is, or as it was after so many writes."""
         twin = Store(self._folder)
-        twin._memory, twin._keys = Memory(self._memory.snapshot()), list(self._keys)
-        twin.key, twin._buckets = self.key, set(self._buckets)
+        twin.key, twin._keys, twin._buckets = self.key, list(self._keys), set(self._buckets)
+        for write in self._memory.writes[:writes]:
+            twin._memory.answer(write)
         return twin
+
+    @property
+    def writes(self) -> int:
+        return len(self._memory.writes)
+
+    def moments(self, url: str, since: int) -> list[int]:
+        """The counts of writes at which this bucket has just changed."""
+        prefix, later = f"{url.removeprefix(_ROOT)}/", self._memory.writes[since:]
+        return [since + n for n, write in enumerate(later, 1) if write.path.startswith(prefix)]
+
+    def describe(self, moment: int) -> str:
+        write = self._memory.writes[moment - 1]
+        return f"{write.method} {write.path}"
 
     def objects(self, url: str) -> Objects:
         prefix = f"{url.removeprefix(_ROOT)}/"
@@ -54,6 +71,7 @@ class Store:
 
     def write(self, path: str, content: bytes | None) -> None:
         self._pass_on(Request("DELETE" if content is None else "PUT", path, body=content or b""))
+        self.harmed_at = self.writes
 
     def put_back(self, url: str, earlier: Objects) -> None:
         present = self.objects(url)

@@ -140,6 +140,10 @@ def lose_bucket(world: World) -> None:
         return
     target = restoring.with_old_history(world, world.order, copies[0], world.store)
     world.backups.append(target)
+    if world.dice.random() < 0.5 and move_history(world, target).ok:
+        return
+    world.order("retire-backup", lost.place)
+    world.people.connect()
     if not (moved := move_history(world, target)).ok:
         raise BrokenError("stuck", f"old history can't leave a bucket that is lost: {moved}")
 

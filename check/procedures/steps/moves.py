@@ -72,7 +72,7 @@ def move_history(world: World, target: Backup) -> Result:
     world.will_write(target, set(world.people.facts))
     world.has_old_history = True
     for backup in world.followed:
-        backup.is_promised &= "--durable" not in options
+        backup.is_promised &= "--durable" not in options and len(world.followed) == 1
     moved = perform(world, "history", target.place, *options, *world.key_for(target.place))
     if moved.ok:
         _must_be_at(world, target, "ledger", "bucket_backup", "old_history")

@@ -55,7 +55,8 @@ def revoke(world: World) -> None:
 
 def rotate(world: World) -> None:
     """Every other folder ends, and so does this one as it was."""
-    if sum(fact.startswith("rotation") for fact in world.revoked) == _ROTATIONS:
+    most = 1 if world.is_careful else _ROTATIONS
+    if sum(fact.startswith("rotation") for fact in world.revoked) == most:
         return
     copy_folder(world)
     ended = [operator for operator in world.operators if operator != world.acting]

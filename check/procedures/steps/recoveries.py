@@ -18,14 +18,8 @@ def _begin_restore(world: World, source: Backup) -> list[str]:
     way, refusals = restoring.begin(world, operate, source, names, restoring.ANY)
     if way is None:
         raise BrokenError("unrestorable", f"{source.name} was whole, but `restore` {refusals}")
+    world.recoveries += 1
     return way
-
-
-def _tell_all_folders(world: World) -> None:
-    """After a recovery, the manual has everyone use the newest copy of the folder."""
-    world.operators = [it for it in world.operators if not it.is_copy or it == world.acting]
-    for operator in world.operators:
-        world.program.operate(operator.folder, "status")
 
 
 def restore_from(world: World, source: Backup, in_bucket: Backup | None) -> None:
@@ -52,7 +46,6 @@ def restore_from(world: World, source: Backup, in_bucket: Backup | None) -> None
         shutil.rmtree(copied)
     if not world.place_of("bucket_backup"):
         start_follower(world, world.new_backup("follower"))
-    _tell_all_folders(world)
     world.people.connect()
 
 
@@ -69,7 +62,7 @@ def _trust(world: World, *options: str) -> None:
     operate = interrupting(world, world.order)
     if not until(lambda: operate("trust-disk", "--yes", *options).ok, 15):
         raise BrokenError("stuck", f"`trust-disk` keeps failing: {judge.brief(world.status())}")
-    _tell_all_folders(world)
+    world.recoveries += 1
 
 
 def _nodes_answer(world: World) -> None:
