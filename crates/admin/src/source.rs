@@ -96,7 +96,10 @@ impl Source {
 
     /// Where its cluster's nodes last were, as far as it says.
     pub fn addresses(&self) -> Result<Vec<String>> {
-        self.folder().map_or(Ok(Vec::new()), Backup::addresses)
+        match self {
+            Self::Follower(backup) => backup.addresses(),
+            Self::Objects(it) => Ok(it.cut.addresses(&*it.store)?),
+        }
     }
 
     /// What a token needs beside the id.

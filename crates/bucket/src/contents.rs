@@ -11,6 +11,8 @@ use crate::{Error, Objects};
 
 /// How many spans are read and merged at once.
 const BATCH_SPANS: usize = 256;
+/// How many bases may have been written while a replica did not flush.
+const RECENT_BASES: usize = 32;
 
 /// The parts of a shard, each kind from the oldest.
 #[derive(Default)]
@@ -74,6 +76,23 @@ impl Contents {
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
         self.parts().chain(&self.links)
     }
+}
+
+/// Some of the last segments of a base, which the shard had only after `commands`. It reads few links.
+pub(crate) async fn segments_after(
+    objects: &dyn Objects,
+    last: &Span,
+    commands: u64,
+) -> Result<Vec<Segment>, Error> {
+    let (mut recent, mut next) = (Vec::new(), Some(last.clone()));
+    for _ in 0..RECENT_BASES {
+        let Some(link) = next else { break };
+        let Base { parent, history, .. } = link.decode(objects).await?;
+        next = parent.filter(|_| history.iter().all(|it| it.moment.commands > commands));
+        recent.extend(history.into_iter().filter(|it| it.moment.commands > commands));
+    }
+    recent.truncate(BATCH_SPANS);
+    Ok(recent)
 }
 
 /// The last position of each log in these segments.

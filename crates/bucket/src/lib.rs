@@ -13,10 +13,12 @@
 //! | `heads` | Finding how far a shard is backed up |
 //! | `contents`, `bases`, `pieces` | Reading a shard; writing its base; its files |
 //! | `cut` | One state of the whole cluster: finding, checking, copying and restoring it |
+//! | `addresses` | Where the nodes are |
 //! | `old` | Copying and checking old history |
 //! | `trimming` | Deleting what no head leads to |
 //! | `service` | A node's part |
 
+mod addresses;
 mod bases;
 mod contents;
 mod cut;

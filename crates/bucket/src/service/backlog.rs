@@ -3,6 +3,7 @@
 //! Followers keep a few seconds too, so that a new leader can go on from the last one's head.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_files::PieceName;
@@ -81,6 +82,8 @@ pub(super) struct Track {
     pub stamp: Stamp,
     pub seen_ms: Option<u64>,
     pub tail: Option<Span>,
+    /// Where logs end in the base that it began with, as far as its first layer would repeat that.
+    pub held: Arc<BTreeMap<u64, u64>>,
     /// `None` while the shard is being copied.
     pub base: Option<BaseLink>,
     /// The number of the base in the last pointer that leads readers to this writer.
@@ -264,6 +267,7 @@ impl State {
                 .and_then(|it| it.current_ms),
             tail: head.and_then(|it| it.tail.clone()),
             base: head.map(|it| it.base.clone()),
+            held: Arc::default(),
             pointed_at: None,
             published: None,
             folded_at_bytes,

@@ -40,6 +40,11 @@ impl Kept {
         self.batches.push_back(batch);
     }
 
+    /// Where the first batch begins that has a command after this one.
+    pub fn start_of(&self, commands: u64) -> Option<u64> {
+        self.batches.iter().find(|it| it.writes.until > commands).map(|it| it.writes.since)
+    }
+
     pub fn bytes(&self) -> usize {
         self.batches.iter().map(|it| it.writes.bytes).sum()
     }

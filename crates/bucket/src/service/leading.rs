@@ -104,7 +104,13 @@ impl Leader<'_> {
         self.base = lost.is_none().then(|| head.base.clone());
         if service.has_passed(shard, head.stamp.moment).await {
             let head = damaged.lost.is_none().then_some(head)?;
-            return service.change(|state| state.begin_track(shard, Some(&head)));
+            // A base that can't be read is copied anew.
+            let held = self.repeated_ends(&head).await.ok()?.into();
+            return service.change(|state| {
+                let id = state.begin_track(shard, Some(&head))?;
+                state.shard(shard).track(id)?.held = held;
+                Some(id)
+            });
         }
         // Machines that go back with their memory make no opening, so this is their first comparison.
         if head.lead.claim.era() == self.lead.claim.era() {
@@ -112,6 +118,18 @@ impl Leader<'_> {
             service.stop_as_forked(shard, round).await;
         }
         None
+    }
+
+    /// After a restart, a replica's first writes are all that it has not flushed. A fold would keep for good
+    /// those that the base has already, so this finds where the logs end there.
+    async fn repeated_ends(&self, head: &Head) -> Result<BTreeMap<u64, u64>, Error> {
+        let since =
+            self.service.state().shard(self.shard).kept.start_of(head.stamp.moment.commands);
+        let Some(since) = since.filter(|it| *it < head.base.until) else {
+            return Ok(BTreeMap::new());
+        };
+        let recent = contents::segments_after(&self.line, &head.base.span, since).await?;
+        contents::ends(&self.line, &recent).await
     }
 
     /// Points readers at the track's head, and makes its next base once that is due. `None` if the track

@@ -37,7 +37,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use futures_util::future::{Either, join, join_all, join3, select};
+use futures_util::future::{Either, join, join_all, join3, join4, select};
 use lanternpost_files::{FileService, Runtime};
 use lanternpost_replica::{DiskError, ShardId};
 use serde::{Deserialize, Serialize};
@@ -195,7 +195,7 @@ impl BucketService {
                     self.trim(&target),
                     self.look_for_rivals(&target),
                 );
-                let work = join3(self.pack(&target), shards, upkeep);
+                let work = join4(self.pack(&target), shards, upkeep, self.note_addresses(&target));
                 select(pin!(self.gather(&target)), pin!(work)).await;
                 *self.state() = State::default();
                 self.end_taps().await;

@@ -3,6 +3,9 @@
 //! A pack that has failed is not repeated. The next has its writes too, under a name that outranks it.
 //! Writes that don't fit one object go ahead in further packs, which have only the earlier heads.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use lanternpost_backup::Op;
@@ -55,6 +58,8 @@ struct Step {
     since: u64,
     /// What the next layer is to have. There may be none, if only a head is due.
     batches: Vec<Batch>,
+    /// See [`Track::held`](super::backlog::Track::held).
+    held: Arc<BTreeMap<u64, u64>>,
     /// Where the track then ends.
     stamp: Stamp,
     tail: Option<Span>,
@@ -76,8 +81,8 @@ impl Backlog {
         let stamp = batches.last().map_or(Some(track.stamp), |it| it.stamp)?;
         let head = track.head_at(stamp, None);
         let is_due = !batches.is_empty() || head.is_some() && track.published != Some(stamp);
-        let (since, tail) = (track.end(), track.tail.clone());
-        is_due.then_some(Step { shard, track: track.id, since, batches, stamp, tail, head })
+        let (since, tail, held) = (track.end(), track.tail.clone(), track.held.clone());
+        is_due.then_some(Step { shard, track: track.id, since, batches, held, stamp, tail, head })
     }
 }
 
@@ -86,7 +91,9 @@ impl Step {
     fn write(&mut self, packs: &mut Packs) {
         let may_split = self.stamp.version >= Some(SPLIT_LAYERS_VERSION);
         let most_bytes = if may_split { packs.object_bytes } else { usize::MAX };
-        let writes = self.batches.iter().map(|it| it.writes.merged()).reduce(Writes::then);
+        let mut writes = self.batches.iter().map(|it| it.writes.merged()).reduce(Writes::then);
+        let is_new = |(log, pos): &(u64, u64)| self.held.get(log) < Some(pos);
+        writes.iter_mut().for_each(|it| it.records.retain(|place, _| is_new(place)));
         let parts = writes.into_iter().flat_map(|it| split(it, most_bytes));
         let mut spans = Vec::from_iter(parts.map(|it| packs.append(&it.encode()))).into_iter();
         if let Some(writes) = spans.next() {
@@ -124,6 +131,9 @@ impl State {
         for Step { shard, track: id, batches, stamp, tail, mut head, .. } in steps {
             let backlog = self.shard(shard);
             let Some(track) = backlog.track(id) else { continue };
+            if stamp.moment.commands > track.end() {
+                track.held = Arc::default();
+            }
             (track.stamp, track.tail) = (stamp, tail);
             track.seen_ms = batches.iter().map(|it| it.current_ms).fold(track.seen_ms, Option::max);
             head.iter_mut().zip(&track.base).for_each(|(head, base)| head.catch_up(base));

@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use lanternpost_backup::{Halt, LedgerId, Op, Reply};
 use lanternpost_node::{Inquiry, NodeLane, Time};
-use lanternpost_replica::{Export, Kv, ShardId, Tapped};
+use lanternpost_replica::{Export, Kv, NodeState, ShardId, Tapped};
 use lanternpost_store::ledger::{Gate, GateStep};
 use lanternpost_store::{Command, Copier, HistoryStep, Moment, OldHistory, Outcome, Shard, Times};
 use tokio::sync::{mpsc, oneshot};
@@ -172,6 +172,22 @@ impl BucketService {
         })
         .await
         .concat()
+    }
+
+    /// The era in which the cluster was founded or restored, and the addresses of its nodes.
+    pub(super) async fn addresses(&self) -> Option<(u64, Vec<String>)> {
+        let look = |node: &mut NodeLane| {
+            let map = node.host().map().filter(|_| node.lane() == 0)?;
+            Some((
+                map.era,
+                map.nodes
+                    .values()
+                    .filter(|it| it.state != NodeState::Removed)
+                    .map(|it| it.info.addr.clone())
+                    .collect(),
+            ))
+        };
+        self.visit(look).await.pop()
     }
 
     /// Whether some follower has spoken lately.

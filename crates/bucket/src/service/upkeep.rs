@@ -9,10 +9,10 @@ use super::backlog::State;
 use super::line::BackgroundAccess;
 use super::notes::Recent;
 use super::site::Target;
-use crate::Cut;
 use crate::format::FILES;
 use crate::objects::read_range;
 use crate::trimming::{Floors, Trimmed};
+use crate::{Cut, addresses};
 
 /// How many objects may wait to be looked at again. Earlier ones are left to the scrub.
 const MOST_RECENT: usize = 4_096;
@@ -107,6 +107,24 @@ impl BucketService {
             let rest_ms = if rival.is_some() { 5 * pace.pack_ms } else { pace.trim_ms };
             self.state().upkeep.rival = rival;
             self.sleep(rest_ms.max(pace.pack_ms)).await;
+        }
+    }
+
+    /// Keeps the bucket's list of the nodes, while this node leads the first shard. It never ends.
+    pub(super) async fn note_addresses(&self, target: &Target) {
+        let (background, pace) = (BackgroundAccess::brief(self, target), &self.config.pace);
+        loop {
+            self.until(|state| state.shard(0).leading.map(drop)).await;
+            let known = self.patiently(|| self.addresses()).await;
+            // A key that can't delete shows in the trimming.
+            let is_noted = addresses::note(&background, known.0, &known.1).await.is_ok();
+            let change = async {
+                while self.addresses().await.is_none_or(|it| it == known) {
+                    self.sleep(pace.pack_ms).await;
+                }
+            };
+            let rest_ms = if is_noted { pace.trim_ms.max(pace.settle_ms) } else { pace.settle_ms };
+            self.within(rest_ms, change).await;
         }
     }
 

@@ -87,7 +87,7 @@ impl PeerCheck {
 
 pub(super) fn ensure_not_barred(dir: &Path) -> Result<()> {
     let path = dir.join(BARRED);
-    if path.exists() {
+    if path.try_exists()? {
         bail!(
             "{}. It won't start while {} exists",
             files::read_text(&path)?.trim(),

@@ -6,7 +6,7 @@ use lanternpost_bucket::{CUTS, Cut, Error, Pace};
 use lanternpost_node::LedgerStage;
 use lanternpost_sim::{BUCKET, BucketCopy, Setup, World};
 
-use crate::bucket_backups::{caught_up, chatting, restored_texts};
+use crate::bucket_backups::{caught_up, chatting, objects, restored_texts};
 use crate::files::{await_pieces, save, scene};
 
 /// Runs `act`, and returns the newest pack that it has led to.
@@ -247,4 +247,38 @@ fn an_outdated_copy_is_known_by_the_bucket_that_has_more() {
     world.say(ada, "@bob", "second");
     let BucketCopy { cut, objects } = caught_up(&mut world);
     assert_eq!([early, cut.extent()].map(|it| it.is_outrun_in(&*objects)), [Ok(true), Ok(false)]);
+}
+
+#[test]
+fn a_bucket_says_where_the_nodes_are() {
+    let (mut world, _) = chatting(12, 1, Pace::default());
+    let BucketCopy { cut, objects } = caught_up(&mut world);
+    let map = world.node(1).unwrap().host().map().unwrap();
+    let addresses = Vec::from_iter(map.nodes.values().map(|it| it.info.addr.clone()));
+    assert_eq!((addresses.len(), cut.addresses(&*objects)), (3, Ok(addresses)));
+}
+
+#[test]
+fn a_restart_stores_no_history_a_second_time() {
+    let (mut world, people @ [ada, _]) =
+        chatting(13, 1, Pace { fold_ms: 1_000, ..Pace::default() });
+    let mut texts = vec!["first".to_owned()];
+    texts.extend((0..10).map(|n| format!("{n} {}", "long ".repeat(2_000))));
+    texts[1..].iter().for_each(|text| _ = world.say(ada, "@bob", text));
+    world.run_for(3_000);
+    let before = objects(&mut world)["history"].1;
+    world.set_ledger_up(BUCKET, false);
+    texts.push("last".into());
+    world.say(ada, "@bob", "last");
+    for id in world.node_ids() {
+        world.kill_node(id);
+        world.run_for(1_000);
+        world.start_node(id);
+        world.run_for(1_000);
+    }
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(10_000);
+    let copy = caught_up(&mut world);
+    assert!((before + 1..before + 10_000).contains(&objects(&mut world)["history"].1));
+    assert_eq!(restored_texts(&mut world, &copy, people), texts);
 }
