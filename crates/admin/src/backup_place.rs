@@ -111,9 +111,13 @@ impl BackupPlace {
     /// keeps the backup that it had.
     pub fn copy_to(&self, to: &Self) -> Result<BackupSummary> {
         let source = self.open()?;
-        let copy = |store: &LedgerStore| match &source {
-            Source::Follower(_) => archive::import(&self.name, store),
-            Source::Objects(it) => Ok((it.cut.clone(), it.cut.copy(&*it.store, store)?)),
+        let copy = |store: &LedgerStore| {
+            // Before the cut, which makes the copy count.
+            source.copy_audit_log(store).context("can't copy the audit log")?;
+            match &source {
+                Source::Follower(_) => archive::import(&self.name, store),
+                Source::Objects(it) => Ok((it.cut.clone(), it.cut.copy(&*it.store, store)?)),
+            }
         };
         let (cut, found) = match &to.bucket {
             None if source.folder().is_some() => return archive::copy_backup(&self.name, &to.name),

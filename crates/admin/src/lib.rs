@@ -3,6 +3,7 @@
 //! A binary mounts [`NodeArgs`] as its `node` command, and [`ClusterArgs`] as its `cluster` command.
 
 mod archive;
+mod audit_copy;
 mod backup_place;
 mod commands;
 mod ledger_reading;

@@ -7,8 +7,8 @@ use lanternpost_bucket::{Cut, Error, Findings, Scope};
 use lanternpost_server::audit::AuditLog;
 
 use crate::archive::{self, Backup, BackupSummary, LedgerFolder, STILL_COPYING, read_latest};
+use crate::audit_copy::read_store;
 use crate::ledger_store::LedgerStore;
-use crate::operator::read_audit_objects;
 use crate::source::Source;
 
 /// Why a backup is read.
@@ -116,7 +116,7 @@ fn read_ledger(store: &LedgerStore, shards: u16, applied: &[(Chain, Place)]) -> 
         Some(Err(error)) if error.downcast_ref() != Some(&Halt::Dead) => return Err(error),
         _ => {}
     }
-    read_audit_objects(store, &mut AuditLog::default())
+    read_store(store, &mut AuditLog::default())
 }
 
 /// Fails unless what was `found` of `cut` is enough for `purpose`.

@@ -207,6 +207,20 @@ impl State {
     }
 
     fn hearsay(&self) -> Hearsay<'_> {
-        Hearsay(self.by_addr.values().filter_map(|it| it.said.as_ref()).collect())
+        // A node that has moved may still answer at its old address, and must not count twice.
+        let beats = self.by_addr.values().filter_map(|it| it.said.as_ref());
+        Hearsay(BTreeMap::from_iter(beats.map(|it| (it.node, it))).into_values().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_answers_at_two_addresses_is_heard_once() {
+        let slot = |node| Slot { said: Some(NodeBeat { node, ..NodeBeat::default() }), ..Slot::default() };
+        let by_addr = [("old", 1), ("new", 1), ("other", 2)].map(|(addr, node)| (addr.into(), slot(node)));
+        assert_eq!(State { by_addr: by_addr.into(), ..State::default() }.hearsay().0.len(), 2);
     }
 }

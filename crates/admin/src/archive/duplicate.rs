@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_replica::{ShardId, sync_path};
+use lanternpost_server::audit::{self, AuditLog};
 use lanternpost_server::files;
 
 use super::{Backup, BackupSummary, LedgerFolder, MANIFEST, Manifest, Pieces, log};
@@ -74,6 +75,8 @@ impl Backup {
             (self.manifest.version == 1).then(|| files::read_text(&self.dir.join(MANIFEST)));
         // After the messages, so that it has every change that they depend on.
         LedgerFolder::all(&self.dir)?.iter().try_for_each(|ledger| ledger.copy_into(to))?;
+        let log = AuditLog::load(&self.dir)?;
+        audit::append(to, &Vec::from_iter(log.lines().map(|(_, line)| line.clone())))?;
         let (era, from) = (self.latest_era(), self.dir.clone());
         let copy = Self { dir: to.into(), ..self };
         copy.gather_old_history(&from)?;

@@ -7,16 +7,15 @@ use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use lanternpost_server::audit::objects::{self, Folder};
 use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing};
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
-use lanternpost_server::ledger::{Access, Store};
+use lanternpost_server::ledger::Access;
 use lanternpost_server::pki::Keys;
 
 use super::line::Line;
 use super::{ORDER_TIMEOUT, Operator};
-use crate::archive::{Backup, LedgerFolder};
+use crate::audit_copy::read_store;
 use crate::ledger_store::LedgerStore;
 use crate::source::Source;
 
@@ -47,10 +46,7 @@ impl Operator {
 
     fn fetch_from(&self, addr: &str, log: &mut AuditLog) -> Result<()> {
         let mut line = self.call(addr, ORDER_TIMEOUT)?;
-        let Reply::Digests(digests) = line.ask(&Order::AuditDigests)? else {
-            bail!("the node's answer does not fit the question");
-        };
-        for parts in log.differences(&digests) {
+        for parts in log.differences(&digests(&mut line)?) {
             log.add(swap(&mut line, parts, Vec::new())?);
         }
         Ok(())
@@ -62,25 +58,35 @@ impl Operator {
         audit::append(dir, &AuditLog::load(dir)?.add(log.lines().map(|(_, it)| it.clone())))
     }
 
+    /// The same for a follower, which asks the node at `addr`. `log` has what was copied before.
+    pub(super) fn follow_audit_log(
+        &self,
+        addr: &str,
+        dir: &Path,
+        log: &mut AuditLog,
+    ) -> Result<()> {
+        let mut line = self.call(addr, super::REPORT_TIMEOUT)?;
+        self.swap_standing(&mut line)?;
+        for parts in log.differences(&digests(&mut line)?) {
+            let mut news = swap(&mut line, parts, Vec::new())?;
+            news.retain(|it| !log.has(it));
+            audit::append(dir, &news)?;
+            log.add(news);
+        }
+        Ok(())
+    }
+
     /// Every line that this folder, a backup or its ledger has, for the nodes of a restore.
     pub(super) fn audit_log_for<'a>(
         &self,
         backup: &Source,
         ledgers: impl Iterator<Item = &'a LedgerStore>,
     ) -> Result<Vec<String>> {
-        let (mut log, mut stores) = (AuditLog::default(), Vec::new());
-        if let Some(dir) = backup.folder().map(Backup::dir) {
-            log = AuditLog::load(dir)?;
-            for folder in LedgerFolder::all(dir)? {
-                stores.push(LedgerStore::new(Store::in_folder(&folder.path)?)?);
-            }
-        }
-        stores.extend(backup.access().map(|it| self.open_ledger(it)).transpose()?);
+        let mut log = backup.audit_log()?;
         log.add(self.known().lines_in(&[STANDING_PART]));
-        stores
-            .iter()
-            .chain(Vec::from_iter(ledgers))
-            .try_for_each(|store| read_store(store, &mut log))?;
+        for store in ledgers {
+            read_store(store, &mut log)?;
+        }
         self.learn(log.lines_in(&[STANDING_PART]))?;
         // The cluster may have been lost while its authority was being replaced.
         let earlier = Standing::of(&log, &*Keys::trusting_all(self.keys.credentials())?);
@@ -172,33 +178,16 @@ impl Operator {
     }
 }
 
-fn swap(line: &mut Line, parts: Vec<u8>, ours: Vec<String>) -> Result<Vec<String>> {
-    match line.ask(&Order::SwapAudit(parts, ours))? {
-        Reply::Lines(theirs) => Ok(theirs),
+fn digests(line: &mut Line) -> Result<Vec<u64>> {
+    match line.ask(&Order::AuditDigests)? {
+        Reply::Digests(digests) => Ok(digests),
         _ => bail!("the node's answer does not fit the question"),
     }
 }
 
-/// Adds the lines that a ledger's store has. A damaged one might be a revocation, so it is an error.
-pub(crate) fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
-    let mut damaged = Vec::new();
-    for folder in [Folder::Standing, Folder::Log] {
-        let mut ids = objects::ids_in(&store.run(folder.list())?);
-        log.lines().for_each(|(id, _)| _ = ids.remove(id));
-        let replies = store.run_all(ids.iter().map(|id| folder.get(*id)))?;
-        for (id, reply) in ids.into_iter().zip(replies) {
-            match objects::line_in(id, reply) {
-                Some(line) => drop(log.add([line])),
-                None => damaged.push((id, folder)),
-            }
-        }
-    }
-    // The other folder may have had it.
-    match damaged.into_iter().find(|(id, _)| log.lines().all(|it| it.0 != id)) {
-        None => Ok(()),
-        Some((id, folder)) => bail!(
-            "the object {} is damaged; delete it, and afterwards check `cluster operator list`",
-            folder.name(id)
-        ),
+fn swap(line: &mut Line, parts: Vec<u8>, ours: Vec<String>) -> Result<Vec<String>> {
+    match line.ask(&Order::SwapAudit(parts, ours))? {
+        Reply::Lines(theirs) => Ok(theirs),
+        _ => bail!("the node's answer does not fit the question"),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -14,6 +14,7 @@ use lanternpost_node::backup::{
     Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader, answer_limit_ms,
 };
 use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_server::audit::AuditLog;
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::counter::BOOT_ID;
 use lanternpost_wire::Certified;
@@ -183,7 +184,7 @@ impl Operator {
         let now_ms = || started.elapsed().as_millis() as u64;
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
-        let keeper = start_roster_keeper(self.clone());
+        let keeper = start_roster_keeper(self.clone(), dir.into());
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
@@ -494,10 +495,11 @@ fn take_copy(new: NewCopy, Line { mut stream, .. }: Line) -> Result<CopyFiles, C
 }
 
 /// Brings the operator's folder up to date whenever it lacks one of the addresses that are sent, since
-/// the next run starts from that folder. The thread ends with the sender.
-fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
+/// the next run starts from that folder. It keeps the audit log in `dir` too. The thread ends with the sender.
+fn start_roster_keeper(operator: Operator, dir: PathBuf) -> SyncSender<Vec<String>> {
     let (keeper, known) = mpsc::sync_channel::<Vec<String>>(0);
     std::thread::spawn(move || {
+        let mut log = AuditLog::load(&dir).unwrap_or_default();
         for addresses in known {
             if let Ok(roster) = operator.roster()
                 && (addresses.iter().any(|addr| roster.listed().all(|node| node.addr != *addr))
@@ -509,8 +511,7 @@ fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
             // The folder may have new credentials, and the cluster may have revoked a node.
             operator.reload().ok();
             if let Some(addr) = addresses.choose(&mut rand::rng()) {
-                let line = operator.call(addr, super::REPORT_TIMEOUT);
-                line.and_then(|mut it| operator.swap_standing(&mut it)).ok();
+                operator.follow_audit_log(addr, &dir, &mut log).ok();
             }
             std::thread::sleep(Duration::from_secs(1));
         }

@@ -54,7 +54,6 @@ use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress
 use rustls::ClientConfig;
 
 pub use self::accounts::AccountInfo;
-pub(crate) use self::audit::read_store as read_audit_objects;
 pub use self::backup_event::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::bucket_status::BucketBackupStatus;
@@ -304,7 +303,9 @@ impl Operator {
     /// Ends a drain.
     pub fn resume(&self, name: &str) -> Result<()> {
         let status = self.status()?;
-        self.set(&status, joined(&status, name)?, NodeState::Active)
+        let node = joined(&status, name)?;
+        ensure!(!self.standing().revoked_in(status.era).contains(&node), "the key of {name} is revoked, so it can't come back");
+        self.set(&status, node, NodeState::Active)
     }
 
     /// Moves all replicas off these nodes, retires them for good, and waits for that.

@@ -101,6 +101,8 @@ pub struct Follower {
     on_disk: Catalog,
     nodes: BTreeMap<NodeId, String>,
     nodes_version: u64,
+    /// Nodes that failed to answer at their present addresses when they were last asked.
+    unreached: BTreeSet<NodeId>,
     /// Nodes that owe an answer, perhaps to an earlier round, each with when it was asked.
     busy: BTreeMap<NodeId, u64>,
     /// Nodes that have answered after their round, while a shard was short of notes. Each has how long that took.
@@ -184,6 +186,7 @@ impl Follower {
             on_disk,
             nodes,
             nodes_version: 0,
+            unreached: BTreeSet::new(),
             busy: BTreeMap::new(),
             late: BTreeMap::new(),
             copying: BTreeMap::new(),
@@ -247,6 +250,7 @@ impl Follower {
     /// Takes an operator's word for a node's address, until a node names another.
     pub fn set_address(&mut self, node: NodeId, addr: String) {
         self.nodes.insert(node, addr);
+        self.unreached.remove(&node);
     }
 
     /// The shards for which the last round found no leader with a majority in reach.
@@ -297,6 +301,7 @@ impl Follower {
         let took_ms = self.busy.get(&node).map_or(0, |asked_ms| now_ms - asked_ms);
         let is_awaited = self.round.awaited.contains(&node);
         self.unanswered(node);
+        self.unreached.remove(&node);
         if !is_awaited && !self.leaderless.is_empty() {
             self.late.insert(node, took_ms);
         }
@@ -316,6 +321,7 @@ impl Follower {
     pub fn unanswered(&mut self, node: NodeId) {
         self.busy.remove(&node);
         self.round.awaited.remove(&node);
+        self.unreached.insert(node);
     }
 
     /// The node's copy has begun.
@@ -395,11 +401,13 @@ impl Follower {
                 (self.nodes, self.nodes_version) =
                     (cluster.nodes.into_iter().collect(), cluster.version);
             } else if !self.leaderless.is_empty() {
-                // The map may have gone back, so that only a lower version names the nodes it lacks.
-                cluster
-                    .nodes
-                    .into_iter()
-                    .for_each(|(id, addr)| _ = self.nodes.entry(id).or_insert(addr));
+                // The map may have gone back, so that only a lower version names the nodes it lacks,
+                // or where one has moved.
+                for (id, addr) in cluster.nodes {
+                    if self.unreached.contains(&id) || !self.nodes.contains_key(&id) {
+                        self.nodes.insert(id, addr);
+                    }
+                }
             }
             self.round.notes.insert(node, note.commits);
         }

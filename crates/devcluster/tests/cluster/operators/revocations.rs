@@ -2,6 +2,8 @@
 
 use std::sync::Barrier;
 
+use lanternpost_server::audit::AuditLog;
+
 use super::*;
 
 #[test]
@@ -92,6 +94,7 @@ fn a_revoked_node_gives_up_its_address() {
     run(&cluster, "operator", "revoke-node n3");
     cluster.wait_for_status("the others serve", |it| it.unavailable == 0);
     assert!(cluster.operator().has_removed(cluster.nodes()[2].id).unwrap());
+    fails(&cluster, "operator", "resume n3", "is revoked");
     run(&cluster, "operator", &format!("token n4={}", cluster.nodes()[2].addr));
 }
 
@@ -104,5 +107,33 @@ fn an_act_is_dated_by_the_clusters_clock() {
     wait_until("an act has that date", || {
         answer(&cluster, &founder, &Order::DropOutgoingAuthority);
         cluster.operator().audit().unwrap().0.iter().any(|it| it.at_ms < yesterday_ms)
+    });
+}
+
+fn lines_in(dir: PathBuf) -> String {
+    AuditLog::load(&dir).unwrap().lines().map(|(_, line)| line.as_str()).collect()
+}
+
+#[test]
+fn a_copy_of_a_backup_has_its_revocations_and_acts() {
+    let cluster = Cluster::new(1);
+    add(&cluster, "ada");
+    for line in ["operator revoke ada", "backup single", "copy-backup single copy"] {
+        run(&cluster, "operator", line);
+    }
+    let lines = lines_in(cluster.dir().join("copy"));
+    assert!(lines.contains("revocation") && lines.contains("adds the operator ada"), "{lines}");
+}
+
+#[test]
+fn a_follower_that_is_not_the_ledger_keeps_revocations_and_acts() {
+    let mut cluster = Cluster::with(1, |it| it.has_ledger = true);
+    cluster.wait_for_status("the ledger is whole", |it| it.ledger.state == LedgerState::Whole);
+    cluster.follow(PATIENCE).unwrap();
+    add(&cluster, "ada");
+    run(&cluster, "operator", "operator revoke ada");
+    wait_until("its folder has both", || {
+        let lines = lines_in(cluster.backup_dir());
+        lines.contains("revocation") && lines.contains("adds the operator ada")
     });
 }

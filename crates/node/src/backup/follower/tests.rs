@@ -86,6 +86,23 @@ fn a_follower_that_lacks_a_leader_learns_of_nodes_from_a_map_that_went_back() {
     assert_eq!(hear(&mut follower, 10, &[1]), [1]);
 }
 
+#[test]
+fn a_follower_that_lacks_a_leader_learns_where_a_silent_node_has_moved_since_a_rollback() {
+    let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
+    let hear = |follower: &mut Follower, version, addr: &str| {
+        let nodes = [1, 2].iter().map(|node| (*node, addr.into())).collect();
+        let cluster =
+            Some(Cluster { active_version: VERSION, era: 7, present_era: 7, version, nodes });
+        let round = follower.round.number;
+        follower.take_note(1, Note { node: 1, round, commits: Vec::new(), cluster });
+    };
+    hear(&mut follower, 9, "old");
+    follower.leaderless = vec![0];
+    follower.unanswered(2);
+    hear(&mut follower, 8, "new");
+    assert_eq!(Vec::from_iter(follower.addresses()), ["old", "new"]);
+}
+
 /// One round of a backup that has all of its one shard. Returns what it does besides asking.
 fn round(era: u64, kept_note: bool) -> Vec<Action> {
     let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
