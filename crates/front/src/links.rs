@@ -219,8 +219,10 @@ mod tests {
 
     #[test]
     fn a_node_that_answers_at_two_addresses_is_heard_once() {
-        let slot = |node| Slot { said: Some(NodeBeat { node, ..NodeBeat::default() }), ..Slot::default() };
-        let by_addr = [("old", 1), ("new", 1), ("other", 2)].map(|(addr, node)| (addr.into(), slot(node)));
+        let slot =
+            |node| Slot { said: Some(NodeBeat { node, ..NodeBeat::default() }), ..Slot::default() };
+        let by_addr =
+            [("old", 1), ("new", 1), ("other", 2)].map(|(addr, node)| (addr.into(), slot(node)));
         assert_eq!(State { by_addr: by_addr.into(), ..State::default() }.hearsay().0.len(), 2);
     }
 }

@@ -338,8 +338,8 @@ impl ClusterArgs {
             Command::Backup { dir, key, follow } => {
                 backup::take(&open()?, (dir, key.access(dir, &self.operator)?), *follow, json)?
             }
-            Command::Ledger(naming) => naming.run(&self.operator, json)?,
-            Command::History(moving) => moving.run(&self.operator, json)?,
+            Command::Ledger(naming) => naming.run(&open()?, &self.operator, json)?,
+            Command::History(moving) => moving.run(&open()?, &self.operator, json)?,
             Command::Mend { backup, key } => {
                 let count = open()?.mend_history(&key.find(backup, &self.operator)?)?;
                 let text =

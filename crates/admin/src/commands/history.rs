@@ -33,12 +33,11 @@ pub(super) struct Moving {
 }
 
 impl Moving {
-    pub fn run(&self, operator_dir: &Path, json: bool) -> Result<()> {
+    pub fn run(&self, operator: &Operator, operator_dir: &Path, json: bool) -> Result<()> {
         let access = self.key.access(&self.bucket, operator_dir)?;
         let access = access.context("write a bucket as https://HOST/BUCKET")?;
         let keep_ms = self.unsafe_keep_ms.unwrap_or(u64::from(self.keep_days) * DAY_MS);
         let mut tell = backup::printer(self.bucket.display().to_string(), json);
-        let operator = Operator::open(operator_dir)?;
         let status = operator.keep_history_in(&access, (self.durable, keep_ms), &mut tell)?;
         let old = status.old_history.context("no shard has a leader; see `cluster status`")?;
         let rule = match self.durable {

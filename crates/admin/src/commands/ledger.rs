@@ -82,8 +82,7 @@ impl BucketKey {
 }
 
 impl Naming {
-    pub fn run(&self, operator_dir: &Path, json: bool) -> Result<()> {
-        let operator = Operator::open(operator_dir)?;
+    pub fn run(&self, operator: &Operator, operator_dir: &Path, json: bool) -> Result<()> {
         match self.key.access(&self.place, operator_dir)? {
             Some(bucket) => operator.keep_ledger_in(&bucket)?,
             None => operator.keep_ledger_with(&self.place)?,

@@ -304,7 +304,10 @@ impl Operator {
     pub fn resume(&self, name: &str) -> Result<()> {
         let status = self.status()?;
         let node = joined(&status, name)?;
-        ensure!(!self.standing().revoked_in(status.era).contains(&node), "the key of {name} is revoked, so it can't come back");
+        ensure!(
+            !self.standing().revoked_in(status.era).contains(&node),
+            "the key of {name} is revoked, so it can't come back"
+        );
         self.set(&status, node, NodeState::Active)
     }
 
