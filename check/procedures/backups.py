@@ -58,7 +58,6 @@ class Backup:
     """Whether a command has called it whole, and the check has not damaged it since."""
     is_due: bool = False
     """Whether a step has had to do with it since it was last restored."""
-    is_single: bool = False
     follower: Follower | None = None
 
     @property

@@ -114,7 +114,7 @@ def perform(world: World, *args: str | Path) -> Result:
         if first.ok:
             return first
         if dice.random() < 0.5:
-            judge.try_backups(world)
+            judge.try_backups(world, is_midway=True)
         world.order("wait", "--within", "10")
     with _chatter(world, dice):
         return world.order(*args)

@@ -67,16 +67,16 @@ def settle(world: World) -> Result:
     return statuses[-1]
 
 
-def _restorer(world: World, is_live: bool) -> Operator:
-    """Only a folder that has met the cluster lately can know that a cold backup is outdated."""
-    drawn = world.dice.choice(world.operators)
-    operator = drawn if is_live else world.acting
+def _restorer(world: World) -> Operator:
+    operator = world.dice.choice(world.operators)
     if world.is_careful:
         world.hand_over_keys(operator.folder)
     return operator
 
 
-def try_backups(world: World, restored: list[Backup] | None = None) -> None:
+def try_backups(
+    world: World, restored: list[Backup] | None = None, is_midway: bool = False
+) -> None:
     """Verifies every backup, and restores those that are named, or else those that are due."""
     asked, status = now(), world.status()
     live, ledger = _note_promises(world, status, asked), part(status.last, "ledger")
@@ -85,9 +85,10 @@ def try_backups(world: World, restored: list[Backup] | None = None) -> None:
         restored = [*due, *(backup for backup in live if backup not in due)][:_TRIALS]
     trials = []
     for backup in world.backups:
-        operator = _restorer(world, backup in live) if backup in restored else world.acting
+        operator = _restorer(world) if backup in restored else world.acting
         trial = Trial(world, backup, operator, world.store.clone(), world.folder / world.fresh("t"))
-        trial.restores = backup in restored
+        trial.restores, trial.is_midway = backup in restored, is_midway and backup not in live
+        trial.is_informed = backup in live or operator == world.acting
         backup.is_due &= not trial.restores
         trial.is_alone = trial.restores and backup.is_promised and world.dice.random() < 0.3
         if backup in live and ledger.get("state") == "whole":

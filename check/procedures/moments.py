@@ -17,7 +17,7 @@ _VERIFIED = 12
 def whole_throughout(world: World) -> Iterator[None]:
     """The store is wound back to some of those moments, and one of them may get a trial."""
     whole = {it: set(it.owed) for it in world.backups if it.is_bucket and it.is_promised}
-    since, outcasts = world.store.writes, len(world.people.outcasts)
+    since = world.store.writes
     yield
     if world.store.harmed_at > since:
         return
@@ -28,10 +28,12 @@ def whole_throughout(world: World) -> Iterator[None]:
         backup, at = moments.pop(int(world.dice.random() * len(moments)))
         then = Backup(backup.place, whole[backup] - world.given_up, is_promised=True)
         folder = world.folder / world.fresh("t")
-        trial = Trial(world, then, world.acting, world.store.clone(at), folder, outcasts=outcasts)
-        trial.restores = is_eventful and number == 0
+        trial = Trial(world, then, world.acting, world.store.clone(at), folder, is_informed=False)
+        trial.restores, trial.is_midway = is_eventful and number == 0, True
         try:
-            apart(trial.run).result()
+            # A moment that does not verify has had a whole trial, and the next would be alike.
+            if "restore" in apart(trial.run).result() and not trial.restores:
+                return
         except BrokenError as broken:
             broken.add_note(f"just after {world.store.describe(at)}, in the middle of that step")
             raise

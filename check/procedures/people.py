@@ -35,6 +35,10 @@ class Outcast:
     home: str
     chat: str
 
+    @property
+    def fact(self) -> str:
+        return f"removal {self.home}"
+
 
 class People:
     """Ada writes to Bo. Owners have a laptop and a phone, and guests are in Ada's group.
@@ -46,7 +50,7 @@ class People:
     def __init__(self, setting: Setting) -> None:
         self.setting, self.asleep = setting, setting.folder / "asleep"
         self.facts: dict[str, float] = {}
-        """Each text, file or revocation that the cluster owes, and when it was confirmed."""
+        """Each text, file, removal, closing or revocation that is owed, with its time."""
         self.outcasts: list[Outcast] = []
         self.newcomers: list[str] = []
         self.group = ""
@@ -111,13 +115,17 @@ class People:
         if self.run("ada", "send", "@bo", "--file", str(path), f"{fact}:").code == 0:
             self.facts[fact] = now()
 
+    def _cast_out(self, outcast: Outcast) -> None:
+        self.outcasts.append(outcast)
+        self.facts[outcast.fact] = now()
+
     def remove_phone(self) -> None:
         if self._owners:
             name = self._owners.pop()
             self._awake.remove(f"{name}-phone")
             removal = self.run(name, "device", "remove", self._phones[name])
             if any(line.get("status") == "confirmed" for line in removal.lines):
-                self.outcasts.append(Outcast(f"{name}-phone", f"@{name}"))
+                self._cast_out(Outcast(f"{name}-phone", f"@{name}"))
 
     def expel_guest(self) -> None:
         if self._guests:
@@ -125,7 +133,7 @@ class People:
             self._awake.remove(name)
             removal = self.run("ada", "group", "remove", self.group, f"@{name}")
             if any(line.get("status") == "confirmed" for line in removal.lines):
-                self.outcasts.append(Outcast(name, self.group))
+                self._cast_out(Outcast(name, self.group))
 
     def give_up_account(self) -> str | None:
         """Names an account that the operator may close."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from check.procedures import folders, keys, restoring
 from check.procedures.backups import Backup
 from check.procedures.machines import Machines, Run
+from check.procedures.people import Outcast
 from check.procedures.program import Program
 from check.procedures.s3.door import door
 from check.procedures.s3.store import Store
@@ -38,8 +39,10 @@ class Trial:
     """Whether `status` has promised a restore with no quarantine."""
     is_alone: bool = False
     """Whether every other bucket is lost too."""
-    outcasts: int | None = None
-    """How many of them had been put out by then, if the store is of an earlier moment."""
+    is_midway: bool = False
+    """Whether a command is unfinished. The earlier state may then be restored only on request."""
+    is_informed: bool = True
+    """Whether the folder or the store can know of removals that the backup lacks."""
     ways: list[list[str]] | None = None
     afterwards: Callable[[Run], None] | None = None
 
@@ -95,21 +98,23 @@ class Trial:
         world, backup = self.world, self.backup
         verified = self._operate("verify", backup.place, *world.key_for(backup.place))
         self._steps.append(f"verify {verified}")
-        if backup.is_promised and not verified.ok:
+        is_doubted = backup.is_promised and not verified.ok
+        if is_doubted and not self.is_midway:
             raise BrokenError("spoiled", "a backup that was called whole does not verify")
-        if not self.restores:
+        if not self.restores and not is_doubted:
             return False
-        ways = self.ways or (restoring.ANY if verified.ok else restoring.PLAIN)
+        must_restore = verified.ok or is_doubted
+        ways = self.ways or (restoring.ANY if must_restore else restoring.PLAIN)
         if self.is_alone or world.has_lost_bucket:
-            if not verified.ok:
+            if not verified.ok and not (is_doubted and backup.is_bucket):
                 return False
             self._source = restoring.with_old_history(world, self._operate, backup, self.store)
         way, refusals = restoring.begin(
             world, self._operate, self._source, world.machines.names, ways
         )
         self._steps.append("restore refused" if way is None else " ".join(["restore", *way]))
-        if way is None and verified.ok:
-            raise BrokenError("unrestorable", f"`verify` passes, but `restore` {refusals}")
+        if way is None and must_restore:
+            raise BrokenError("unrestorable", f"it was called whole, but `restore` {refusals}")
         self.has_ledger &= self._source is backup
         if way and self.has_ledger and restoring.NO_LEDGER in way:
             raise BrokenError("quarantined", f"the ledger was whole, but `restore` {refusals}")
@@ -123,7 +128,9 @@ class Trial:
         has_moved = not {*names} & {*FOUNDERS}
         witnesses = Witnesses(world.people, self.folder, cluster if has_moved else None)
         witnesses.read(owed)
-        witnesses.shut_out(world.people.outcasts[: self.outcasts])
+        outcasts = world.people.outcasts
+        self._count_devices([it for it in outcasts if it.fact in owed or self.has_ledger])
+        witnesses.shut_out([it for it in outcasts if it.fact in owed or self.is_informed])
         witnesses.stay_closed(owed)
         if self.has_ledger:
             witnesses.need_no_one(world.people.newcomers)
@@ -132,3 +139,9 @@ class Trial:
             keys.tell_fronts_apart(world, cluster)
         if self.afterwards:
             self.afterwards(self._operate)
+
+    def _count_devices(self, outcasts: list[Outcast]) -> None:
+        """A quarantine would keep a phone that is back from reading, but only for three days."""
+        for name in [it.chat[1:] for it in outcasts if it.chat.startswith("@")]:
+            if self._operate("account", "show", name).last.get("devices", 1) > 1:
+                raise BrokenError("readmitted", f"the removed phone is a device of {name} again")

@@ -122,6 +122,11 @@ class World:
     def followed(self) -> list[Backup]:
         return [backup for backup in self.backups if backup.follower]
 
+    @property
+    def idle_folders(self) -> list[Backup]:
+        """Single backups, copies, and the folders of followers that have ended."""
+        return [it for it in self.backups if not it.is_bucket and not it.follower]
+
     def follow(self, backup: Backup, operator: Path) -> Follower:
         """Starts a follower there, in the place of any other."""
         if backup.follower:

@@ -11,6 +11,7 @@ GROUPS: dict[str, list[Step]] = {
     "moves": [
         moves.follower,
         moves.restart_follower,
+        moves.reuse_folder,
         moves.bucket,
         moves.ledger,
         moves.history,

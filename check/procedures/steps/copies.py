@@ -25,14 +25,13 @@ def some_promised(world: World) -> Backup | None:
 
 
 def single(world: World) -> None:
-    earlier = [backup for backup in world.backups if backup.is_single]
+    earlier = world.idle_folders
     if world.dice.random() < 0.5:
         target = some_bucket(world)
     elif earlier and world.dice.random() < 0.6:
         target = world.dice.choice(earlier)
     else:
         target = world.new_backup("single")
-        target.is_single = True
     facts = set(world.people.facts)
     world.will_write(target, facts)
     if perform(world, "backup", target.place, *world.key_for(target.place)).ok:

@@ -39,6 +39,19 @@ def follower(world: World) -> None:
         start_follower(world, world.new_backup("follower"))
 
 
+def reuse_folder(world: World) -> None:
+    """A follower starts on a folder that has been idle. It may refuse, but must not spoil it."""
+    if len(world.followed) > 1 or not world.idle_folders:
+        return
+    backup = world.dice.choice(world.idle_folders)
+    world.hand_over_keys(world.acting.folder)
+    started = world.follow(backup, world.acting.folder)
+    until(lambda: started.keeps_up() or not started.is_running())
+    if not started.is_running():
+        world.say(f"    it has ended: {started.said()[-200:].strip()}")
+        world.unfollow(backup)
+
+
 def restart_follower(world: World) -> None:
     if world.followed:
         backup = world.dice.choice(world.followed)

@@ -14,8 +14,10 @@ _ROTATIONS = 6
 
 
 def add_operator(world: World) -> None:
-    name = world.fresh("op")
-    folder = world.folder / name
+    """She may have the name of one who was revoked."""
+    folder = world.folder / world.fresh("op")
+    ended = {it.name for some in world.revoked.values() for it in some}
+    name = world.dice.choice([folder.name, *sorted(ended - {it.name for it in world.operators})])
     if perform(world, "operator", "add", name, "--out", folder).ok:
         world.operators.append(Operator(name, folder))
         if not until(lambda: world.program.operate(folder, "operator", "list").ok):
@@ -50,7 +52,7 @@ def revoke(world: World) -> None:
     _take_over_followers(world, ended)
     world.operators = [operator for operator in world.operators if operator not in ended]
     if perform(world, "operator", "revoke", name).ok:
-        _end(world, f"the revocation of {name}", ended)
+        _end(world, world.fresh(f"the revocation of {name}, number "), ended)
 
 
 def rotate(world: World) -> None:

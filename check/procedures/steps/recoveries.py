@@ -15,7 +15,8 @@ from check.procedures.world import World, part
 
 def _begin_restore(world: World, source: Backup) -> list[str]:
     operate, names = interrupting(world, world.order), world.machines.names
-    way, refusals = restoring.begin(world, operate, source, names, restoring.ANY)
+    ways = restoring.LEDGERLESS if world.dice.random() < 0.2 else restoring.ANY
+    way, refusals = restoring.begin(world, operate, source, names, ways)
     if way is None:
         raise BrokenError("unrestorable", f"{source.name} was whole, but `restore` {refusals}")
     world.recoveries += 1
