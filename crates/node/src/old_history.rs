@@ -38,10 +38,11 @@ impl OldHistoryReport {
 }
 
 impl ShardOldHistory {
-    pub(crate) fn of(kv: &Kv, times: Option<Times>) -> Option<Self> {
+    pub(crate) fn of(kv: &Kv, times: Option<Times>, runs: &[u64]) -> Option<Self> {
         let state = OldHistory::load(kv);
         let policy = state.policy.as_ref()?;
-        let holdup = state.first_waiting(kv).zip(times).and_then(|(it, at)| it.holdup(policy, at));
+        let holdup =
+            state.first_waiting(kv).zip(times).and_then(|(it, at)| it.holdup(policy, at, runs));
         Some(Self { state, moved_bytes: kv.moved_bytes(), holdup })
     }
 }

@@ -578,6 +578,9 @@ impl Command {
             Self::Ledger { .. } | Self::Gate { .. } => LEDGER_VERSION,
             Self::Skip { .. } | Self::Connected(_) => 5,
             Self::Renew { .. } => 6,
+            Self::OldHistory { step: crate::HistoryStep::CopiedBy(..), .. } => {
+                crate::COPIER_VERSION
+            }
             Self::OldHistory { .. } => crate::OLD_HISTORY_VERSION,
             Self::WithdrawResignation { .. } => {
                 lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION

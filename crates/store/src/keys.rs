@@ -302,6 +302,10 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
     lanternpost_wire::to_bytes(value).into_boxed_slice().into()
 }
 
+pub(crate) fn parses<T: Row>(bytes: &[u8]) -> bool {
+    Fields(bytes).take::<T>().is_ok()
+}
+
 /// The disk checksums what it returns, so a value that doesn't parse is a bug.
 pub(crate) fn decode<T: Row>(bytes: &[u8]) -> T {
     Fields(bytes).take().expect("a stored value has its key's type")

@@ -58,8 +58,8 @@ pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use old_history::{
-    Dropping, HistoryPolicy, HistoryStep, Holdup, MovedNotes, OLD_HISTORY_VERSION, OldHistory,
-    OldSegment, old_object_name,
+    COPIER_VERSION, Dropping, HistoryPolicy, HistoryStep, Holdup, MovedNotes, OLD_HISTORY_VERSION,
+    OldHistory, OldSegment, old_object_name,
 };
 pub use old_segments::OldSegments;
 pub use outcome::{

@@ -20,6 +20,9 @@ use crate::keys::{Key, Space, decode};
 /// The version that must be active before any step.
 pub const OLD_HISTORY_VERSION: Version = 6;
 
+/// The version that must be active before [`HistoryStep::CopiedBy`].
+pub const COPIER_VERSION: Version = 7;
+
 /// An operator's word on a cluster's old history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct HistoryPolicy {
@@ -71,6 +74,10 @@ pub struct OldSegment {
     /// The log and position at which the leader's pass over the shard goes on, unless that has ended.
     #[n(5)]
     pub next: Option<(u64, u64)>,
+    /// The run of the follower whose folder has that copy.
+    #[n(6)]
+    #[serde(default)]
+    pub copier: Option<u64>,
 }
 
 /// Why a segment may not be dropped yet.
@@ -79,7 +86,7 @@ pub struct OldSegment {
 pub enum Holdup {
     /// So much of the wait is left, in milliseconds.
     Waiting(u64),
-    /// No backup in another store has it, and the bucket is not declared durable.
+    /// No follower that runs has it, and the bucket is not declared durable.
     NotCopied,
 }
 
@@ -92,7 +99,7 @@ pub enum HistoryStep {
     /// The bucket has the segment with this number, at these times.
     #[n(1)]
     Stored(#[n(0)] u64, #[n(1)] OldSegment, #[n(2)] Times),
-    /// A backup in another store has the segment with this number and id, synced and checked.
+    /// What version 6 said in place of [`HistoryStep::CopiedBy`]. No leader drops a segment on this word.
     #[n(2)]
     Copied(#[n(0)] u64, #[cbor(n(1), with = "cbor::bytes")] ObjectId),
     /// The first segment that waits has been read back, and equals the leader's records.
@@ -104,6 +111,9 @@ pub enum HistoryStep {
     /// A restore has found all segments at this place.
     #[n(5)]
     Relocate(#[n(0)] String),
+    /// The folder of the follower with this run has the segment with this number and id, synced and checked.
+    #[n(6)]
+    CopiedBy(#[n(0)] u64, #[cbor(n(1), with = "cbor::bytes")] ObjectId, #[n(2)] u64),
 }
 
 /// What takes the place of a segment's records.
@@ -145,7 +155,7 @@ impl OldSegment {
     /// That of `content`, which is yet to be dated.
     pub fn of(id: ObjectId, content: &[u8], next: Option<(u64, u64)>) -> Self {
         let (bytes, hash) = (content.len() as u64, hash(content));
-        Self { id, bytes, hash, stored_ms: 0, is_copied: false, next }
+        Self { id, bytes, hash, stored_ms: 0, is_copied: false, next, copier: None }
     }
 
     /// The segment with this number, if there is one.
@@ -170,8 +180,15 @@ impl OldSegment {
         hash(content) == self.hash
     }
 
-    /// What keeps it on the disks at these `times`.
-    pub fn holdup(&self, policy: &HistoryPolicy, times: Times) -> Option<Holdup> {
+    /// What keeps it on the disks at these `times`, while the followers with these `runs` are heard.
+    /// The folder of any other may be lost.
+    pub fn holdup(&self, policy: &HistoryPolicy, times: Times, runs: &[u64]) -> Option<Holdup> {
+        let is_copied = self.copier.is_some_and(|it| runs.contains(&it));
+        Self { is_copied, ..*self }.stored_holdup(policy, times)
+    }
+
+    /// The same by what every replica knows.
+    fn stored_holdup(&self, policy: &HistoryPolicy, times: Times) -> Option<Holdup> {
         match policy.wait_ms.saturating_sub(times.waited_ms(self.stored_ms)) {
             _ if broken(Rule::H1) => None,
             _ if !self.is_copied && !policy.is_durable => Some(Holdup::NotCopied),
@@ -232,9 +249,14 @@ impl OldHistory {
                 let segment = OldSegment::load(number, kv).filter(|it| it.id == id)?;
                 segment_key(number).put(kv, &Tagged(OldSegment { is_copied: true, ..segment }));
             }
+            HistoryStep::CopiedBy(number, id, run) => {
+                let segment = OldSegment::load(number, kv).filter(|it| it.id == id)?;
+                let segment = OldSegment { is_copied: true, copier: Some(run), ..segment };
+                segment_key(number).put(kv, &Tagged(segment));
+            }
             HistoryStep::Drop(dropping) => {
                 let (policy, segment) = self.policy.as_ref().zip(self.first_waiting(kv))?;
-                let is_due = segment.holdup(policy, dropping.times).is_none();
+                let is_due = segment.stored_holdup(policy, dropping.times).is_none();
                 (dropping.fits(&segment, kv) && is_due).then_some(())?;
                 kv.move_out(&dropping.runs);
                 keep(&dropping.notes, kv);

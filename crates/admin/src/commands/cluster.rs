@@ -275,7 +275,7 @@ impl ClusterArgs {
                 let is_well = status.is_healthy()
                     && !status.backup.is_some_and(|it| it.has_failed())
                     && status.bucket_backup.iter().all(|it| !it.has_failed())
-                    && status.old_history.iter().all(|it| it.cause.is_none())
+                    && status.old_history.iter().all(|it| !it.has_failed())
                     && !status.ledger.has_failed()
                     && status.ledger.cut_off.is_empty()
                     && status.followers.iter().all(|it| it.running)

@@ -38,7 +38,7 @@ use crate::archive::{
 const STUCK: Duration = Duration::from_secs(30);
 const STUCK_ANSWERS: u32 = 6;
 
-/// A node's address, what it is asked, and whether it is to be told that the backup lacks files.
+/// A node's address, what it is asked, and whether it is to be told that the backup lacks files or old history.
 type Question = (String, Ask, bool);
 
 enum Input {
@@ -108,7 +108,7 @@ impl Operator {
         // A segment is named before it is dropped, so this finds all that the cut needs.
         let status = self.status()?;
         if status.old_history.is_some() {
-            let copied = OldCopier::new(dir, false)?.pass(self, &status);
+            let copied = OldCopier::new(dir, None)?.pass(self, &status);
             copied.context("the backup lacks old history; run it again to go on")?;
         }
         self.back_up_audit_log(dir)?;
@@ -188,8 +188,8 @@ impl Operator {
         let mut watcher = (!copies_files && goal == Goal::Follow)
             .then(|| Self::open(&self.dir).map(start_settings_watcher))
             .transpose()?;
-        let old = (goal == Goal::Follow)
-            .then(|| Self::open(&self.dir).map(|own| OldCopies::start(own, dir, &status)))
+        let old = copier
+            .map(|it| Self::open(&self.dir).map(|own| OldCopies::start(own, dir, it.run, &status)))
             .transpose()?;
         let (mut is_ready, mut owes_ready, mut awaited_ledger) = (false, false, None);
         loop {
@@ -206,7 +206,10 @@ impl Operator {
             let limit = driver.resumed.map_or(FILES_LATE, |at| at.elapsed().min(FILES_LATE));
             let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(limit);
             driver.lacks_files = goal == Goal::Follow
-                && (is_late || driver.inherited_s.is_some() || driver.lacks_unreadable());
+                && (is_late
+                    || driver.inherited_s.is_some()
+                    || driver.lacks_unreadable()
+                    || !old.iter().all(OldCopies::is_whole));
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
                 is_ready |= matches!(action, Action::Ready);

@@ -21,7 +21,7 @@ pub struct BackupStatus {
     pub stopped_shards: usize,
     /// How many shards have stopped, since they lack entries that it has.
     pub forked_shards: usize,
-    /// Whether it lacks files that are older than its cut by more than a moment.
+    /// Whether it lacks files that are older than its cut by more than a moment, or old history.
     pub files_behind: bool,
 }
 
@@ -89,8 +89,11 @@ impl fmt::Display for BackupStatus {
                 ": what a restore would lose is unknown, but `cluster verify` gives the backup's date"
             );
         };
-        let files =
-            if self.files_behind { ", and earlier files that it has yet to copy" } else { "" };
+        let files = if self.files_behind {
+            ", and earlier files or old history that it has yet to copy"
+        } else {
+            ""
+        };
         write!(f, ": a restore would lose the last {:.1} s{files}", age_ms as f64 / 1e3)
     }
 }

@@ -31,6 +31,7 @@ impl Operator {
         access: &Access,
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<()> {
+        self.add_bucket(access)?;
         self.ensure_history_is_in(&access.place().text())?;
         self.name_ledger_in(access, true)?;
         self.await_bucket_backup(tell)

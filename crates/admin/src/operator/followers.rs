@@ -22,7 +22,12 @@ impl Operator {
             .iter()
             .filter(|it| [path, &here].contains(&Path::new(&it.folder.path)));
         let (running, silent): (Vec<_>, Vec<_>) = named.partition(|it| it.running);
-        let was_ledger = self.retire_ledger_at(&status, path)? || has_left(&status, path);
+        // Two machines may have their folders at one path. The one that holds the ledger is then not meant.
+        let identity = status.ledger.live().and_then(|it| it.identity());
+        let is_held = identity.is_some_and(|it| status.ledger.holders.contains_key(&it));
+        let is_namesake = is_held && !running.is_empty() && !silent.is_empty();
+        let was_ledger =
+            !is_namesake && (self.retire_ledger_at(&status, path)? || has_left(&status, path));
         if !was_ledger && self.retire_unused_ledger(&status, path)? {
             return Ok(());
         }

@@ -7,6 +7,8 @@ use lanternpost_server::control::Report;
 use lanternpost_store::{HistoryPolicy, Holdup, old_object_name};
 use serde::Serialize;
 
+use super::old_history::PAUSED_MS;
+
 /// The history that is in a bucket, or on its way there.
 #[derive(Clone, Debug, Serialize)]
 pub struct OldHistoryStatus {
@@ -14,6 +16,8 @@ pub struct OldHistoryStatus {
     pub place: String,
     /// How it is doing.
     pub state: OldHistoryState,
+    /// Whether the nodes back up to another bucket, which may lack what has left the disks.
+    pub is_left_behind: bool,
     /// Whether the operator has declared that store durable.
     pub is_durable: bool,
     /// For how long the disks keep what the bucket has.
@@ -34,10 +38,12 @@ pub struct OldHistoryStatus {
 pub enum OldHistoryState {
     /// History leaves the disks as its wait ends.
     Moving,
-    /// Some stays, since no backup in another store has it.
+    /// Some stays, since no follower that runs has it.
     NotCopied,
     /// All further history stays, since the nodes don't back up to that bucket.
     NotBackedUp,
+    /// All further history stays, since a change of buckets has not ended.
+    Paused,
     /// A node has failed to read some of it, and still does.
     OutOfReach,
 }
@@ -57,22 +63,24 @@ impl OldHistoryStatus {
             format!("the object {name} is missing or damaged; run a follower, or `cluster mend`")
         });
         let cause = cause.or_else(|| reports.clone().find_map(|it| it.old_history.trouble.clone()));
-        let is_followed = reports.clone().any(|it| it.followers.iter().any(|it| it.1));
         let is_durable = policies.clone().any(|it| it.is_durable);
         let state = if cause.is_some() {
             OldHistoryState::OutOfReach
+        } else if policies.clone().any(|it| it.wait_ms == PAUSED_MS) {
+            OldHistoryState::Paused
         } else if choice.is_none_or(|it| it.backup().is_none() || it.place != place) {
             OldHistoryState::NotBackedUp
-        } else if all.values().any(|it| {
-            it.holdup == Some(Holdup::NotCopied)
-                || !is_durable && !is_followed && it.state.waiting_bytes > 0
-        }) {
+        } else if all.values().any(|it| it.holdup == Some(Holdup::NotCopied)) {
             OldHistoryState::NotCopied
         } else {
             OldHistoryState::Moving
         };
         Some(Self {
             state,
+            is_left_behind: choice.filter(|it| it.backup().is_some()).is_some_and(|choice| {
+                let elsewhere = |it: &HistoryPolicy| it.place != choice.place;
+                all.values().any(|it| it.moved_bytes > 0 && it.state.policy.iter().any(elsewhere))
+            }),
             is_durable,
             keep_ms,
             moved_bytes: all.values().map(|it| it.moved_bytes).sum(),
@@ -81,6 +89,11 @@ impl OldHistoryStatus {
             place,
             cause,
         })
+    }
+
+    /// Whether an operator must act, unless `cluster history` is still running.
+    pub fn has_failed(&self) -> bool {
+        self.cause.is_some() || self.is_left_behind || self.state == OldHistoryState::Paused
     }
 }
 
@@ -93,17 +106,25 @@ impl fmt::Display for OldHistoryStatus {
             OldHistoryState::Moving => write!(f, "{waiting} MiB wait for their time"),
             OldHistoryState::NotCopied => write!(
                 f,
-                "{waiting} MiB stay until a backup in another store has them; start a follower, or \
+                "{waiting} MiB stay until a follower that runs has them; start a follower, or \
                  declare the store durable with `cluster history --durable`"
             ),
             OldHistoryState::NotBackedUp => write!(
                 f,
                 "the rest stays, since the nodes don't back up there; run `cluster history BUCKET`"
             ),
+            OldHistoryState::Paused => write!(
+                f,
+                "the rest stays until a change of buckets has ended; if `cluster history BUCKET` is no \
+                 longer running, repeat it"
+            ),
             OldHistoryState::OutOfReach => {
                 write!(f, "some is out of reach ({})", self.cause.as_deref().unwrap_or_default())
             }
         }?;
+        if self.is_left_behind && self.state != OldHistoryState::Paused {
+            write!(f, ". The nodes' backup is in another bucket, and may lack that history")?;
+        }
         match self.unknown_shards {
             0 => Ok(()),
             count => write!(f, ". That leaves out {count} shards"),

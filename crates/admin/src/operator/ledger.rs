@@ -22,6 +22,8 @@ pub(super) const PROBE: &str = "probe";
 impl Operator {
     /// Has the nodes keep the ledger where `access` leads, or gives them a new key to it.
     pub fn keep_ledger_in(&self, access: &Access) -> Result<()> {
+        // Even if no node answers, since `restore` may need the key.
+        self.add_bucket(access)?;
         self.ensure_history_stays(&access.place().text())?;
         self.name_ledger_in(access, false)
     }

@@ -11,14 +11,16 @@ use lanternpost_node::{Inquiry, ShardOldHistory};
 use lanternpost_replica::ShardId;
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::ledger::{Access, Place, Store};
-use lanternpost_store::{HistoryStep, Holdup, OldHistory, OldSegment};
+use lanternpost_store::{COPIER_VERSION, HistoryStep, Holdup, OldHistory, OldSegment};
 
-use super::{ClusterStatus, Line, ORDER_TIMEOUT, OldHistoryState, Operator};
+use super::{ClusterStatus, Line, NodeStatus, ORDER_TIMEOUT, OldHistoryState, Operator};
 use crate::BackupPlace;
 use crate::ledger_store::LedgerStore;
 
 /// How long a follower rests between two passes, while something waits for it and otherwise.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(15));
+/// How many segments a follower reads again in each pass.
+const SCRUBBED_SEGMENTS: usize = 64;
 /// How long the nodes may take to see that an object is back.
 const MENDING: Duration = Duration::from_secs(120);
 
@@ -28,9 +30,11 @@ type Visit<'a> = dyn FnMut(ShardId, &str, &[OldSegment]) -> Result<()> + 'a;
 /// Copies the segments that the shards name to a backup's folder.
 pub(super) struct OldCopier {
     folder: LedgerStore,
-    /// A single backup may be deleted unnoticed, so no shard is told of its copies.
-    follows: bool,
+    /// The follower's run. A single backup may be deleted unnoticed, so no shard is told of its copies.
+    run: Option<u64>,
     shards: BTreeMap<ShardId, Progress>,
+    /// The shard and the number of the next segment that a follower reads again.
+    scrubbed: (ShardId, u64),
 }
 
 #[derive(Default)]
@@ -47,7 +51,7 @@ pub(super) struct OldCopies(Arc<Mutex<Option<Result<(), String>>>>);
 
 impl OldCopies {
     /// Copies on a thread of its own, until this is dropped. There may be nothing to do as of `status`.
-    pub fn start(operator: Operator, dir: &Path, status: &ClusterStatus) -> Self {
+    pub fn start(operator: Operator, dir: &Path, run: u64, status: &ClusterStatus) -> Self {
         let (mut copier, mut has_any) = (None, status.old_history.is_some());
         let copies = Self(Arc::new(Mutex::new((!has_any).then_some(Ok(())))));
         let (outcome, dir) = (Arc::downgrade(&copies.0), dir.to_owned());
@@ -58,7 +62,8 @@ impl OldCopies {
                 if let Ok(status) = operator.status() {
                     has_any |= status.old_history.is_some();
                     let mut pass = || {
-                        let own = copier.take().map_or_else(|| OldCopier::new(&dir, true), Ok)?;
+                        let own =
+                            copier.take().map_or_else(|| OldCopier::new(&dir, Some(run)), Ok)?;
                         copier.insert(own).pass(&operator, &status)
                     };
                     let result = if has_any { pass() } else { Ok(()) };
@@ -88,9 +93,9 @@ impl OldCopies {
 }
 
 impl OldCopier {
-    pub fn new(dir: &Path, follows: bool) -> Result<Self> {
+    pub fn new(dir: &Path, run: Option<u64>) -> Result<Self> {
         let folder = LedgerStore::new(Store::in_folder(dir)?)?;
-        Ok(Self { folder, follows, shards: BTreeMap::new() })
+        Ok(Self { folder, run, shards: BTreeMap::new(), scrubbed: (0, 0) })
     }
 
     /// Does all that it can, and fails unless the folder then has every segment that has been dropped.
@@ -103,19 +108,26 @@ impl OldCopier {
             for (shard, now) in node.report.iter().flat_map(|it| &it.old_history.shards) {
                 let ShardOldHistory { state, holdup, .. } = now;
                 let seen = &self.shards.entry(*shard).or_default().seen;
-                if seen != state || *holdup == Some(Holdup::NotCopied) {
+                let is_awaited = *holdup == Some(Holdup::NotCopied);
+                // Another follower's word is left alone while it counts.
+                let run = self.run.filter(|_| status.active_version >= Some(COPIER_VERSION));
+                let word = |it: &OldSegment| {
+                    run.filter(|own| it.copier.is_none_or(|other| is_awaited && other != *own))
+                };
+                if seen != state || is_awaited {
                     let mut copy = || {
                         let call = || operator.call(&node.info.addr, ORDER_TIMEOUT);
                         let own = line.take().map_or_else(call, Ok)?;
-                        self.copy_shard(*shard, line.insert(own), &bucket)
+                        self.copy_shard(*shard, line.insert(own), &bucket, word)
                     };
                     outcome = outcome.and(copy());
                 }
             }
         }
         // Status goes on saying what can't be put back.
-        if self.follows {
+        if self.run.is_some() {
             operator.put_back(status, &self.folder, &bucket);
+            outcome = outcome.and_then(|()| self.scrub(operator, status, &bucket));
         }
         let unseen =
             status.shards - self.shards.values().filter(|it| it.seen.policy.is_some()).count();
@@ -124,8 +136,47 @@ impl OldCopier {
         Ok(())
     }
 
-    fn copy_shard(&mut self, shard: ShardId, line: &mut Line, bucket: &dyn Objects) -> Result<()> {
-        let Self { folder, follows, shards } = self;
+    /// Reads a few of the folder's segments, and copies those again that are damaged. It stays at one that
+    /// it can't mend.
+    fn scrub(
+        &mut self,
+        operator: &Operator,
+        status: &ClusterStatus,
+        bucket: &dyn Objects,
+    ) -> Result<()> {
+        let mut room = SCRUBBED_SEGMENTS;
+        for _ in 0..status.shards {
+            let (shard, first) = self.scrubbed;
+            let leads = |it: &&NodeStatus| {
+                it.report.iter().any(|it| it.old_history.shards.contains_key(&shard))
+            };
+            // If it has no leader, or that has just changed, the next pass tries again.
+            let Some(leader) = status.nodes.iter().find(leads).filter(|_| room > 0) else { break };
+            let line = operator.call(&leader.info.addr, ORDER_TIMEOUT);
+            let Ok((state, mut segments)) = line.and_then(|mut it| page(&mut it, shard, first))
+            else {
+                break;
+            };
+            segments.truncate(room.min(state.dropped.saturating_sub(first) as usize));
+            old::mend(shard, &segments, bucket, &self.folder)?;
+            room -= segments.len().max(1);
+            self.scrubbed = match first + segments.len() as u64 {
+                next if next < state.dropped => (shard, next),
+                _ => ((shard + 1) % status.shards as ShardId, 0),
+            };
+        }
+        Ok(())
+    }
+
+    /// `word` gives the run in whose name the shard is told that the folder has a segment, if it is to be.
+    fn copy_shard(
+        &mut self,
+        shard: ShardId,
+        line: &mut Line,
+        bucket: &dyn Objects,
+        word: impl Fn(&OldSegment) -> Option<u64>,
+    ) -> Result<()> {
+        let Self { folder, shards, .. } = self;
         let progress = shards.entry(shard).or_default();
         // After a loss, the shard may have given the same numbers to other segments.
         if let Some((number, last)) = progress.last
@@ -147,10 +198,10 @@ impl OldCopier {
             }
             // The disks still have these, and the shard stores again any that the bucket has lost.
             old::copy(shard, waiting, bucket, folder).ok();
-            let copied = (first + count as u64..).zip(waiting).filter(|(_, it)| {
-                *follows && !it.is_copied && old::verify(shard, &[**it], folder).is_ok()
+            let steps = (first + count as u64..).zip(waiting).filter_map(|(number, it)| {
+                let run = word(it).filter(|_| old::mend(shard, &[*it], bucket, folder).is_ok())?;
+                Some(HistoryStep::CopiedBy(number, it.id, run))
             });
-            let steps = copied.map(|(number, it)| HistoryStep::Copied(number, it.id));
             let words = Vec::from_iter(steps.map(|step| Inquiry::OldHistory(shard, step)));
             if !words.is_empty() {
                 line.ask(&Order::Inquire(words))?;

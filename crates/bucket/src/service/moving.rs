@@ -8,8 +8,8 @@ use lanternpost_backup::Op;
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{DiskError, Export, ShardId, Writes};
 use lanternpost_store::{
-    Dropping, HistoryStep, Holdup, MovedNotes, OldHistory, OldRecords, OldSegment, SegmentSizes,
-    Times, pick_old_records,
+    Dropping, HistoryPolicy, HistoryStep, Holdup, MovedNotes, OldHistory, OldRecords, OldSegment,
+    SegmentSizes, Times, pick_old_records,
 };
 
 use super::BucketService;
@@ -69,17 +69,14 @@ impl Mover<'_> {
         }
         while let (state, Some(segment)) = self.state(|it| it.dropped).await? {
             let (times, policy) = (self.times().await?, state.policy.ok_or_else(stopped)?);
-            let holdup = segment.holdup(&policy, times);
+            let holdup = segment.holdup(&policy, times, &self.service.follower_runs().await);
             let is_soon = |it| matches!(it, Holdup::Waiting(ms) if ms <= self.resting_ms());
             self.service
                 .change(|it| it.shard(self.shard).is_dropping &= holdup.is_none_or(is_soon));
             match holdup {
                 Some(Holdup::Waiting(ms)) => self.service.sleep(ms.min(self.resting_ms())).await,
-                None if policy.is_durable || self.service.is_followed().await => {
-                    self.drop(segment, times).await?
-                }
-                // The folder that had the copy may be lost.
-                Some(Holdup::NotCopied) | None => self.service.sleep(self.resting_ms()).await,
+                Some(Holdup::NotCopied) => self.service.sleep(self.resting_ms()).await,
+                None => self.drop(segment, &policy, times).await?,
             }
         }
         Ok(state.dropped < state.stored)
@@ -135,7 +132,12 @@ impl Mover<'_> {
     }
 
     /// Reads `segment` back, whose wait was over by `times`, and gives its records up if it has them all.
-    async fn drop(&self, segment: OldSegment, times: Times) -> Result<(), Error> {
+    async fn drop(
+        &self,
+        segment: OldSegment,
+        policy: &HistoryPolicy,
+        times: Times,
+    ) -> Result<(), Error> {
         let (service, name) = (self.service, segment.name(self.shard));
         service.change(|state| state.shard(self.shard).is_dropping = true);
         let _turn = service.segment_turns.acquire().await;
@@ -150,6 +152,10 @@ impl Mover<'_> {
             self.take(HistoryStep::Abandon(segment.id)).await?;
             return Err(Error::Damaged(name));
         };
+        // The wait for a turn and for the bucket may have outlasted the follower.
+        if segment.holdup(policy, times, &service.follower_runs().await).is_some() {
+            return Ok(());
+        }
         self.take(HistoryStep::Drop(dropping.into())).await?;
         self.keep_pace(&segment).await;
         Ok(())

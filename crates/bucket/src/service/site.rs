@@ -190,9 +190,9 @@ impl BucketService {
         self.visit(look).await.pop()
     }
 
-    /// Whether some follower has spoken lately.
-    pub(super) async fn is_followed(&self) -> bool {
-        !self.visit(|node| node.followers().iter().any(|it| it.1).then_some(())).await.is_empty()
+    /// The runs of the followers that have spoken lately.
+    pub(super) async fn follower_runs(&self) -> Vec<u64> {
+        self.visit(|node| Some(node.follower_runs())).await.concat()
     }
 
     pub(super) async fn end_taps(&self) {

@@ -89,10 +89,16 @@ impl NodeLane {
     pub fn old_history(&mut self) -> OldHistoryReport {
         let (times, count) = (self.running_times(), self.host.map().map(|it| it.placement.len()));
         let led = Vec::from_iter((0..count.unwrap_or(0) as u16).filter(|it| self.host.leads(*it)));
-        let read =
-            |shard| Some((shard, self.host.read(shard, |_, kv| ShardOldHistory::of(kv, times))??));
+        let runs = self.follower_runs();
+        let of = |_: &mut _, kv: &_| ShardOldHistory::of(kv, times, &runs);
+        let read = |shard| Some((shard, self.host.read(shard, of)??));
         let shards = led.into_iter().filter_map(read).collect();
         OldHistoryReport { shards, ..self.shards.old_history_reads() }
+    }
+
+    /// The runs of the followers that it has heard of lately.
+    pub fn follower_runs(&self) -> Vec<u64> {
+        self.backups.coverage.running(self.now_ms())
     }
 
     /// The time of its last turn.

@@ -128,9 +128,14 @@ impl Source {
         }
     }
 
-    /// How far a following backup is behind. `None` if none has ever followed this cluster.
+    /// How far a following backup is behind. `None` if none has ever followed this cluster, or if all
+    /// have been retired and a bucket has taken their place.
     pub fn lag(&self, host: &Host, has_ledger: bool, now_ms: u64) -> Option<Lag> {
-        let shards = host.map().filter(|_| self.coverage.is_followed)?.placement.len();
+        let followers = host.followers();
+        let are_retired = *followers != Default::default() && followers.listed().next().is_none();
+        let is_replaced = are_retired && self.coverage.bucket.is_some();
+        let shards =
+            host.map().filter(|_| self.coverage.is_followed && !is_replaced)?.placement.len();
         Some(self.coverage.lag(shards as ShardId, has_ledger, now_ms))
     }
 

@@ -271,7 +271,7 @@ async fn describe_inquiry(shared: &Shared, inquiry: &Inquiry) -> Option<String> 
         | Inquiry::AnyFileLog(..)
         | Inquiry::FilesBackedUp(..)
         | Inquiry::FilesCopied(..)
-        | Inquiry::OldHistory(_, HistoryStep::Copied(..)) => None,
+        | Inquiry::OldHistory(_, HistoryStep::Copied(..) | HistoryStep::CopiedBy(..)) => None,
         Inquiry::Restrict(account, restriction, _) => {
             let name = match inquire(shared, vec![Inquiry::Profile(*account)]).await {
                 Ok(Reply::Outcomes(found, _)) => match found.first() {

@@ -1,4 +1,4 @@
-//! A copy never spoils the backup that its target has.
+//! A copy never spoils the backup that its target has, and one backup can take the place of another.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -96,5 +96,20 @@ fn a_cut_is_added_only_once_its_target_gives_back_all_that_it_needs() {
         let target = Forgetful(contents(early).into(), number.into());
         late.cut.copy(&*late.objects, &target).unwrap();
         assert_eq!(restorable(&target.0), late.cut.commands(), "{number}");
+    }
+}
+
+#[test]
+fn a_follower_that_a_bucket_has_replaced_is_not_reported_once_it_is_retired() {
+    let (mut world, ..) = scene(Setup { shards: 2, ..Setup::default() });
+    world.follow();
+    world.back_up_to_bucket(Pace::default());
+    world.stop_following();
+    world.run_for(10_000);
+    assert!(world.node(1).unwrap().backup_lag().is_some_and(|it| it.stopped_shards == 2));
+    world.retire_followers(1);
+    world.run_for(1_000);
+    for id in world.node_ids() {
+        assert_eq!(world.node(id).unwrap().backup_lag(), None);
     }
 }

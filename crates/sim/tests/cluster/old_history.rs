@@ -134,7 +134,8 @@ fn nothing_leaves_before_its_wait_whatever_the_clocks_say_nor_without_another_st
     scene.world.move_history(false, WAIT_MS);
     scene.world.run_for(3_000);
     let id = scene.world.old_segments(0)[0].id;
-    scene.world.history_step(0, HistoryStep::Copied(0, id));
+    let run = scene.world.copier().run;
+    scene.world.history_step(0, HistoryStep::CopiedBy(0, id, run));
     scene.world.node_ids().into_iter().for_each(|id| scene.world.skew_clock(id, 1 << 30));
     scene.world.run_for(WAIT_MS - 5_000);
     assert_eq!(scene.moved_bytes(), 0);
@@ -143,15 +144,23 @@ fn nothing_leaves_before_its_wait_whatever_the_clocks_say_nor_without_another_st
 }
 
 #[test]
-fn a_copy_counts_only_while_a_follower_runs() {
+fn a_copy_counts_only_while_the_follower_that_has_it_runs() {
     let mut scene = Scene::new(2, 50);
+    scene.world.follow();
     scene.world.move_history(false, WAIT_MS);
     scene.world.run_for(3_000);
-    let id = scene.world.old_segments(0)[0].id;
-    scene.world.history_step(0, HistoryStep::Copied(0, id));
+    let (id, run) = (scene.world.old_segments(0)[0].id, scene.world.copier().run);
+    scene.world.history_step(0, HistoryStep::CopiedBy(0, id, run));
+    scene.world.stop_following();
     scene.world.run_for(2 * WAIT_MS);
     assert_eq!(scene.moved_bytes(), 0);
     scene.world.follow();
+    scene.world.history_step(0, HistoryStep::Copied(0, id));
+    scene.world.run_for(WAIT_MS);
+    let standing = &scene.world.old_history()[&0];
+    assert_eq!((standing.moved_bytes, standing.holdup), (0, Some(Holdup::NotCopied)));
+    let run = scene.world.copier().run;
+    scene.world.history_step(0, HistoryStep::CopiedBy(0, id, run));
     scene.world.run_for(8_000);
     assert!(scene.moved_bytes() > 0);
 }

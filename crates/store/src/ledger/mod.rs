@@ -15,7 +15,7 @@ use minicbor::{Decode, Encode};
 
 pub use gate::{Closed, Gate, GateStep};
 pub use lanternpost_backup::LEDGER_VERSION;
-pub use record::{BadRecord, replay_steps};
+pub use record::{BadRecord, check_record, replay_steps};
 
 /// When a shard opens. A restore replays before the shard's index is of its era.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 
 use super::{LedgerClaim, LedgerStep, OpeningDate};
 use crate::Caller;
+use crate::keys::{InLedger, Space, parses};
 use crate::quota::Restrictions;
 
 /// A replay's command is full once it has this much.
@@ -119,6 +120,23 @@ pub(crate) fn decode(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
     cbor::from_slice(record).map_err(|_| BadRecord)
 }
 
+/// Reads a record from outside. A command can't refuse its rows, so none may be of a kind that no ledger holds.
+pub(crate) fn decode_checked(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
+    let is_sound = |Row { key, value }: &Row| match Space::find(key) {
+        Some((Space::Claim, _)) => value.as_ref().is_none_or(|it| parses::<AccountId>(it)),
+        Some((_, held)) => held == InLedger::Row && key.len() > size_of::<AccountId>(),
+        None => false,
+    };
+    let parts = decode(record)?;
+    let is_bad = |part: &Part| matches!(part, Part::Rows(rows) if !rows.iter().all(is_sound));
+    if parts.iter().any(is_bad) { Err(BadRecord) } else { Ok(parts) }
+}
+
+/// Fails if a replay would refuse `record`.
+pub fn check_record(record: &[u8]) -> Result<(), BadRecord> {
+    decode_checked(record).map(drop)
+}
+
 /// The steps that install a record on a shard which is about to open under `claim`.
 ///
 /// Records are replayed in order, and up to the last. They may begin with some that the shard has.
@@ -128,7 +146,7 @@ pub fn replay_steps(
     record: &[u8],
 ) -> Result<Vec<LedgerStep>, BadRecord> {
     let (mut steps, mut room_bytes) = (Vec::<Vec<Part>>::new(), 0);
-    for part in decode(record)?.into_iter().flat_map(Part::split) {
+    for part in decode_checked(record)?.into_iter().flat_map(Part::split) {
         if room_bytes == 0 {
             steps.push(Vec::new());
             room_bytes = STEP_BYTES;
@@ -139,4 +157,25 @@ pub fn replay_steps(
         steps.last_mut().expect("one has been begun").push(part);
     }
     Ok(steps.iter().map(|parts| LedgerStep::Replay { claim, parts: encode(parts), date }).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_no_ledger_holds_is_refused_before_it_is_proposed() {
+        let replay = |key: &[u8]| {
+            let row = Row { key: key.to_vec().into(), value: Some(vec![1].into()) };
+            let date = OpeningDate { era: 0, at_ms: 0 };
+            replay_steps(Default::default(), date, &encode(&[Part::Rows(vec![row])])).map(drop)
+        };
+        let of = |space: Space| space.of(AccountId::default());
+        assert_eq!(replay(of(Space::Abandoned).bytes()), Ok(()));
+        let others =
+            [Space::Abandoned.key(), of(Space::Claim), of(Space::Group), of(Space::Account)];
+        for key in others.iter().map(|it| it.bytes()).chain([&[][..]]) {
+            assert_eq!(replay(key), Err(BadRecord), "{key:?}");
+        }
+    }
 }

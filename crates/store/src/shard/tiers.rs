@@ -33,7 +33,7 @@ impl Tier {
 
     /// What a ledger's `record` has of this tier and the later ones.
     pub fn and_later(self, record: &[u8]) -> Result<Bytes, BadRecord> {
-        let mut parts = record::decode(record)?;
+        let mut parts = record::decode_checked(record)?;
         parts.retain_mut(|part| match part {
             Part::Rows(rows) => {
                 rows.retain(|row| Self::of_row(&row.key) >= self);

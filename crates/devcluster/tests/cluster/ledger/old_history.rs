@@ -110,6 +110,11 @@ mod bucket {
         cluster.follow(PATIENCE).unwrap();
         cluster.wait_for_status("the follower puts it back", |it| lost(it) == 0);
         shell.run(&format!("{operator} verify {}", server.access().url()));
+        let own = folder.join(file.strip_prefix(&copy).unwrap());
+        std::fs::write(&own, "damaged").unwrap();
+        crate::world::wait_until("the follower mends its own copy", || {
+            std::fs::read(&own).ok() == std::fs::read(file).ok()
+        });
 
         shell.run(&format!("{operator} copy-backup {} {}", copy.display(), way_to(&other)));
         std::fs::remove_file(file).unwrap();
