@@ -5,8 +5,9 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use lanternpost_backup::{Choice, LedgerId, Mark, Op, Reply, Survey};
+use lanternpost_server::audit::SettingName;
 use lanternpost_server::ledger::{Access, Place};
 use lanternpost_server::s3::{self, AccessKey};
 
@@ -162,14 +163,22 @@ impl<'a> Search<'a> {
             .clone()
             .filter(|_| is_for_it)
             .map(|(region, key)| s3::Access::at(url, &region, key));
-        let mut keys = given.transpose()?.map(Access::Bucket).into_iter().chain(kept);
-        let first = keys.next().with_context(|| {
-            format!(
-                "the cluster's ledger is in {url}; give the key to that with --credentials FILE"
-            )
-        })?;
-        let opened = self.open(first);
-        opened.or_else(|error| keys.next().map_or(Err(error), |it| self.open(it))).map(Some)
+        // The authority opens the key that the cluster has recorded.
+        let recorded =
+            self.operator.standing().settings.remove(&SettingName::BucketKey(url.clone()));
+        let recorded =
+            recorded.and_then(|it| serde_json::from_str(&self.operator.open_setting(&it)?).ok());
+        let mut opened = Err(anyhow!(
+            "the cluster's ledger is in {url}; give the key to that with --credentials FILE"
+        ));
+        let mut keys = Vec::from_iter(
+            given.transpose()?.map(Access::Bucket).into_iter().chain(recorded).chain(kept),
+        );
+        keys.dedup();
+        for access in keys {
+            opened = opened.or_else(|_| self.open(access));
+        }
+        opened.map(Some)
     }
 
     fn open(&self, access: Access) -> Result<Shelf> {

@@ -49,6 +49,7 @@ fn any_folder_can_go_back_before_a_restore_is_founded_and_that_ends_its_tokens()
     cluster.kill_follower().unwrap();
     let backup = cluster.backup_dir();
     let token = begin_restore(&cluster, &other, &backup).unwrap().tokens.remove(0);
+    files::copy_dir(&backup, &shell.path("copy")).unwrap();
     cluster.restart(0).unwrap();
     cluster.wait_for_status("it answers", |_| true);
     let _follower =
@@ -63,7 +64,7 @@ fn any_folder_can_go_back_before_a_restore_is_founded_and_that_ends_its_tokens()
     assert!(era >> ERA_SHIFT > token.restore.as_ref().unwrap().era >> ERA_SHIFT);
 
     cluster.kill(0).unwrap();
-    let _new = join(&shell, &token, "new", &format!("--backup {}", backup.display()));
+    let _new = join(&shell, &token, "new", "--backup copy");
     let refusal = other.wait_settled(PATIENCE).unwrap_err();
     assert!(format!("{refusal:#}").contains("tokens found nothing"), "{refusal:#}");
 }
@@ -150,14 +151,14 @@ mod bucket {
     #[ignore = "it needs the program `minio`, which .ci/run installs"]
     fn a_ledger_is_found_by_its_id_when_its_address_is_gone() {
         let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        // It has no key to the known address, which is then as good as gone.
+        copy_operator(&cluster, &shell.path("other"));
         keep_ledger_in(&cluster, &server);
         back_up(&cluster, &shell.path("nightly"));
         cluster.kill(0).unwrap();
-        // With no key to it, the known address is as good as gone.
-        std::fs::remove_file(cluster.dir().join("operator/ledger-access.json")).unwrap();
         let other = server.access().url().replace("http://", "HTTP://");
         let restore = format!("restore nightly new={} --ledger {other}", cluster.nodes()[0].addr);
-        let output = shell.output(&command(&cluster, &format!("{restore} {}", key(&server))));
+        let output = shell.output(&format!("cluster --operator other {restore} {}", key(&server)));
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && !said.contains("quarantine"), "{said}");
     }
