@@ -47,6 +47,7 @@ mod index;
 mod labels;
 mod legacy;
 mod line;
+mod lost_deletions;
 mod marking;
 #[cfg(test)]
 mod model;

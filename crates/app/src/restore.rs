@@ -34,6 +34,12 @@ impl App {
         if era == 0 {
             return Ok(());
         }
+        let (settings, deletions) =
+            (self.send_settings(era).await, self.repeat_deletions(era).await);
+        settings.and(deletions)
+    }
+
+    async fn send_settings(&self, era: u64) -> Result<(), Error> {
         // An undoing brings out settings that the thief's had covered, and those may be lost too.
         let thefts = self.settings().await?.thefts.all().fold(0, |all, (_, ms)| all ^ ms ^ 1 << 63);
         let (mut row, done) = Row::read::<u64>(&self.device, b"given back").await?;

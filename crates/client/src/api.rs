@@ -136,6 +136,9 @@ pub enum Command {
     WithdrawResignation(ChatId),
     /// The notice of every device's link, oldest first, by the facts held.
     Links,
+    /// The last place up to this one, and since the restore before it, at which the store has an entry.
+    /// It is the place itself if the account may not read there. Answered `Count`.
+    LastKept(ChatId, u64),
 }
 
 /// The answer to a [`Command`].

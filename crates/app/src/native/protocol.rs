@@ -132,6 +132,7 @@ impl Repeat {
             | Command::CountRemoved
             | Command::Departures
             | Command::Links
+            | Command::LastKept(..)
             | Command::Acquaintances { .. }
             | Command::PushKey
             | Command::File { .. } => Self::Freely,

@@ -491,6 +491,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::StanceTurn => people::stance_turn(),
         Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),
         Command::Acquaintances { after } => people::acquaintances(after),
+        Command::LastKept(chat, place) => people::last_kept(chat, place),
         Command::Accept(chat) => people::accept(chat),
         Command::WithdrawResignation(chat) => people::withdraw_resignation(chat),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Seal, Secret};
 use lanternpost_identity::{AccountId, EpochId};
-use lanternpost_wire::{Answer, ChatId, Request};
+use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, End, Filter, Read, Request};
 use serde::{Deserialize, Serialize};
 
-use super::flow::{Env, Flow, call, done, resolve, synced, synced_if_possible, unexpected, when};
+use super::flow::{
+    Env, Flow, call, done, resolve, synced, synced_if_possible, try_call, unexpected, when,
+};
 use super::payload;
 use crate::contacts::safety_number;
 use crate::storage::Table;
@@ -72,6 +74,16 @@ pub(super) fn acquaintances(after: Option<AccountId>) -> Flow {
             done(Reply::Stances(page.iter().map(|it| (it.taken.other, it.taken.stance)).collect()))
         }
         _ => Err(unexpected()),
+    })
+}
+
+pub(super) fn last_kept(chat: ChatId, until: u64) -> Flow {
+    let (after, from, filter) = (until >> ERA_SHIFT << ERA_SHIFT, End::Newest, Filter::All);
+    let read = Read { chat, after, until, from, filter, limit: 1, bytes: None };
+    try_call(Request::Read(read), move |_, answer| match answer {
+        Ok(Answer::Page(page)) => done(Reply::Count(page.entries.last().map_or(0, |it| it.seq))),
+        Ok(_) => Err(unexpected()),
+        Err(_) => done(Reply::Count(until)),
     })
 }
 

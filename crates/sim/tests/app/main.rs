@@ -3,6 +3,7 @@
 //! The app draws its ids from the system, so a seed fixes a story's faults and not every byte of it.
 
 mod blocks;
+mod deletions;
 mod listing;
 mod read_marks;
 mod stage;
