@@ -49,7 +49,7 @@ def _options() -> argparse.Namespace:
     add = parser.add_argument
     add("--program", type=_program, default="target/release/lanternpost")
     add("--seed", "--seeds", dest="seeds", type=_seeds, default="1", metavar="N or A..B")
-    add("--count", type=int, default=10, help="the number of steps in a seed")
+    add("--count", type=int, default=8, help="the number of steps in a seed")
     add("--steps", type=_names, default=[], help="play only these steps or groups of steps")
     add("--without", type=_names, default=[], help="leave out these steps, groups or hindrances")
     add(

@@ -68,9 +68,13 @@ def settle(world: World) -> Result:
 
 
 def _restorer(world: World) -> Operator:
+    """With the authority's key, even a folder that has ended can lead to a restore."""
     operator = world.dice.choice(world.operators)
+    ended = [it for some in world.revoked.values() for it in some]
     if world.is_careful:
         world.hand_over_keys(operator.folder)
+    elif ended and world.dice.random() < 0.2:
+        return world.dice.choice(ended)
     return operator
 
 

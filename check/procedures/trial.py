@@ -63,6 +63,8 @@ class Trial:
         self._steps += ["alone"] * self.is_alone
         try:
             with door(self.store.serve):
+                if self.operator not in world.operators:
+                    self._make_new_folder(program)
                 if self._begin():
                     self._found_and_look()
         except BrokenError as broken:
@@ -78,6 +80,14 @@ class Trial:
         shutil.rmtree(self.folder)
         shutil.rmtree(_NODES)
         return ", ".join(self._steps)
+
+    def _make_new_folder(self, program: Program) -> None:
+        self._own = self.folder / "heir"
+        added = self._operate("operator", "add", "heir", "--out", self._own)
+        self._steps.append(f"operator add {added}")
+        if not added.ok:
+            raise BrokenError("locked-out", "the authority's key makes no folder without the nodes")
+        self._operate = functools.partial(program.operate, self._own)
 
     def _begin(self) -> bool:
         """Only the original folder can be the ledger, so the restore borrows it for a moment."""
