@@ -120,6 +120,7 @@ pub enum Purpose {
     Notices,
     /// To give back so many of a group's facts.
     ReturnFacts(usize),
+    ReturnBar,
     Append(SentCopy),
     CancelAttempts,
     /// To see what a message of this device's says.

@@ -134,7 +134,7 @@ pub enum Error {
     },
     /// This device's signature for a removal waits for the cluster's ledger, where no other device sees it.
     #[error(
-        "signed, but no one is barred yet: your policy asks for more signatures, and your other devices can't see this one while the cluster's ledger is down. Ask for the same removal on another device now"
+        "signed, but no one is barred yet: this removal needs more signatures, and your other devices can't see this one while the cluster's ledger is down. Ask for the same removal on another device now"
     )]
     UnwrittenSignature,
     /// An admin's resignation has been noted, and has to be repeated. Nothing was changed.

@@ -88,6 +88,11 @@ impl State {
         find(&self.posts, account).is_some() || self.heir() == Some(*account)
     }
 
+    /// The fact that gave a member its present seat.
+    pub fn seated_by(&self, account: &AccountId) -> Option<FactId> {
+        Some(find(&self.seats, account)?.fact)
+    }
+
     /// Who added a member, unless the first fact did.
     pub fn added_by(&self, account: &AccountId) -> Option<AccountId> {
         find(&self.seats, account)?.by

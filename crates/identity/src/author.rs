@@ -166,9 +166,22 @@ impl Keyring {
         pending: &FullFact,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<FullFact, Invalid> {
+        self.author_behind(kv, journal, pending, Change::EpochRotated, &[], rng)
+    }
+
+    /// As [`author_alone`](Self::author_alone), on `pending` too, which the store has not admitted.
+    pub fn author_behind(
+        &self,
+        kv: &(impl Kv + ?Sized),
+        journal: &Journal,
+        pending: &FullFact,
+        change: Change,
+        note: &[u8],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<FullFact, Invalid> {
         let (mut kv, mut journal) = (Overlay(kv, MemoryKv::new()), journal.clone());
         self.accept(&mut kv, &mut journal, pending);
-        self.rotate(&kv, &journal, rng)
+        self.author_alone(&kv, &journal, change, note, rng)
     }
 
     /// Inserts a whole fact into `journal` and learns its secrets.

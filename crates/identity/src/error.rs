@@ -67,6 +67,11 @@ pub enum Refusal {
     /// It would leave the account with no device, and the recovery key did not sign it.
     #[error("this is the account's only device; link another before you remove it")]
     LastDevice,
+    /// A recovery was to leave one device in the account, and that has been removed since.
+    #[error(
+        "this device has been removed meanwhile, and the account would be left with none; use the shares on a new device, or in a new home"
+    )]
+    KeeperOut,
     /// One device alone would undo an approval or a policy with a removal (S7).
     #[error(
         "the removal would also undo a later change that the device approved; sync and try again"

@@ -19,7 +19,9 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use admit::{Admitted, Audience, Candidate, Holders, MAX_HEADS, MAX_TIPS, Referee};
+pub use admit::{
+    Admitted, Audience, Candidate, Holders, MAX_HEADS, MAX_TIPS, Publication, Referee,
+};
 pub use query::{DeviceInfo, DeviceState};
 use view::{Effect, Seat, View};
 

@@ -34,7 +34,7 @@ pub use holder::{DeviceId, Enrolment, HolderKeys};
 pub use ids::{AccountId, EpochId, FactId};
 pub use journal::{
     Admitted, Audience, Candidate, DeviceInfo, DeviceState, Holders, Inserted, Journal, MAX_HEADS,
-    MAX_TIPS, Referee,
+    MAX_TIPS, Publication, Referee,
 };
 pub use keyring::{Keyring, epoch_kem};
 pub use kv::{Kv, MemoryKv};

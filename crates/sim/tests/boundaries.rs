@@ -246,7 +246,7 @@ impl Draw {
                 let Ok(Answer::GroupFacts(page)) = listed else { return None };
                 let renumber = |held| HeldFact { seq: self.number(), ..held };
                 let facts = page.facts.into_iter().map(renumber).collect();
-                Request::ReturnFacts { chat: self.chat(), facts, cuts: Vec::new() }
+                Request::ReturnFacts { chat: self.chat(), facts, cuts: Vec::new(), seats: None }
             }
             17 => {
                 let piece = |it: &mut Self| Piece { bytes: it.number() as u32, ..Piece::of(b"") };

@@ -490,6 +490,9 @@ pub enum Command {
         /// Cuts that name its facts, whose signatures the gateway has checked.
         #[n(6)]
         cuts: Vec<lanternpost_wire::Entry>,
+        /// Set if the facts are a [`HeldBar`](lanternpost_wire::HeldBar)'s, which the store has never held.
+        #[n(7)]
+        seats: Option<Vec<lanternpost_group::FactId>>,
     },
     /// A change to files.
     #[n(100)]
@@ -581,6 +584,7 @@ impl Command {
             Self::OldHistory { step: crate::HistoryStep::CopiedBy(..), .. } => {
                 crate::COPIER_VERSION
             }
+            Self::ReturnFacts { seats: Some(_), .. } => lanternpost_wire::BARS_VERSION,
             Self::OldHistory { .. } => crate::OLD_HISTORY_VERSION,
             Self::WithdrawResignation { .. } => {
                 lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION

@@ -141,7 +141,7 @@ spaces! {
     GroupTurns = 82, No;
     /// Group: who has lately joined it.
     Newcomers = 161, No;
-    /// Group, account: the devices that have asked for its resignation as an admin.
+    /// Group, account: the devices that have asked for its resignation as an admin. The ledger has each withdrawal.
     Resignations = 171, No;
     /// Account: when its newer devices joined, and when its shares were last used.
     Tenure = 172, Row;
@@ -207,6 +207,10 @@ spaces! {
     Unseating = 208, No;
     /// Nothing: where the running time began in the last era that opened with a whole ledger.
     WholeEra = 209, No;
+    /// Account: what its devices are shown of its prepared changes.
+    Preview = 210, No;
+    /// An account or a group: its prepared changes, which bar someone, until a replay has ended.
+    SetAside = 211, No;
     /// Nothing: which ledger the shard follows, and whether it serves.
     Gate = 220, No;
     /// Nothing: how far its history has moved to a bucket.

@@ -67,6 +67,17 @@ impl Rules {
         self >= Self::V6
     }
 
+    /// Whether all that bars someone is taken while the ledger is down, is shown to the devices that may
+    /// have to give it back, and outlasts a recovery on the disks that hold it.
+    pub fn keeps_bars(self) -> bool {
+        self >= Self::V7
+    }
+
+    /// Whether a recovery swaps its devices in one batch, and is refused once its own device is out.
+    pub fn keeps_a_device(self) -> bool {
+        self >= Self::V7
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

@@ -1,14 +1,17 @@
 //! The state machine: passes each command and query to the part that holds its subject.
 
 mod applying;
+mod at_once;
 mod copying;
 mod gate;
 mod groups;
+mod member_bars;
 mod opening;
 mod preparing;
 mod queue;
 mod recorded;
 mod replaying;
+mod set_aside;
 mod tiers;
 
 use std::sync::Arc;
@@ -438,7 +441,14 @@ impl Shard {
                 };
                 return chats.append(entry, self.roll_call, kv).map(ready);
             }
-            Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
+            Command::ReturnFacts { chat, ref facts, seats: Some(ref seats), .. }
+                if chats.still_due(&chat, &member_bars::parse(facts), seats, kv).is_empty() =>
+            {
+                (Answer::Done, None)
+            }
+            Command::ReturnFacts {
+                chat, facts, era, at_ms, unproven, credentials, cuts, ..
+            } => {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, shelf: index, restores, era, at_ms };
                 let marker = chats.return_facts(chat, facts, lost, (occasion, version), kv);
@@ -858,7 +868,8 @@ impl Shard {
                 return Ok(Work::Job(chats.check(account, chat, asked, restores, kv)));
             }
             Query::GroupFacts { account, chat, after, .. } => {
-                return chats.group_facts(account, chat, *after, kv).map(Work::Job);
+                let bars = self.held_bars(*chat, kv);
+                return self.chats.group_facts(account, chat, (*after, bars), kv).map(Work::Job);
             }
             Query::Amendments { account, chat, after, .. } => {
                 Outcome::Answer(chats.amendments(account, chat, *after, kv)?)

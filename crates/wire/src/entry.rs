@@ -526,7 +526,21 @@ impl Entry {
     /// The entry by which the store tells members of facts that no entry of theirs has brought. With
     /// no `heads`, it tells them that the conversation's key is stale.
     pub fn marker(chat: ChatId, heads: Vec<GroupFactId>) -> Self {
-        let (account, device, epoch, n, prev, id, original, signature) = Default::default();
+        Self::marker_with(MessageId::default(), chat, heads)
+    }
+
+    /// A marker that brings no fact, and tells them that the list of facts has new [bars](crate::HeldBar).
+    pub fn bar_marker(chat: ChatId, heads: Vec<GroupFactId>) -> Self {
+        Self::marker_with(MessageId([1; _]), chat, heads)
+    }
+
+    /// Whether it is a [`bar_marker`](Self::bar_marker).
+    pub fn is_bar_marker(&self) -> bool {
+        self.is_marker() && self.id != MessageId::default()
+    }
+
+    fn marker_with(id: MessageId, chat: ChatId, heads: Vec<GroupFactId>) -> Self {
+        let (account, device, epoch, n, prev, original, signature) = Default::default();
         let (version, body) = (ENTRY_VERSION, Body::Group { heads });
         let mut marker =
             Self { version, chat, account, device, epoch, n, prev, id, body, original, signature };

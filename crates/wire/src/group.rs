@@ -35,6 +35,29 @@ pub struct HeldFact {
     pub admitted_ms: Option<u64>,
 }
 
+/// From this version on, whatever bars someone is taken without the ledger, and devices can give it back.
+pub const BARS_VERSION: crate::Version = 7;
+
+/// An expulsion or a leaving that bars while it waits for the ledger. Any member can give it back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct HeldBar {
+    /// Their receipts are good only together with `seats`.
+    #[n(0)]
+    pub facts: Vec<HeldFact>,
+    /// The facts that have given the seats which it ends, or may yet. It ends no other seat.
+    #[n(1)]
+    pub seats: Vec<GroupFactId>,
+}
+
+impl HeldBar {
+    /// One that has no receipts yet.
+    pub fn new(facts: Vec<Bytes>, seats: Vec<GroupFactId>) -> Self {
+        let (receipt, seq, admitted_ms) = Default::default();
+        let held = |bytes| HeldFact { bytes, receipt, seq, credentials: Vec::new(), admitted_ms };
+        Self { facts: facts.into_iter().map(held).collect(), seats }
+    }
+}
+
 /// A place in the store's list of a group's facts. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct FactCursor {
@@ -69,6 +92,9 @@ pub struct GroupFacts {
     /// Whether the page was full.
     #[n(3)]
     pub more: bool,
+    /// The bars that are in force, for a member.
+    #[n(4)]
+    pub bars: Option<Vec<HeldBar>>,
 }
 
 /// The operator's statement that it has closed an account.

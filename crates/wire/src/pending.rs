@@ -20,7 +20,7 @@ pub struct Pending {
     /// The devices whose signatures count meanwhile. Empty if there is no dispute, when all do.
     #[n(2)]
     pub voters: Vec<DeviceId>,
-    /// The latest ballot of each device.
+    /// The latest ballot of each device. One that votes against someone may still wait for the ledger.
     #[n(3)]
     pub ballots: Vec<crate::HeldBallot>,
     /// The devices with a listed vote from before a loss of data, which they have not renewed.
@@ -29,6 +29,9 @@ pub struct Pending {
     /// The links that a ballot approves, and that have been given up.
     #[n(5)]
     pub given_up: Vec<crate::GiveUpLink>,
+    /// The devices whose links wait for the ledger. A vote against one bars it.
+    #[n(6)]
+    pub joiners: Option<Vec<DeviceId>>,
 }
 
 /// A member whose removal has been asked for. No key has changed.

@@ -286,6 +286,9 @@ pub enum Request {
         /// Cuts that name facts of the group. Their authors may be away.
         #[n(2)]
         cuts: Vec<crate::Entry>,
+        /// Set if the facts are those of a [`HeldBar`](crate::HeldBar) with these seats.
+        #[n(3)]
+        seats: Option<Vec<crate::GroupFactId>>,
     },
     /// Answered `PushKey`.
     #[n(120)]

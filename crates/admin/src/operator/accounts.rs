@@ -64,6 +64,7 @@ impl Desk {
                 all.push(match result {
                     Ok(outcome) => Ok(outcome),
                     Err(Failure::Denied(denial)) => Err(denial),
+                    Err(failure @ Failure::Unwritten(_)) => return Err(failure.into()),
                     Err(failure) => bail!("{failure}; try again"),
                 });
             }
@@ -177,8 +178,19 @@ impl Operator {
             let Outcome::Profile { quota, .. } = desk.ask(Inquiry::Profile(account))?? else {
                 bail!("the node's answer does not fit the question");
             };
-            let outcome = desk.ask(Inquiry::Restrict(account, restriction, quota.index))??;
-            if !matches!(outcome, Outcome::Overtaken) {
+            let outcome = desk.ask(Inquiry::Restrict(account, restriction, quota.index));
+            let is_unwritten = outcome
+                .as_ref()
+                .is_err_and(|it| matches!(it.downcast_ref(), Some(Failure::Unwritten(_))));
+            if is_unwritten
+                && restriction == Restriction::Suspend
+                && desk.with_id(account)?.suspended
+            {
+                bail!(
+                    "@{name} is suspended, but the ledger is down, so a restore would undo that; the cluster writes it there by itself once the ledger is back"
+                );
+            }
+            if !matches!(outcome??, Outcome::Overtaken) {
                 return desk.with_id(account);
             }
         }

@@ -52,6 +52,11 @@ impl Acting {
     }
 }
 
+/// Whether a recovery on this device has begun, and has not come to its end.
+pub(super) fn is_unfinished(db: &Db) -> bool {
+    !db.scan::<()>(&rows(), &[], 1).is_empty()
+}
+
 /// Deletes what any recovery has opened.
 pub(super) fn forget(db: &mut Db) {
     let mut from = Vec::new();

@@ -219,6 +219,18 @@ pub(super) fn after_returning(
     })
 }
 
+/// Fails if the user has taken back a vote against any of `targets`, other than the first `declines`.
+pub(super) fn check_not_declined(
+    env: &Env<'_>,
+    declines: usize,
+    targets: &[DeviceId],
+) -> Result<(), Error> {
+    match env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
+        true => Err(Error::refused("another command has declined this removal meanwhile")),
+        false => Ok(()),
+    }
+}
+
 pub(super) fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
     let me = env.cx.me().device;
     pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))

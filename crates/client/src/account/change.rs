@@ -10,7 +10,7 @@ use lanternpost_identity::{
 use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 
 pub(super) use self::decline::{decline, is_declining};
-use self::voting::{cast_approval, put_on_ballot, with_facts_or_bars};
+use self::voting::{bar_joiners, cast_approval, put_on_ballot, with_facts_or_bars};
 use super::code::{Ends, LinkCode, Note};
 use super::flow::{
     Env, Flow, call, call_each, done, sleep, synced, synced_facts, try_call, unexpected, when,
@@ -60,14 +60,16 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
 
 pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
     with_facts_or_bars(devices.clone(), move |env| {
-        check_targets(env, &devices)?;
         let me = env.cx.me().device;
         if devices.contains(&me) && devices.iter().any(|it| *it != me) {
             return Err(Error::refused(
                 "a device that is out can't see a removal through; remove the others first, and this one once that is confirmed",
             ));
         }
-        remove_now(env, devices)
+        match check_targets(env, &devices) {
+            Err(Error::NotFound(_)) => bar_joiners(devices, remove_known),
+            _ => remove_known(env, devices),
+        }
     })
 }
 

@@ -45,9 +45,8 @@ fn repeat_unwritten(env: &mut Env<'_>, then: Then) -> Flow {
         ballots::fetch(|_, pending| {
             synced_facts(move |env| {
                 let (journal, mut left) = (env.journal()?, Vec::from_iter(unwritten::load(env.cx)));
-                left.retain(|it| {
-                    journal.is_member(*it) && !ballots::has_voted(env, &pending, &[*it])
-                });
+                let joiners = pending.joiners.unwrap_or_default();
+                left.retain(|it| journal.is_member(*it) || joiners.contains(it));
                 if left.is_empty() { done(Reply::Done) } else { remove(left) }
             })
         })

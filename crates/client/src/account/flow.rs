@@ -280,6 +280,9 @@ impl Running {
                     self.removes.extend(call.removes().into_iter().filter(|_| self.rest.is_none()));
                 }
                 let obstacle = call.obstacle(env, &answer);
+                if obstacle.is_some() && !call.is_vote() {
+                    self.has_acted |= unwritten::plan_vote(env, call.removes());
+                }
                 if obstacle.is_some() || !matches!(answer, Err(Lost::Link | Lost::NotSent)) {
                     self.obstacle.clone_from(&obstacle);
                 }
@@ -458,8 +461,11 @@ impl Call {
                 // The recovery key will not be there to ask again.
                 let me = env.cx.member().map(|me| me.device).filter(|_| env.own.recovery.is_none());
                 let told = &mut env.own.barred_early;
-                let signs =
-                    matches!(&*self.request, Request::Cast(it) if matches!(it.act, Act::Sign(_)));
+                let is_outnumbered = me.is_some()
+                    && (env.cx.removed() || env.cx.shut_out().is_some())
+                    && !self.removes().is_empty();
+                let signs = is_outnumbered
+                    || matches!(&*self.request, Request::Cast(it) if matches!(it.act, Act::Sign(_)));
                 Some(unwritten::note(env.cx, (me, told), (self.removes(), signs), &barred.devices))
             }
             Err(Lost::Failed(Failure::Unavailable { why: why @ Outage::LedgerDown, .. })) => {
@@ -467,6 +473,10 @@ impl Call {
             }
             _ => None,
         }
+    }
+
+    fn is_vote(&self) -> bool {
+        matches!(&*self.request, Request::Cast(it) if matches!(it.act, Act::Ask(_)))
     }
 
     fn is_change(&self) -> bool {

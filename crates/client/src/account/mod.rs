@@ -350,7 +350,8 @@ impl Account {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 10] = [
+        let chores: [(Purpose, Begin); 11] = [
+            (Purpose::VoteMeanwhile, unwritten::vote),
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
@@ -368,7 +369,10 @@ impl Account {
                 // A device can be barred before it has finished joining.
                 Purpose::Proposals | Purpose::CheckIn(_) if cx.member().is_none() => false,
                 // A lost fact may be what lifts a bar.
-                Purpose::Resubmit | Purpose::Proposals | Purpose::CheckIn(CheckIn::Account)
+                Purpose::Resubmit
+                | Purpose::Proposals
+                | Purpose::VoteMeanwhile
+                | Purpose::CheckIn(CheckIn::Account)
                     if cx.session_state.barred_by.is_some() =>
                 {
                     true

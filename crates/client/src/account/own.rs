@@ -66,6 +66,8 @@ pub(super) struct Due {
     pub(super) waiting_ms: Option<u64>,
     /// While this device may have an open vote: when to look for it next, once the device is out.
     pub(super) vote_ms: Option<u64>,
+    /// The targets of removals that wait for the ledger, and that are to be put on this device's ballot.
+    pub(super) unwritten_votes: BTreeSet<DeviceId>,
     pub(super) resubmit: bool,
     pub(super) rejoin: bool,
     pub(super) refetch: bool,
@@ -369,6 +371,7 @@ impl OwnAccount {
                 self.due.waiting_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()
             }
             Purpose::Resubmit | Purpose::ReturnShares => std::mem::take(&mut self.due.resubmit),
+            Purpose::VoteMeanwhile => !self.due.unwritten_votes.is_empty(),
             Purpose::KeepVote => self.due.vote_ms.is_some_and(|at_ms| at_ms <= now_ms),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::Refetch => std::mem::take(&mut self.due.refetch),
@@ -827,6 +830,8 @@ pub(super) enum Purpose {
     Proposals,
     /// A removal or a link that this device has signed may have waited long enough.
     FinishWaiting,
+    /// A removal that this device has asked for waits for the ledger.
+    VoteMeanwhile,
     Resubmit,
     /// This device is out, and holds a replacement of the shares that the cluster has lost.
     ReturnShares,

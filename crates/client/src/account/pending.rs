@@ -194,7 +194,7 @@ pub(super) fn vote(
     then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
     let edit = move |_: &Env<'_>, ballot: &mut Ballot| Ok(ballot.ask(&devices));
-    fetch(|env, pending| {
+    ballots::fetch_to_cast(|env, pending| {
         ballots::cast(env, &pending, edit, |env, cast| {
             let pending = cast.map_err(|denial| env.denied(denial))?;
             then(env, pending)

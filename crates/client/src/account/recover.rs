@@ -2,16 +2,16 @@
 //!
 //! The key lives only in these flows' memory, and is gone when they end.
 
-use lanternpost_identity::{Change, HolderKeys, Keyring};
-use lanternpost_wire::{Answer, Denial, Request};
+use lanternpost_identity::{Change, HolderKeys, Keyring, Refusal};
+use lanternpost_wire::{Answer, BARS_VERSION, Denial, Request};
 
-use super::acting::{self, Acting};
+use super::acting::{self, Acting, View};
 use super::code::{Note, checked_label};
 use super::enrol::{after_link, after_sign_up};
 use super::flow::{Env, Flow, done, sleep, synced, try_call, unexpected, when, with_facts_of};
 use super::give_back::resubmit;
 use super::shares::{author, check_holder, recovery_keys};
-use super::submit::{Verdict, confirm_removals, submit};
+use super::submit::{Verdict, confirm_removals, submit_with};
 use super::{finishing, takeover};
 use crate::{ChangeStatus, Error, Recovered, Reply};
 
@@ -44,8 +44,8 @@ fn begin(env: &mut Env<'_>, keyring: Keyring, label: String) -> Flow {
     let account = keyring.account();
     match env.cx.member() {
         Some(me) if me.account != account => return Err(Error::HasAccount),
-        Some(_) if env.cx.online() => {}
-        // A cluster restored from a backup may have lost this device's own recovery.
+        Some(_) if env.cx.online() && !acting::is_unfinished(&env.cx.db) => {}
+        // That recovery may have left epochs unlinked, or a restore may have lost it.
         Some(_) => {
             env.own.sign_out(env.cx);
             env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
@@ -120,7 +120,8 @@ fn with_facts_held(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> 
     })
 }
 
-/// Writes the next fact that a recovery needs: first the removal, so that no one else can write.
+/// Writes what a recovery needs next. The removal comes first, so that no one else can write, and a new
+/// device joins in the same batch, so that the account is never left with none.
 fn take_over(env: &mut Env<'_>, keyring: Keyring, label: String, written: u32) -> Flow {
     check_holder(env, &keyring)?;
     let (journal, keys) = (env.journal()?, &env.own.profile.keys);
@@ -129,26 +130,57 @@ fn take_over(env: &mut Env<'_>, keyring: Keyring, label: String, written: u32) -
     }
     let others: Vec<_> =
         journal.members().into_iter().filter(|device| *device != keys.id()).collect();
-    let change = match others.is_empty() {
-        false => Change::remove(others),
-        true if !env.own.has_all_secrets(env.cx) => {
+    let joining =
+        (!journal.is_member(keys.id())).then(|| Change::DeviceAdded(keys.enrol(keyring.account())));
+    let (change, sequel) = match joining {
+        joining if !others.is_empty() => {
+            let is_atomic = env.cx.session.versions.agreed() >= BARS_VERSION;
+            (Change::remove(others), joining.filter(|_| is_atomic))
+        }
+        _ if !env.own.has_all_secrets(env.cx) => {
             *env.at_deadline = Err(Error::Unconfirmed);
             return synced(move |env| take_over(env, keyring, label, written));
         }
-        true if !journal.is_member(keys.id()) => Change::DeviceAdded(keys.enrol(keyring.account())),
-        true => return finish(env, &keyring),
+        Some(joining) => (joining, None),
+        None => match written < MAX_FACTS && has_more_to_link(env, &keyring) {
+            true => (Change::EpochRotated, None),
+            false => return finish(env, &keyring),
+        },
     };
-    let note = change.device().map(|_| Note { label: label.clone(), heads: None });
-    let note = note.unwrap_or_default().encode_at(env.cx.now_ms);
-    let full = author(env, &keyring, change, &note)?;
+    let note = |change: &Change, now_ms| {
+        let note = change.device().map(|_| Note { label: label.clone(), heads: None });
+        note.unwrap_or_default().encode_at(now_ms)
+    };
+    let (now_ms, mut second) = (env.cx.now_ms, None);
+    let full = author(env, &keyring, change.clone(), &note(&change, now_ms))?;
+    if let Some(change) = sequel {
+        let (cx, note) = (&mut *env.cx, note(&change, now_ms));
+        let journal = cx.contacts.journal(&keyring.account()).ok_or(Error::NotCurrent)?;
+        let view = View::new(&mut cx.db, &mut env.own.recovery);
+        second = Some(keyring.author_behind(&view, journal, &full, change, &note, &mut cx.rng)?);
+    }
     if env.cx.member().is_none() {
         env.own.is_taking_over |= takeover::begin(env.cx, keyring.account(), full.fact.id());
     }
-    submit(env, full, Err(Error::Unconfirmed), move |env, verdict| match verdict {
+    submit_with(env, (full, second), Err(Error::Unconfirmed), move |env, verdict| match verdict {
+        Verdict::Denied(denial)
+            if denial == Denial::Fact(Refusal::KeeperOut.to_string()) && !env.cx.removed() =>
+        {
+            Err(Error::refused(Refusal::KeeperOut))
+        }
         _ if written < MAX_FACTS => take_over(env, keyring, label, written + 1),
         Verdict::Denied(denial) => Err(env.denied(denial)),
         _ => Err(Error::Unconfirmed),
     })
+}
+
+/// Whether the recovery key opens epochs that the new device can't. Its joining does not wait for a
+/// backlog of secrets, and may have crossed a thief's last facts.
+fn has_more_to_link(env: &mut Env<'_>, keyring: &Keyring) -> bool {
+    let (cx, is_acting) = (&mut *env.cx, env.own.recovery.is_some());
+    let view = View::new(&mut cx.db, &mut env.own.recovery);
+    is_acting
+        && cx.contacts.journal(&keyring.account()).is_some_and(|it| keyring.must_rotate(&view, it))
 }
 
 fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {

@@ -1,6 +1,6 @@
 //! Gets a fact into the store, and a removal from there to its confirmation.
 
-use lanternpost_identity::{Change, FullFact, Invalid, Keyring};
+use lanternpost_identity::{Change, FullFact, Invalid, Keyring, Refusal};
 use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
@@ -45,12 +45,23 @@ pub(super) fn submit(
     stored: Result<crate::Reply, Error>,
     then: impl FnOnce(&mut Env<'_>, Verdict) -> Flow + Send + 'static,
 ) -> Flow {
-    let submission = Submission { full, stored, then: Box::new(then), attempts: 0 };
+    submit_with(env, (full, None), stored, then)
+}
+
+/// As [`submit`], with a `sequel` that the store is to take together with `full`, or not at all.
+pub(super) fn submit_with(
+    env: &mut Env<'_>,
+    (full, sequel): (FullFact, Option<FullFact>),
+    stored: Result<crate::Reply, Error>,
+    then: impl FnOnce(&mut Env<'_>, Verdict) -> Flow + Send + 'static,
+) -> Flow {
+    let submission = Submission { full, sequel, stored, then: Box::new(then), attempts: 0 };
     after_resubmitting(env, |env| attempt(env, submission))
 }
 
 struct Submission {
     full: FullFact,
+    sequel: Option<FullFact>,
     stored: Result<crate::Reply, Error>,
     then: Then,
     attempts: u32,
@@ -73,7 +84,7 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
         let reused = Denial::Fact(Invalid::KeyReused.to_string());
         return (submission.then)(env, Verdict::Denied(reused));
     }
-    let mut batch = vec![full.clone()];
+    let mut batch = Vec::from_iter([full].into_iter().chain(&submission.sequel).cloned());
     // S2: a fact that brings in a holder must leave one head, so that the holder can open it all.
     let must_merge =
         (new.is_some() || submission.attempts > 0) && full.fact.parents() != journal.heads();
@@ -94,6 +105,9 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
             _ if env.journal()?.contains(submission.full.fact.id()) => {
                 *env.at_deadline = submission.stored;
                 (submission.then)(env, Verdict::Admitted)
+            }
+            Ok(Answer::Missed(_)) if submission.sequel.is_some() => {
+                (submission.then)(env, Verdict::Denied(Denial::Fact(Refusal::Behind.to_string())))
             }
             Ok(Answer::Missed(_)) if submission.attempts < MAX_ATTEMPTS => attempt(env, submission),
             Ok(Answer::Missed(_)) => Err(Error::refused(

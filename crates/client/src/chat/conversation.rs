@@ -36,7 +36,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 12] = [
+pub const UNFINISHED_WORK: [Table; 13] = [
+    Table::HeldBars,
     Table::NoticesDue,
     Table::UnwrittenDepartures,
     Table::OwedRecords,
@@ -249,6 +250,7 @@ impl Conversation {
                 | Purpose::HistoryCheckpoints(_)
                 | Purpose::GroupFacts
                 | Purpose::ReturnFacts(_)
+                | Purpose::ReturnBar
                 | Purpose::OwnIds { .. } => {
                     return;
                 }
@@ -315,6 +317,7 @@ impl Conversation {
                 }
             }
             Purpose::GroupFacts => self.receiver(around).on_group_facts(cx, answer),
+            Purpose::ReturnBar => self.members.on_bar_returned(cx, answer),
             Purpose::ReturnFacts(count) => self.members.on_returned(cx, count, answer),
             Purpose::Notices => self.receiver(around).on_notices(cx, answer),
             Purpose::Register => self.sender(around).on_register(answer),

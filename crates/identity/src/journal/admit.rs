@@ -42,6 +42,13 @@ pub struct Admitted {
     pub published: Option<EpochId>,
 }
 
+/// What conversations and contacts are given of a journal (S3).
+#[derive(Clone, Copy, Debug)]
+pub struct Publication {
+    epoch: u32,
+    facts: u32,
+}
+
 /// An account's holders and policy at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holders {
@@ -72,6 +79,8 @@ pub struct Candidate<'a> {
     pub follows_removals: bool,
     /// Whether its author is a recovery key that has been replaced.
     pub is_by_retired_shares: bool,
+    /// Whether it leaves a member, as far as its author knew.
+    pub keeps_a_member: bool,
 }
 
 /// Has the last word on which valid facts the store admits.
@@ -89,6 +98,12 @@ pub trait Referee {
 
     /// Whether the batch must leave the holders and the policy as they were.
     fn allows_no_change(&self) -> bool {
+        false
+    }
+
+    /// Whether a batch by which the recovery key swaps members for a new device may leave any number of heads.
+    /// A thief could otherwise hold it off, even with facts that no one has been shown.
+    fn lets_recoveries_cross(&self) -> bool {
         false
     }
 
@@ -173,6 +188,20 @@ impl Journal {
     /// journal fed by [`admit`](Self::admit) tracks it.
     pub fn published_epoch(&self) -> Option<EpochId> {
         self.records.get(self.summary.published as usize).map(|record| record.id)
+    }
+
+    /// What is published now.
+    pub fn publication(&self) -> Publication {
+        Publication { epoch: self.summary.published, facts: self.summary.settled_len }
+    }
+
+    /// Goes back to an `earlier` publication, while the account is unsettled. No one may have been
+    /// given a later one.
+    pub fn withhold(&mut self, kv: &mut (impl Kv + ?Sized), earlier: Publication) {
+        if self.sending().is_none() {
+            (self.summary.published, self.summary.settled_len) = (earlier.epoch, earlier.facts);
+            self.save(kv, self.len());
+        }
     }
 
     /// The ids of the facts that `audience` may have, in the order admitted, less the first `after`.
@@ -274,7 +303,11 @@ impl Journal {
             changes().any(|change| change.enrolments().next().is_some()) && !broken(Rule::S2);
         let put_out = holders.iter().filter(|id| !self.is_holder(**id)).count();
         // A thief that has reached the bound must leave room for its removal, and for a recovery.
-        let most_tips = match new.iter().any(|full| Some(full.fact.author()) == recovery) {
+        let is_by_shares = |full: &&FullFact| Some(full.fact.author()) == recovery;
+        let is_recovery = referee.lets_recoveries_cross()
+            && new.iter().all(is_by_shares)
+            && changes().any(|change| !change.removed().is_empty());
+        let most_tips = match new.iter().any(is_by_shares) {
             true => tips.max(2 * MAX_TIPS),
             false if brings_in => MAX_TIPS,
             false => tips.max(MAX_TIPS) + put_out,
@@ -284,6 +317,7 @@ impl Journal {
         }
         let most_heads = match (brings_in, put_out > 0) {
             _ if referee.is_restoring() => usize::MAX,
+            (true, true) if is_recovery => usize::MAX,
             (true, _) => 1,
             (false, true) => usize::MAX,
             (false, false) => heads.max(MAX_HEADS),
@@ -341,6 +375,7 @@ impl Journal {
             is_superseded,
             follows_removals,
             is_by_retired_shares,
+            keeps_a_member: view.seats(Role::Device).next().is_some(),
         })
     }
 

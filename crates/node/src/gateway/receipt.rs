@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, Fact, FactId};
-use lanternpost_wire::{Denial, EncodedFacts, HeldBallot, HeldFact, Receipt, cbor};
+use lanternpost_wire::{
+    Denial, EncodedFacts, GroupFactId, HeldBallot, HeldBar, HeldFact, Receipt, cbor,
+};
 
 pub(crate) fn issue(key: &Secret, fact: FactId, invitation: Bytes) -> Receipt {
     Receipt(Hash::of("lanternpost 1 fact receipt", &[key.as_bytes(), &fact.0]).0, invitation)
@@ -34,6 +36,15 @@ pub(crate) fn for_group(key: &Secret, fact: &[u8]) -> Hash {
 
 pub(crate) fn check_for_group(key: &Secret, fact: &HeldFact) -> Result<(), Denial> {
     require_equal(&fact.receipt.0, &for_group(key, &fact.bytes).0)
+}
+
+/// For a fact that bars, and that the store does not hold yet. It can't pass for one that it has held.
+pub(crate) fn for_bar(key: &Secret, fact: &[u8], seats: &[GroupFactId]) -> Hash {
+    Hash::of("lanternpost 1 bar receipt", &[key.as_bytes(), fact, &cbor::to_vec(&seats)])
+}
+
+pub(crate) fn check_bar(key: &Secret, HeldBar { facts, seats }: &HeldBar) -> Result<(), Denial> {
+    facts.iter().try_for_each(|it| require_equal(&it.receipt.0, &for_bar(key, &it.bytes, seats).0))
 }
 
 pub(crate) fn for_ballot(key: &Secret, held: &HeldBallot) -> Receipt {

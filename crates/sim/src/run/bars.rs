@@ -114,6 +114,7 @@ impl Bars {
 
 fn brings_facts(stored: &Stored) -> bool {
     matches!(&stored.entry.body, Body::Group { heads } if !heads.is_empty())
+        && !stored.entry.is_bar_marker()
 }
 
 /// The entries after `head`, if `account` was a member there and is put out later, up to that.

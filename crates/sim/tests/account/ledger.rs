@@ -10,10 +10,10 @@ use lanternpost_wire::{Answer, Outage, Request};
 
 use crate::{ada_with, assert_agree, change_status, removal};
 
-const BARRED: Error = Error::Unwritten { has_barred: true };
+pub(crate) const BARRED: Error = Error::Unwritten { has_barred: true };
 
 /// Ada has `N` devices, and a group with Bob and Cyd. The cluster has a ledger.
-fn club<const N: usize>(seed: u64) -> (World, [Who; N], [Who; 2], ChatId) {
+pub(crate) fn club<const N: usize>(seed: u64) -> (World, [Who; N], [Who; 2], ChatId) {
     let (mut world, devices, _) = ada_with::<N>(seed);
     world.follow();
     world.use_bucket_ledger();
@@ -23,13 +23,13 @@ fn club<const N: usize>(seed: u64) -> (World, [Who; N], [Who; 2], ChatId) {
     (world, devices, others, chat)
 }
 
-fn cut_ledger(world: &mut World) {
+pub(crate) fn cut_ledger(world: &mut World) {
     world.set_ledger_up(BUCKET, false);
     world.run_for(8_000);
 }
 
 /// Every node loses power, and starts again while the ledger is still down.
-fn cut_power(world: &mut World) {
+pub(crate) fn cut_power(world: &mut World) {
     world.node_ids().into_iter().for_each(|id| world.cut_power(id));
     world.run_for(10_000);
     world.node_ids().into_iter().for_each(|id| world.start_node(id));
@@ -45,18 +45,18 @@ fn drop_prepared(world: &mut World) {
     world.await_whole_ledger();
 }
 
-fn restore(world: &mut World) {
+pub(crate) fn restore(world: &mut World) {
     let backup = world.stop_following().expect("a backup");
     assert!(world.restore_with(&backup, Some(BUCKET)));
     world.await_whole_ledger();
 }
 
-fn has_read(world: &mut World, who: Who, text: &str) -> bool {
+pub(crate) fn has_read(world: &mut World, who: Who, text: &str) -> bool {
     world.call(who, Command::Sync).ok();
     world.shown(who).iter().any(|it| it == text)
 }
 
-fn expel(chat: ChatId, name: &str) -> Command {
+pub(crate) fn expel(chat: ChatId, name: &str) -> Command {
     let (chat, people) = (ChatRef::Id(chat), vec![Person::Name(name.into())]);
     Command::Chat(ChatCommand::RemoveFromGroup { chat, people })
 }

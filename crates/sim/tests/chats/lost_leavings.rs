@@ -95,7 +95,7 @@ fn offer_again(
     ask_as(
         world,
         bob,
-        Request::ReturnFacts { chat, facts: vec![leaving.clone()], cuts: Vec::new() },
+        Request::ReturnFacts { chat, facts: vec![leaving.clone()], cuts: Vec::new(), seats: None },
     );
     assert_eq!(members(world, ada, chat), "bob ada");
     let leaving = lanternpost_group::Fact::from_trusted(leaving.bytes).expect("a fact");

@@ -50,7 +50,7 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
     assert_eq!(ask(change(vec![forged.bytes().clone()])), Err(Denial::BadSignature.into()));
     let never_held = vec![HeldFact { bytes: leaving.bytes().clone(), ..held }];
     assert_eq!(
-        ask(Request::ReturnFacts { chat, facts: never_held, cuts: Vec::new() }),
+        ask(Request::ReturnFacts { chat, facts: never_held, cuts: Vec::new(), seats: None }),
         Err(Denial::BadSignature.into())
     );
 

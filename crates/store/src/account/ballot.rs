@@ -171,7 +171,7 @@ impl Poll {
     fn still_wants_out(&self, voter: DeviceId, targets: &[DeviceId], scene: Scene<'_>) -> bool {
         let spares = self.ballots.of(voter).map_or(&[][..], |it| &it.spares);
         !targets.is_empty()
-            && self.dispute.is_free(voter, scene.holders)
+            && (scene.rules.keeps_bars() || self.dispute.is_free(voter, scene.holders))
             && !targets.iter().any(|it| spares.contains(it))
     }
 

@@ -11,7 +11,7 @@ use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
 use super::dispute::{Dispute, Scene};
-use super::{Accounts, Terms};
+use super::{Accounts, Preview, Terms};
 use crate::keys::Space;
 use crate::rules::Rules;
 use crate::{Origin, Times, renewal};
@@ -109,12 +109,13 @@ impl Accounts {
         EarlyBars(barred.map(|&it| (it, dispute.barred_by(it).unwrap_or(by))).collect())
     }
 
-    /// The account's barred members, once every shard that has its conversations knows of them.
+    /// The account's barred members and joiners, once every shard that has its conversations knows of them.
     pub(crate) fn barred_everywhere(&mut self, id: &AccountId, kv: &Kv) -> Vec<DeviceId> {
         if self.outbox.untold(id) > 0 || renewal::may_lack_registrations(kv) {
             return Vec::new();
         }
-        BarsInForce::load(id, kv).among(&self.members(id, kv)).into_keys().collect()
+        let devices = [self.members(id, kv), Preview::load(id, kv).joiners].concat();
+        BarsInForce::load(id, kv).among(&devices).into_keys().collect()
     }
 }
 

@@ -10,7 +10,9 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 use super::journals::Reading;
 use super::proposals::Proposals;
 use super::roll::Roll;
-use super::{Account, Accounts, BarsInForce, Dispute, dispute, require_holder, unconnected};
+use super::{
+    Account, Accounts, BarsInForce, Dispute, Preview, dispute, require_holder, unconnected,
+};
 use crate::keys::{Space, encode};
 use crate::roll_call::RollCall;
 use crate::{Caller, Progress, Quota, Session, Times, renewal, sender_sessions};
@@ -44,7 +46,7 @@ impl Accounts {
         let root = journal.root();
         let run = sender_sessions::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
-        let ballots = dispute::load_ballots(id, kv).digest();
+        let ballots = Preview::load(id, kv).all_ballots(id, kv).digest();
         let latest = journal.ids().rev().take(CHECKED_FACTS);
         let bare = Vec::from_iter(latest.filter(|it| journal.lacks_secrets(&Reading(kv), *it)));
         Ok(Session {
@@ -188,7 +190,9 @@ impl Accounts {
         if !dispute.has_voter(who.device) {
             require_holder(journal, &who.device.key())?;
         }
-        Ok(Answer::Pending(dispute.describe(times.now_ms, journal, kv)))
+        let mut pending = dispute.describe(times.now_ms, journal, kv);
+        Preview::load(&who.account, kv).show(&mut pending, journal, kv);
+        Ok(Answer::Pending(pending))
     }
 
     pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {

@@ -1,10 +1,11 @@
 //! While the recovery key fetches an account's facts, its devices may not add to them (K6).
 
-use lanternpost_identity::{AccountId, DeviceId, Journal};
+use lanternpost_identity::{AccountId, DeviceId, Journal, Publication};
 use lanternpost_replica::Kv;
 use lanternpost_wire::Denial;
 
 use super::Accounts;
+use super::journals::Writing;
 use crate::keys::Space;
 use crate::{Caller, Times};
 
@@ -14,6 +15,17 @@ const HOLD_MS: u64 = 3_600_000;
 impl Accounts {
     pub(crate) fn recovery_key(&mut self, account: &AccountId, kv: &Kv) -> Option<DeviceId> {
         self.load(account, kv).ok()?.1.recovery_key()
+    }
+
+    pub(crate) fn publication(&mut self, account: &AccountId, kv: &Kv) -> Publication {
+        self.journals.open(account, kv).publication()
+    }
+
+    /// A recovery has crossed facts that no one has seen. Its device can't open their epochs, so nothing
+    /// may be sealed to those.
+    pub(crate) fn withhold(&mut self, account: &AccountId, seen: Publication, kv: &mut Kv) {
+        self.journals.edited.push(*account);
+        self.journals.open(account, kv).withhold(&mut Writing(kv), seen);
     }
 
     pub(crate) fn hold_facts(

@@ -110,6 +110,10 @@ impl Referee for Ruling {
         if self.rules >= Rules::V5 && candidate.is_by_retired_shares && empties {
             return Err(Refusal::LastDevice);
         }
+        let is_by_shares = before.recovery == Some(fact.author()) && self.origin == Origin::New;
+        if self.rules.keeps_a_device() && is_by_shares && empties && candidate.keeps_a_member {
+            return Err(Refusal::KeeperOut);
+        }
         let signed = (fact.author(), fact.signers().collect());
         let effect = Effect::new(signed, fact.change(), follows_removals, (before, after));
         self.decide(effect, candidate.today, (candidate.crosses_policy, candidate.is_superseded))
@@ -117,6 +121,10 @@ impl Referee for Ruling {
 
     fn is_restoring(&self) -> bool {
         self.origin.has_receipts()
+    }
+
+    fn lets_recoveries_cross(&self) -> bool {
+        self.rules.keeps_a_device()
     }
 }
 

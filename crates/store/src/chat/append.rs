@@ -285,9 +285,7 @@ impl Chats {
         if is_screened {
             audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
         }
-        if !expelled.is_empty() {
-            audience = audience.iter().filter(|it| !expelled.contains(it)).copied().collect();
-        }
+        let audience = super::group::audience(audience, &expelled);
         let wakes = matches!(saved.entry.body, Body::Message { .. }) && is_quiet != Some(true);
         let is_unanswered = wakes && is_screened && self.is_unanswered(&saved.entry, kv);
         let mention = (is_quiet == Some(false)).then_some(seq);

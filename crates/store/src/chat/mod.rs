@@ -39,6 +39,7 @@ pub use bars::Asker;
 use bars::Bars;
 use changes::Growth;
 pub(crate) use device_set::{await_device_set, check_reader, published};
+pub(crate) use group::group_state;
 pub(crate) use group::{
     LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts, withdraw_resignation,
 };

@@ -6,7 +6,7 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::{HistoryError, Kv};
 use lanternpost_wire::{
     Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, Entry, FactCursor, Filter,
-    MissingChainEnd, Position, Proof, Read, Stored, Tip,
+    GroupFacts, HeldBar, MissingChainEnd, Position, Proof, Read, Stored, Tip,
 };
 
 use super::device_set::seats;
@@ -43,18 +43,20 @@ impl Chats {
         }))
     }
 
-    /// A member is given every fact, and a past member those up to its departure.
+    /// A member is given every fact and the `bars`, and a past member the facts up to its departure.
     pub(crate) fn group_facts(
         &self,
         account: &AccountId,
         chat: &ChatId,
-        after: FactCursor,
+        (after, bars): (FactCursor, Vec<HeldBar>),
         kv: &Kv,
     ) -> Result<ReadJob, Denial> {
         let (log, access) = self.authorise(account, chat, kv)?;
         let (history, (_, head)) = (kv.history(), access.head(*chat, &log));
+        let bars = Some(bars).filter(|it| access.is_member() && !it.is_empty());
         Ok(ReadJob::new(move || {
-            Ok(answer(Answer::GroupFacts(group::page(&history, log.shelf, after, head.seq)?)))
+            let page = group::page(&history, log.shelf, after, head.seq)?;
+            Ok(answer(Answer::GroupFacts(GroupFacts { bars: bars.clone(), ..page })))
         }))
     }
 

@@ -29,7 +29,8 @@ pub struct OpeningDate {
 }
 
 /// What a shard's leader logs. A step under another claim than the shard's does nothing, except that
-/// `Open` and `Replay` take up a higher one. In a recovery, that drops what was prepared under the old.
+/// `Open` and `Replay` take up a higher one. In a recovery, that drops what was prepared under the old,
+/// but for what bars someone and still follows.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum LedgerStep {
@@ -63,8 +64,8 @@ pub enum LedgerStep {
         #[n(1)]
         is_down: bool,
     },
-    /// There is no ledger any more, so what is prepared is applied unwritten, unless it `drops` that. It
-    /// is to be repeated until the shard has no [claim](LedgerState::claim).
+    /// There is no ledger any more, so what is prepared is applied unwritten, unless it `drops` that and
+    /// no one is barred by it. It is to be repeated until the shard has no [claim](LedgerState::claim).
     #[n(4)]
     End {
         #[n(0)]

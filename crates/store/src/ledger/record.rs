@@ -31,6 +31,9 @@ pub(crate) enum Part {
     /// Begins a page of earlier rows, which are all that the shard has with keys in this span.
     #[n(3)]
     Span(#[n(0)] Span),
+    /// An account's requests for its resignation from a group, just after a device has called them off.
+    #[n(4)]
+    Withdrawal(#[n(0)] Row),
 }
 
 /// Some stored keys.
@@ -98,6 +101,7 @@ impl Part {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Rows(rows) => rows.iter().map(Row::bytes).sum(),
+            Self::Withdrawal(row) => row.bytes(),
             Self::Restrictions(..) => size_of::<(AccountId, Restrictions)>(),
             Self::Group(_) | Self::Span(_) => cbor::to_vec(self).len(),
         }
@@ -107,7 +111,9 @@ impl Part {
     fn split(self) -> Vec<Self> {
         match self {
             Self::Rows(rows) => rows.into_iter().map(|row| Self::Rows(vec![row])).collect(),
-            Self::Restrictions(..) | Self::Group(_) | Self::Span(_) => vec![self],
+            Self::Restrictions(..) | Self::Group(_) | Self::Span(_) | Self::Withdrawal(_) => {
+                vec![self]
+            }
         }
     }
 }

@@ -7,13 +7,15 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::Version;
 
-use super::Shard;
 use super::queue::{Phase, Prepared, Sequel};
+use super::{Shard, set_aside};
+use crate::account::EarlyBars;
 use crate::keys::Space;
 use crate::ledger::LedgerStep;
 use crate::ledger::record::{Part, Row};
+use crate::rules::Rules;
 use crate::served::Served;
-use crate::{Change, Written};
+use crate::{Change, Restriction, Written};
 
 impl Shard {
     pub(super) fn take_step(
@@ -22,13 +24,13 @@ impl Shard {
         version: Version,
         kv: &mut Kv,
     ) -> (Option<Change>, Option<Written>) {
-        let (mut changes, mut written) = (Vec::new(), None);
+        let (mut changes, mut written, rules) = (Vec::new(), None, Rules::of(version));
         let claim = match step {
             LedgerStep::Open { claim, .. } | LedgerStep::Replay { claim, .. } => {
                 if Some(claim) > self.queue.claim && self.is_up_to_date(claim) {
                     self.queue.take_up(claim, kv);
                 } else if Some(claim) > self.queue.claim {
-                    self.take_up(claim, kv);
+                    self.take_up(claim, rules, kv);
                 }
                 claim
             }
@@ -49,6 +51,7 @@ impl Shard {
                     Served::note_whole_era(date.era, kv);
                 }
                 self.queue.phase = Phase::Settling;
+                changes.extend(self.prepare_again(kv));
                 if self.settle_replay(date.era, &mut changes, kv).is_break() {
                     self.queue.phase = Phase::Recording;
                     changes.extend(self.lift_all_bars(kv));
@@ -66,15 +69,17 @@ impl Shard {
             (LedgerStep::Reach { is_down, .. }, Phase::Recording) => {
                 self.queue.is_down = is_down;
                 let groups = self.queue.changes(kv).filter_map(|it| Some(it.group()?.0));
-                for chat in BTreeSet::from_iter(groups.filter(|_| is_down)) {
-                    self.bar_going(chat, kv);
-                }
+                let groups = BTreeSet::from_iter(groups.filter(|_| is_down));
+                changes.extend(self.bar_and_tell(groups, rules, kv));
             }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
-                self.take_up(claim, kv);
-                changes.extend(self.lift_all_bars(kv));
+                self.take_up(claim, rules, kv);
                 self.queue.phase = Phase::Off;
-                changes.extend(self.settle_without_ledger(kv));
+                // From version 7, the step of the gate that follows says whether a replay is to come.
+                if !rules.keeps_bars() {
+                    changes.extend(self.lift_all_bars(kv));
+                    changes.extend(self.settle_without_ledger(kv));
+                }
             }
             (LedgerStep::End { .. }, Phase::Recording | Phase::Ending) => {
                 (self.queue.phase, self.queue.is_down) = (Phase::Ending, false);
@@ -98,23 +103,32 @@ impl Shard {
             && self.gate.closed.is_some_and(|it| !it.is_recovery && it.holding.is_some())
     }
 
-    /// Drops what is prepared, since the base of `claim` says whether the ledger has it. Members and devices
-    /// stay barred until the replay has shown whether they are out. Lifting a bar now would also publish a
-    /// device set that is newer than every membership index, and yet lacks the links that are to be replayed.
-    fn take_up(&mut self, claim: LedgerClaim, kv: &mut Kv) {
+    /// Drops what is prepared, or [sets it aside](set_aside), since the base of `claim` says whether the
+    /// ledger has it. Members and devices stay barred until the replay has ended. Lifting a bar now would also
+    /// publish a device set that is newer than every membership index, and yet lacks the links that are to be replayed.
+    fn take_up(&mut self, claim: LedgerClaim, rules: Rules, kv: &mut Kv) {
         let dropped = Vec::from_iter(self.queue.counts().filter_map(|_| self.queue.pop(kv)));
         self.queue.take_up(claim, kv);
         for (_, sequel) in dropped.iter().filter_map(Prepared::group) {
             sequel.going.iter().for_each(|it| self.unseat_later(*it, sequel.date.era, kv));
         }
-        let barring = dropped.iter().filter(|it| !it.bars.is_empty()).filter_map(account_of);
-        barring.for_each(|account| self.settle_later(account, kv));
+        let shown = dropped.iter().filter(|it| !it.bars.is_empty() || it.preview.is_some());
+        shown.filter_map(account_of).for_each(|account| self.settle_later(account, kv));
+        if rules.keeps_bars() {
+            set_aside::keep(dropped, kv);
+        }
     }
 
-    /// Lifts the bars of what was dropped, if the shard serves with no ledger, so that no replay will.
+    /// Lifts the bars of what was dropped, if the shard serves with no ledger, so that no replay will. What
+    /// was set aside is then applied by the steps that end a recording.
     pub(super) fn settle_without_ledger(&mut self, kv: &mut Kv) -> Vec<Change> {
         let mut changes = Vec::new();
         if self.queue.phase == Phase::Off && self.gate.closed.is_none() {
+            changes.extend(self.prepare_again(kv));
+            if !self.queue.counts().is_empty() {
+                self.queue.phase = Phase::Ending;
+            }
+            changes.extend(self.lift_all_bars(kv));
             while self.settle_replay(0, &mut changes, kv).is_continue() {}
         }
         changes
@@ -140,11 +154,39 @@ impl Shard {
                     self.install(change, kv);
                     changes.extend(account.and_then(|it| self.heed_closure(it, era, kv)));
                 }
-                Some(change) => changes.extend(self.install(change, kv)),
+                Some(
+                    change @ Prepared { sequel: Sequel::Restriction(Restriction::Resume), .. },
+                ) if Rules::of(version).keeps_bars() => {
+                    let (account, resumed) = (account_of(&change), self.install(change, kv));
+                    let suspended = account.and_then(|it| self.keep_suspended(it, kv));
+                    changes.extend(suspended.map_or(resumed, |it| vec![it]));
+                }
+                Some(change) => {
+                    let due = self.hand_to_recovery(change, kv);
+                    changes.extend(due.into_iter().flat_map(|it| self.install(it, kv)));
+                }
                 None => {}
             }
         }
         Some(written)
+    }
+
+    /// Makes `change` a part of its account's next one, if a recovery has crossed it. Otherwise returns it.
+    fn hand_to_recovery(&mut self, change: Prepared, kv: &mut Kv) -> Option<Prepared> {
+        let mut later = self.queue.changes_of(&change.subject, kv);
+        later.retain(|(_, it)| matches!(it.sequel, Sequel::Account { .. }));
+        let (Part::Rows(rows), true) =
+            (&change.part, later.iter().any(|(_, it)| it.crosses.is_some()))
+        else {
+            return Some(change);
+        };
+        let (count, mut next) = later.swap_remove(0);
+        if let Part::Rows(own) = &mut next.part {
+            own.splice(..0, rows.iter().cloned());
+        }
+        next.bars = EarlyBars::merge([change.bars, next.bars].into_iter());
+        self.queue.replace(count, &next, kv);
+        None
     }
 
     /// Makes a change to an account or a claim. It leaves conversations alone, so it can be rehearsed.
@@ -184,6 +226,6 @@ pub(super) fn put_rows(rows: Vec<Row>, kv: &mut Kv) {
     }
 }
 
-fn account_of(change: &Prepared) -> Option<AccountId> {
+pub(super) fn account_of(change: &Prepared) -> Option<AccountId> {
     change.subject.as_ref().try_into().ok().map(AccountId)
 }

@@ -21,6 +21,7 @@ use crate::chat::{LostSigners, Stage};
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
 use crate::ledger::record::{GroupPart, Part, Row};
+use crate::rules::Rules;
 use crate::{Caller, Change, Command, Held, Outcome, Reply, Work, closure};
 
 impl Shard {
@@ -41,6 +42,7 @@ impl Shard {
             Command::Append { append, at_ms, .. } => {
                 (append, Vec::new(), OpeningDate { era: 0, at_ms: *at_ms })
             }
+            Command::ReturnFacts { seats: Some(_), .. } => return Ok(self.return_bar(command, kv)),
             _ => return Ok((self.prepare_return(command, kv), None)),
         };
         let (chat, objection) = (append.entry.chat, self.objection(append, kv));
@@ -55,12 +57,17 @@ impl Shard {
             return self.import(version, command, (bytes, part), kv);
         }
         let who = Caller { account: append.entry.account, device: append.entry.device };
-        let going = match self.judge_entry(version, command.clone(), (bytes, objection), kv) {
+        let mut going = match self.judge_entry(version, command.clone(), (bytes, objection), kv) {
             Continue(going) => going,
             Break(reply) if is_chain_end => return Ok((Work::Ready(reply), None)),
             Break(reply) => return Ok((self.answer_unprepared(chat, who, reply, kv), None)),
         };
-        let barred = self.queue.expelled(&chat, kv);
+        let mut barred = self.queue.expelled(&chat, kv);
+        let rules = Rules::of(version);
+        if rules.keeps_bars() {
+            going.extend(self.joiners_out(&part, kv));
+            barred.extend(self.barred_joiners(chat, kv));
+        }
         let bars_someone = going.iter().any(|it| !barred.contains(it));
         if let Some(refusal) = self.obstacle(&chat.0, kv).filter(|_| !bars_someone) {
             return Ok((self.answer_unprepared(chat, who, Ok(refusal), kv), None));
@@ -68,12 +75,13 @@ impl Shard {
         part.endings.extend(self.chats.ending(&append.entry, date.at_ms, kv));
         let sequel = GroupSequel { entry: Some(command), bytes, index: self.applied, date, going };
         let change = self.push_for_group(part, sequel, kv);
+        let marker = Change::all(self.bar_and_tell([chat].into(), rules, kv));
         let unwritten = Ok(self.unwritten_in(chat, kv));
         let work = match self.queue.is_down {
             true => Work::Ready(unwritten),
             false => Work::Held(Held { change, is_new: true, reply: unwritten }),
         };
-        Ok((work, None))
+        Ok((work, marker))
     }
 
     /// Why an entry has to wait although it fits.
@@ -123,8 +131,9 @@ impl Shard {
         }
     }
 
-    fn unwritten_in(&self, chat: ChatId, kv: &Kv) -> Outcome {
-        Outcome::Unwritten(Barred { members: self.queue.expelled(&chat, kv), ..Barred::default() })
+    pub(super) fn unwritten_in(&self, chat: ChatId, kv: &Kv) -> Outcome {
+        let members = [self.queue.expelled(&chat, kv), self.barred_joiners(chat, kv)].concat();
+        Outcome::Unwritten(Barred { members, ..Barred::default() })
     }
 
     /// An old group's first fact changes no one, and comes with a key that messages need. So it is saved at
@@ -138,16 +147,15 @@ impl Shard {
     ) -> Ran {
         let (work, change) = self.run(version, command, bytes, kv)?;
         if change.is_some() {
-            let (subject, bars) = Default::default();
-            let (part, sequel) = (Part::Group(part), Sequel::None);
-            self.queue.push(&Prepared { subject, part, sequel, bars }, kv);
+            self.queue.push(&Prepared::new(&[], Part::Group(part), Sequel::None), kv);
         }
         Ok((work, change))
     }
 
     fn prepare_return(&mut self, command: Command, kv: &mut Kv) -> Work {
         let done = Ok(Outcome::Answer(Answer::Done));
-        let Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } = command
+        let Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts, .. } =
+            command
         else {
             return Work::Ready(done);
         };
@@ -208,10 +216,13 @@ impl Shard {
             (OpeningDate { era, at_ms: closing.number }, self.occasion(era, closing.number));
         if let Some(part) = self.chats.judge_closing(chat, &closing, occasion, kv) {
             self.push_for_marker(part, date, vec![account], kv);
+            if self.queue.is_down {
+                self.bar_going(chat, kv);
+            }
         }
     }
 
-    fn push_for_marker(
+    pub(super) fn push_for_marker(
         &mut self,
         part: GroupPart,
         date: OpeningDate,
@@ -227,14 +238,8 @@ impl Shard {
         if let Some(import) = self.chats.only_fact(part.chat, kv).filter(is_import) {
             part.facts.insert(0, import);
         }
-        let (chat, bars) = (part.chat, Default::default());
-        let (part, sequel) = (Part::Group(part), Sequel::Group(sequel.into()));
-        let subject = Bytes::copy_from_slice(&chat.0);
-        let count = self.queue.push(&Prepared { subject, part, sequel, bars }, kv);
-        if self.queue.is_down {
-            self.bar_going(chat, kv);
-        }
-        count
+        let (chat, sequel) = (part.chat, Sequel::Group(sequel.into()));
+        self.queue.push(&Prepared::new(&chat.0, Part::Group(part), sequel), kv)
     }
 
     /// Returns the reply to its entry, if that has been saved.
@@ -247,6 +252,7 @@ impl Shard {
         kv: &mut Kv,
     ) -> Option<Reply> {
         let (chat, mut reply) = (part.chat, None);
+        let barred_joiners = self.barred_joiners(chat, kv);
         if let Some(command) = entry
             && let Ok((work, change)) =
                 self.execute(version, command, (bytes, Stage::Written { index }), kv)
@@ -260,66 +266,11 @@ impl Shard {
         let (joiners, marker) = self.chats.install(part, (occasion, version), kv);
         changes.extend(marker);
         changes.extend(self.lift_bars(chat, kv));
+        if !barred_joiners.is_empty() && Rules::of(version).keeps_bars() {
+            self.bar_going(chat, kv);
+        }
         joiners.into_iter().for_each(|it| self.prepare_unseating(chat, it, date.era, kv));
         reply
-    }
-
-    /// The members of `chat` that its prepared changes put out.
-    fn going(&self, chat: ChatId, kv: &Kv) -> Vec<AccountId> {
-        let changes = self.queue.changes_of(&chat.0, kv);
-        let going = changes.iter().filter_map(|(_, it)| it.group()).flat_map(|(_, it)| &it.going);
-        let going = Vec::from_iter(going);
-        let mut members = self.chats.member_accounts(&chat, kv);
-        members.retain(|it| going.contains(&it));
-        members
-    }
-
-    /// While the ledger is up, no one is barred: the change is a moment away, and its author is told nothing
-    /// before then.
-    pub(super) fn bar_going(&mut self, chat: ChatId, kv: &mut Kv) {
-        let going = self.going(chat, kv);
-        self.set_expelled(chat, &going, kv);
-    }
-
-    /// Ends the bars that no prepared change stands behind any more, and has their devices look again.
-    fn lift_bars(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
-        self.lift_bars_but(chat, Self::going, kv)
-    }
-
-    pub(super) fn lift_all_bars(&mut self, kv: &mut Kv) -> Vec<Change> {
-        let rows = Vec::from_iter(Space::Expelled.key().all(kv));
-        rows.into_iter().flat_map(|(mut rest, _)| self.lift_bars(ChatId(rest.take()), kv)).collect()
-    }
-
-    /// Ends only the bars of those who are out.
-    pub(super) fn lift_bars_of_gone(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
-        self.lift_bars_but(chat, |shard, chat, kv| shard.chats.member_accounts(&chat, kv), kv)
-    }
-
-    fn lift_bars_but(
-        &mut self,
-        chat: ChatId,
-        kept: fn(&Self, ChatId, &Kv) -> Vec<AccountId>,
-        kv: &mut Kv,
-    ) -> Vec<Change> {
-        let barred = self.queue.expelled(&chat, kv);
-        if barred.is_empty() {
-            return Vec::new();
-        }
-        let kept = kept(self, chat, kv);
-        let (still, lifted): (Vec<_>, Vec<_>) =
-            barred.into_iter().partition(|it| kept.contains(it));
-        self.set_expelled(chat, &still, kv);
-        lifted.into_iter().map(Change::Registered).collect()
-    }
-
-    fn set_expelled(&mut self, chat: ChatId, barred: &[AccountId], kv: &mut Kv) {
-        let before = self.queue.expelled(&chat, kv);
-        if before != barred {
-            self.chats.set_expelled(&chat, barred, kv);
-            self.queue.groups_with_bars += u32::from(before.is_empty());
-            self.queue.groups_with_bars -= u32::from(barred.is_empty());
-        }
     }
 }
 

@@ -4,18 +4,18 @@
 //! ledger's rows is the change. So no rule knows of the ledger, and a new kind of row needs no code here.
 
 use bytes::Bytes;
-use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_identity::{AccountId, DeviceId, Publication, Refusal};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Act, Answer, Barred, Body, CheckIn, Denial, Version};
 
-use super::queue::{Phase, Prepared, Sequel};
+use super::queue::{Phase, Prepared, Sequel, Vote};
 use super::{Shard, copying};
-use crate::account::{self, EarlyBars, wakeups};
+use crate::account::{self, EarlyBars, Preview, wakeups};
 use crate::chat::Stage;
 use crate::keys::{InLedger, Space};
 use crate::ledger::record::{Part, Row};
 use crate::rules::Rules;
-use crate::{Change, Closure, Command, Held, Outcome, Reply, Times, Work};
+use crate::{Change, Closure, Command, Held, Outcome, Reply, Restriction, Times, Work};
 
 pub(super) type Ran = Result<(Work, Option<Change>), Denial>;
 
@@ -35,6 +35,8 @@ struct Verdict {
     reply: Reply,
     change: Option<(Part, Sequel)>,
     bars: EarlyBars,
+    preview: Preview,
+    crosses: Option<()>,
     dispute_ends_ms: Option<u64>,
 }
 
@@ -127,6 +129,17 @@ impl Shard {
         bytes: u64,
         kv: &mut Kv,
     ) -> Ran {
+        let rules = Rules::of(version);
+        match command {
+            _ if !rules.keeps_bars() => {}
+            Command::Restrict { account, restriction: Restriction::Suspend, .. } => {
+                return self.suspend_at_once(account, (version, command, bytes), kv);
+            }
+            Command::WithdrawResignation { chat, caller, .. } => {
+                return self.withdraw_at_once((chat, caller), (version, command, bytes), kv);
+            }
+            _ => {}
+        }
         let (subject, account, asker) = match Subject::of(&command) {
             Subject::Account(account, asker) => (account.0, Some(account), asker),
             Subject::Claim(digest) => (digest.0, None, None),
@@ -139,41 +152,84 @@ impl Shard {
         if self.queue.phase != Phase::Recording {
             return Ok((Work::Ready(Ok(Outcome::Throttled)), None));
         }
-        let rules = Rules::of(version);
-        // A device may have signed afresh what is prepared already, which must not seem refused.
-        let is_repeat = self.queue.is_down
-            && account.is_some_and(|it| EarlyBars::load(&it, kv).has_all_of(&targets(&command)));
-        let Verdict { reply, change, bars, dispute_ends_ms } =
-            self.rehearse(&subject, account, kv, |shard, seen, kv| {
-                shard.judge((version, command, bytes), account.zip(asker), seen, kv)
-            });
-        let Some((part, sequel)) = change else {
-            let reply = if is_repeat { Ok(Outcome::LedgerDown) } else { reply };
-            return Ok((self.hold(&subject, account, reply, false, kv), None));
+        let vote = vote_in(&command).filter(|_| rules.keeps_bars());
+        // Only what devices once held comes back, so that needs no allowance.
+        let returner = match command {
+            Command::ReturnBallots { caller, .. } if rules.keeps_bars() => Some(caller),
+            _ => None,
         };
-        if let Some(refusal) = self.obstacle(&subject, kv)
-            && bars.is_empty()
-            && !self.queue.has_room_to_sign(&subject, &sequel, kv)
-        {
-            let work = match is_repeat {
-                true => self.hold(&subject, account, Ok(refusal), false, kv),
-                false => Work::Ready(Ok(refusal)),
+        let is_repeat = self.queue.is_down
+            && account.zip(asker).is_some_and(|(it, (by, _))| self.is_asked(&it, by, &command, kv));
+        let unseen =
+            account.filter(|it| rules.keeps_a_device() && self.queue.has_changes_of(it, kv));
+        let published = unseen.map(|it| self.accounts.publication(&it, kv));
+        let Verdict { reply, change, bars, mut preview, crosses, dispute_ends_ms } =
+            self.rehearse(&subject, account, kv, |shard, seen, kv| {
+                shard.judge((version, command, bytes), account.zip(asker), (seen, published), kv)
+            });
+        let (mut news, is_new) = (None, change.is_some());
+        if let Some((part, sequel)) = change {
+            let has_own_room = match &vote {
+                Some(vote) => self.queue.has_room_to_vote(&subject, vote, kv),
+                None => returner.is_some() || self.queue.has_room_to_sign(&subject, &sequel, kv),
             };
-            return Ok((work, None));
+            if let Some(refusal) = self.obstacle(&subject, kv)
+                && bars.is_empty()
+                && !has_own_room
+            {
+                let work = match is_repeat {
+                    true => self.hold(&subject, account, Ok(refusal), false, kv),
+                    false => Work::Ready(Ok(refusal)),
+                };
+                return Ok((work, None));
+            }
+            preview.ballots.retain(|_| vote.is_some() || returner.is_some());
+            let is_news = !bars.is_empty() || !preview.ballots.is_empty();
+            let preview = Some(preview).filter(|it| !it.is_empty());
+            let has_preview = preview.is_some();
+            self.queue.push(
+                &Prepared { bars, preview, vote, crosses, ..Prepared::new(&subject, part, sequel) },
+                kv,
+            );
+            if let Some(((_, times), until_ms)) = asker.zip(dispute_ends_ms) {
+                self.note_time(times, until_ms, rules, kv);
+            }
+            match account {
+                Some(account) if is_news => news = self.renew_early_bars(&account, kv),
+                Some(account) if has_preview => self.save_early_bars(&account, kv),
+                _ => {}
+            }
         }
-        let has_bars = !bars.is_empty();
-        let subject = Bytes::copy_from_slice(&subject);
-        self.queue.push(&Prepared { subject: subject.clone(), part, sequel, bars }, kv);
-        if let Some(((_, times), until_ms)) = asker.zip(dispute_ends_ms) {
-            self.note_time(times, until_ms, rules, kv);
-        }
-        let change = account.filter(|_| has_bars).and_then(|it| self.renew_early_bars(&it, kv));
-        Ok((self.hold(&subject, account, reply, true, kv), change))
+        let work = match (returner.zip(asker), reply) {
+            // Its device goes on to vote, which must not wait for the ledger.
+            (Some((caller, (_, times))), Ok(_)) if self.queue.is_down => {
+                let pending = self.accounts.pending(&caller, self.watch.date(times, rules), kv);
+                Work::Ready(pending.map(Outcome::Answer))
+            }
+            _ if is_repeat && !is_new => {
+                self.hold(&subject, account, Ok(Outcome::LedgerDown), false, kv)
+            }
+            // Its user must hear at once that this device is of no use any more.
+            (_, Err(denial)) if denial == Denial::Fact(Refusal::KeeperOut.to_string()) => {
+                Work::Ready(Err(denial))
+            }
+            (_, reply) => self.hold(&subject, account, reply, is_new, kv),
+        };
+        Ok((work, news))
+    }
+
+    /// Whether the removal that `command` asks for is prepared already, or its device's vote for that.
+    /// A device may have signed it afresh, and it must not seem refused.
+    fn is_asked(&self, account: &AccountId, by: DeviceId, command: &Command, kv: &Kv) -> bool {
+        let (targets, votes) = (targets(command), self.queue.votes(&account.0, by, kv));
+        let is_voted = |target| votes.iter().any(|it| it.targets.contains(target));
+        EarlyBars::load(account, kv).has_all_of(&targets)
+            || !targets.is_empty() && targets.iter().all(is_voted)
     }
 
     /// Runs `look` as if the prepared changes of `subject` had been applied, and leaves all as it was.
     /// It is given the members that the `account` has without them.
-    fn rehearse<R>(
+    pub(super) fn rehearse<R>(
         &mut self,
         subject: &[u8],
         account: Option<AccountId>,
@@ -197,7 +253,7 @@ impl Shard {
         &mut self,
         (version, command, bytes): (Version, Command, u64),
         asker: Option<(AccountId, (DeviceId, Times))>,
-        seen: &[DeviceId],
+        (seen, published): (&[DeviceId], Option<Publication>),
         kv: &mut Kv,
     ) -> Verdict {
         let rules = Rules::of(version);
@@ -207,16 +263,33 @@ impl Shard {
             _ => None,
         };
         let free = asker.map(|(account, _)| self.accounts.free_members(&account, kv));
+        let shown = asker.map(|(account, _)| account).filter(|_| rules.keeps_bars());
+        let before =
+            shown.map(|it| (self.accounts.ballots(&it, kv), self.accounts.members(&it, kv)));
         let (mut verdict, writes) = kv.rehearse(|kv| {
             let ran = self.execute(version, command, (bytes, Stage::Final), kv);
             let has_changed = matches!(ran, Ok((_, Some(_))));
             let reply = ran.and_then(|(work, _)| work.into_reply());
-            let mut verdict =
-                Verdict { reply, change: None, bars: Default::default(), dispute_ends_ms: None };
+            let (change, bars, preview, crosses, dispute_ends_ms) = Default::default();
+            let mut verdict = Verdict { reply, change, bars, preview, crosses, dispute_ends_ms };
             if let Some(((account, (by, times)), free)) = asker.zip(free).filter(|_| has_changed) {
                 let when = self.watch.date(times, rules);
                 verdict.bars = self.accounts.bar_early((&account, by), (&free, seen), when, kv);
                 verdict.dispute_ends_ms = account::dispute_ends_ms(&account, times, rules, kv);
+            }
+            if let Some((account, (ballots, members))) = shown.zip(before).filter(|_| has_changed) {
+                let Preview { ballots: cast, joiners } = &mut verdict.preview;
+                *cast = self.accounts.ballots(&account, kv);
+                cast.retain(|new| ballots.iter().all(|old| old.signed != new.signed));
+                *joiners = self.accounts.members(&account, kv);
+                joiners.retain(|it| !members.contains(it));
+            }
+            if let Some(((account, (by, _)), published)) = asker.zip(published)
+                && !verdict.preview.joiners.is_empty()
+                && self.accounts.recovery_key(&account, kv) == Some(by)
+            {
+                self.accounts.withhold(&account, published, kv);
+                verdict.crosses = Some(());
             }
             if let Some(account) = restricted.filter(|_| has_changed) {
                 verdict.change = Some((copying::restrictions(account, kv), sequel.clone()));
@@ -260,9 +333,7 @@ impl Shard {
                 if let Some(refusal) = self.obstacle(&account.0, kv) {
                     return Work::Ready(Ok(refusal));
                 }
-                let (subject, bars) = (Bytes::copy_from_slice(&account.0), EarlyBars::default());
-                self.queue
-                    .push(&Prepared { subject, part, sequel: Sequel::Closure(era), bars }, kv);
+                self.queue.push(&Prepared::new(&account.0, part, Sequel::Closure(era)), kv);
             }
             if self.queue.has_changes_of(account, kv) {
                 work = self.hold_for_all(Ok(Outcome::Answer(Answer::Done)));
@@ -316,10 +387,20 @@ impl Shard {
         self.accounts.settle(account, before, None, self.account_index(), kv).map(Change::Account)
     }
 
+    /// Also saves what its devices are shown of those changes.
     pub(super) fn save_early_bars(&self, account: &AccountId, kv: &mut Kv) {
         let changes = self.queue.changes_of(&account.0, kv).into_iter();
-        EarlyBars::merge(changes.map(|(_, change)| change.bars)).save(account, kv);
+        let (bars, previews): (Vec<_>, Vec<_>) =
+            changes.map(|(_, it)| (it.bars, it.preview)).unzip();
+        EarlyBars::merge(bars.into_iter()).save(account, kv);
+        Preview::merge(previews.into_iter().flatten()).save(account, kv);
     }
+}
+
+fn vote_in(command: &Command) -> Option<Vote> {
+    let Command::Cast { cast, .. } = command else { return None };
+    let (by, is_signature) = (cast.signed.ballot.device, matches!(cast.act, Act::Sign(_)));
+    Some(Vote { by, targets: targets(command), is_signature }).filter(|it| !it.targets.is_empty())
 }
 
 /// The devices whose removal `command` asks for.

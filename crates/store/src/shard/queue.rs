@@ -13,7 +13,7 @@ use lanternpost_wire::{ChatId, LEAST_SKIP};
 use minicbor::{Decode, Encode};
 
 use super::copying;
-use crate::account::EarlyBars;
+use crate::account::{EarlyBars, Preview};
 use crate::chat::{self, Chats};
 use crate::keys::{Key, Space};
 use crate::ledger::record::{self, Part};
@@ -22,9 +22,11 @@ use crate::{Caller, Change, Command, Origin, Restriction, Times};
 
 /// A record takes no further change once it has this much.
 const RECORD_BYTES: usize = 1 << 20;
-/// Past this much, or so many changes of one subject, only those that bar someone or sign for that are prepared.
+/// Past this much, or so many changes of one subject, only those that bar someone or ask for that are prepared.
 const MAX_PREPARED_BYTES: u64 = 32 << 20;
 const MAX_CHANGES_EACH: usize = 8;
+/// How many different requests for a removal one device may have prepared besides.
+const MAX_VOTES_EACH: usize = 16;
 /// The subject of the empty change that shows how far the logs have grown.
 const GROWTH: Bytes = Bytes::from_static(b"growth");
 
@@ -41,6 +43,27 @@ pub(super) struct Prepared {
     /// The devices of that account which it bars or puts out.
     #[n(3)]
     pub bars: EarlyBars,
+    #[n(4)]
+    pub preview: Option<Preview>,
+    /// Set if it is a ballot that asks for a removal.
+    #[n(5)]
+    pub vote: Option<Vote>,
+    /// Set if it is a recovery that has crossed the account's earlier prepared changes. Those are applied
+    /// only together with it.
+    #[n(6)]
+    pub crosses: Option<()>,
+}
+
+/// A device's request for the removal of some others.
+#[derive(Clone, PartialEq, Encode, Decode)]
+pub(super) struct Vote {
+    #[n(0)]
+    pub by: DeviceId,
+    #[n(1)]
+    pub targets: Vec<DeviceId>,
+    /// Whether it signs a proposal.
+    #[n(2)]
+    pub is_signature: bool,
 }
 
 /// What applying a change needs to know, and a recovery does not.
@@ -94,6 +117,20 @@ pub(super) struct GroupSequel {
 }
 
 impl Prepared {
+    /// One that bars no device.
+    pub fn new(subject: &[u8], part: Part, sequel: Sequel) -> Self {
+        let (bars, preview, vote, crosses) = Default::default();
+        Self {
+            subject: Bytes::copy_from_slice(subject),
+            part,
+            sequel,
+            bars,
+            preview,
+            vote,
+            crosses,
+        }
+    }
+
     pub fn group(&self) -> Option<(ChatId, &GroupSequel)> {
         match (&self.part, &self.sequel) {
             (Part::Group(part), Sequel::Group(sequel)) => Some((part.chat, sequel)),
@@ -247,8 +284,19 @@ impl Queue {
         self.bytes < MAX_PREPARED_BYTES && self.counts_of(subject, kv).len() < MAX_CHANGES_EACH
     }
 
-    /// Whether `sequel` is that of a signature for a removal, within its device's own allowance. No other
-    /// device can use that up.
+    /// The prepared votes of one of an account's devices.
+    pub fn votes(&self, subject: &[u8], by: DeviceId, kv: &Kv) -> Vec<Vote> {
+        let all = self.changes_of(subject, kv).into_iter().filter_map(|(_, it)| it.vote);
+        all.filter(|it| it.by == by).collect()
+    }
+
+    /// Whether `vote` is within its device's own allowance. Neither repeats nor other devices use that up.
+    pub fn has_room_to_vote(&self, subject: &[u8], vote: &Vote, kv: &Kv) -> bool {
+        let earlier = self.votes(subject, vote.by, kv);
+        earlier.len() < MAX_VOTES_EACH && !earlier.contains(vote)
+    }
+
+    /// The same under version 6, where only the signatures of proposals have an allowance.
     pub fn has_room_to_sign(&self, subject: &[u8], sequel: &Sequel, kv: &Kv) -> bool {
         let signer_of = |sequel: &Sequel| match sequel {
             Sequel::Account { signer, .. } => *signer,
@@ -285,11 +333,17 @@ impl Queue {
                     && saved.seq.is_multiple_of(LEAST_SKIP / 2)
                     && self.has_room(&GROWTH, kv) =>
             {
-                let (part, bars) = (Part::Rows(Vec::new()), EarlyBars::default());
-                self.push(&Prepared { subject: GROWTH, part, sequel: Sequel::None, bars }, kv);
+                self.push(&Prepared::new(&GROWTH, Part::Rows(Vec::new()), Sequel::None), kv);
             }
             _ => {}
         }
+    }
+
+    /// Puts `change` in the place of the one with `count`, which has the same subjects.
+    pub fn replace(&mut self, count: u64, change: &Prepared, kv: &mut Kv) {
+        let before = load(count, kv).map_or(0, |it| it.part.bytes());
+        self.bytes = (self.bytes + change.part.bytes() as u64).saturating_sub(before as u64);
+        key(count).put(kv, &Tagged(change));
     }
 
     /// Takes out the oldest change.

@@ -12,7 +12,7 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ERA_SHIFT, Version};
 
 use super::applying::put_rows;
-use super::{Shard, copying};
+use super::{Shard, copying, set_aside};
 use crate::account::Before;
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
@@ -32,7 +32,9 @@ impl Shard {
     ) -> Vec<Change> {
         let mut changes = Vec::new();
         for part in record::decode(parts).unwrap_or_default() {
+            set_aside::compare(&part, kv);
             match part {
+                Part::Withdrawal(row) => put_rows(vec![row], kv),
                 Part::Rows(rows) => self.replay_rows(rows, kv),
                 Part::Span(span) => self.replay_rows(copying::clearing(&span, kv), kv),
                 Part::Restrictions(account, all) if part != copying::restrictions(account, kv) => {

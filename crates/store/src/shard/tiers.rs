@@ -41,7 +41,7 @@ impl Tier {
             }
             Part::Restrictions(..) => self <= Self::Accounts,
             // A span deletes whatever its record does not then put back.
-            Part::Group(_) | Part::Span(_) => self == Self::Groups,
+            Part::Group(_) | Part::Span(_) | Part::Withdrawal(_) => self == Self::Groups,
         });
         Ok(record::encode(&parts))
     }

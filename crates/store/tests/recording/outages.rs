@@ -100,7 +100,9 @@ fn a_bar_passes_a_full_queue_and_covers_whom_its_target_has_let_in_unseen() {
                 w.admit(&removal)
             }
         };
-        assert_eq!(reply, unwritten(&[ann.device(1)], &[]), "{devices} devices");
+        let mut barred = [ann.device(1), keys.id()];
+        barred.sort();
+        assert_eq!(reply, unwritten(&barred, &[]), "{devices} devices");
 
         let shard = ann.id.shard(SHARDS);
         while w.write_record(shard).is_some() {

@@ -326,13 +326,15 @@ fn dropping_a_prepared_removal_bars_no_device_whose_link_is_yet_to_be_replayed()
 }
 
 #[test]
-fn a_shard_that_opens_with_no_ledger_lifts_the_bars_of_what_it_has_dropped() {
+fn a_shard_that_opens_with_no_ledger_keeps_its_bars_and_applies_their_changes() {
     let w = &mut World::new(11);
     let (ann, _) = bar_on_old_disks(w);
     close(w);
     w.step_all(|claim| LedgerStep::End { claim, drops: true });
     (0..SHARDS).for_each(|shard| serve(w, shard));
-    assert_eq!(ann.role(w, 1), Ok(Role::Member));
+    assert_eq!(ann.role(w, 1), Ok(Role::Barred { by: ann.device(0) }));
+    w.step_all(|claim| LedgerStep::End { claim, drops: false });
+    assert_eq!(ann.role(w, 1), Ok(Role::Out));
 }
 
 fn close(w: &mut World) {

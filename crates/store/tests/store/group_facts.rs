@@ -119,6 +119,7 @@ fn give_back(w: &mut World, lost: &Group, skipped: usize) {
     let facts = lost.facts().skip(skipped).map(|it| it.bytes().clone()).collect();
     assert_eq!(
         w.run(Command::ReturnFacts {
+            seats: None,
             chat,
             facts,
             era: 0,

@@ -31,6 +31,22 @@ pub(super) fn with_facts_or_bars(
     })
 }
 
+/// Some of `devices` are not among this device's facts. If their links wait for the ledger, it bars them,
+/// and goes on once those are written.
+pub(super) fn bar_joiners(
+    devices: Vec<DeviceId>,
+    then: fn(&mut Env<'_>, Vec<DeviceId>) -> Flow,
+) -> Flow {
+    ballots::fetch_to_cast(move |env, pending| {
+        let (journal, joiners) = (env.journal()?, pending.joiners.unwrap_or_default());
+        let are_known =
+            devices.iter().all(|it| journal.device(*it).is_some() || joiners.contains(it));
+        let (targets, go_on) =
+            (devices.clone(), move || synced_facts(move |env| then(env, devices)));
+        if are_known { pending::vote(targets, |_, _| go_on()) } else { go_on() }
+    })
+}
+
 /// Votes against `devices`. Where removals take several, it first signs one on the heads that it holds.
 fn bar(
     env: &mut Env<'_>,
@@ -78,9 +94,7 @@ pub(super) fn put_on_ballot(
     let targets = proposal.change.removed().to_vec();
     let was_spared = held_ballots::own(env.cx).spares.iter().any(|it| targets.contains(it));
     let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
-        if env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
-            return Err(Error::refused("another command has declined this removal meanwhile"));
-        }
+        ballots::check_not_declined(env, declines, &targets)?;
         Ok(ballot.ask(&targets))
     };
     ballots::cast(env, pending, edit, move |env, cast| match cast {

@@ -151,6 +151,8 @@ pub enum Table {
     Typing = 242,
     /// In the vault, by chat: the expulsions and the leaving that wait for the cluster's ledger.
     UnwrittenDepartures = 226,
+    /// In the vault, by chat: the bars that the store has listed there, with their receipts.
+    HeldBars = 227,
 }
 
 impl Table {
@@ -165,6 +167,7 @@ impl Table {
                 | LastSent
                 | LastSentReaders
                 | UnwrittenDepartures
+                | HeldBars
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

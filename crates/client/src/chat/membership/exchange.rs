@@ -8,9 +8,10 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_RETURNED_CHAIN_ENDS;
 use lanternpost_wire::{
-    Answer, Body, Entry, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored,
+    Answer, Body, Entry, FactCursor, GroupFacts, HeldBar, HeldFact, Origin, Request, Stored,
 };
 
+use super::bars::{self, Bars};
 use super::view::GroupView;
 use super::{MemberState, credentials};
 use crate::chat::calls;
@@ -22,7 +23,7 @@ use crate::chat::log::Log;
 use crate::storage::Db;
 use crate::{Ctx, Error, Lost};
 
-const MAX_RETRY_MS: u64 = 1_000;
+pub(super) const MAX_RETRY_MS: u64 = 1_000;
 /// The longest pause before facts that the store has not taken are offered again.
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The first such pause is about a second.
@@ -34,8 +35,9 @@ const SIGNERS_POLL_MS: u64 = 10;
 #[derive(Default)]
 pub struct Exchange {
     is_due: bool,
-    is_asking: bool,
-    retry: Retry,
+    pub(super) is_asking: bool,
+    pub(super) retry: Retry,
+    pub(super) bars: Bars,
     /// The latest entry that tells of facts which have not been asked for, and its heads.
     cue: Option<(u64, Vec<FactId>)>,
     /// The entries that have been cues since a fact last came. Reading one again asks nothing.
@@ -115,6 +117,12 @@ impl MemberState {
     /// Takes the heads that an entry names, which may call for a fetch.
     pub fn cue(&mut self, stored: &Stored) {
         let (seq, heads) = (stored.seq, stored.entry.body.heads());
+        if stored.entry.is_bar_marker() && self.roster.origin != Some(Origin::Direct) {
+            if self.exchange.cued.insert(seq) {
+                self.fall_behind();
+            }
+            return;
+        }
         let is_known = heads.is_empty()
             || self.roster.origin == Some(Origin::Direct)
             || self.roster.view.as_ref().is_some_and(|it| it.listing.covers(seq, heads));
@@ -134,7 +142,10 @@ impl MemberState {
     /// stands up to `seq`.
     pub fn suspect_loss(&mut self, seq: u64) {
         let is_beyond = |view: &GroupView| !view.is_listed() || view.listing.last_seq > seq;
-        if self.roster.facts().is_some_and(is_beyond) || self.is_behind() {
+        if self.roster.facts().is_some_and(is_beyond)
+            || self.is_behind()
+            || self.exchange.bars.are_held
+        {
             self.fall_behind();
         }
     }
@@ -195,9 +206,15 @@ impl MemberState {
         it.is_asking = true;
         if std::mem::take(&mut it.is_due) {
             it.lost.clear();
+            it.bars.lost.clear();
         }
         let chat = self.chat;
         if it.lost.is_empty() && it.lost_chain_ends.is_empty() {
+            if let Some(HeldBar { facts, seats }) = it.bars.lost.last().cloned() {
+                let request =
+                    Request::ReturnFacts { chat, facts, cuts: Vec::new(), seats: Some(seats) };
+                return calls::call(cx, log, Purpose::ReturnBar, request);
+            }
             it.cue = None;
             it.incoming.iter_mut().for_each(|incoming| incoming.is_complete = false);
             let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
@@ -209,7 +226,7 @@ impl MemberState {
             it.lost_chain_ends.iter().take(it.chain_ends_with(facts.len())).cloned().collect();
         cx.db.put(Table::OwedRecords.of(chat), &());
         let purpose = Purpose::ReturnFacts(facts.len());
-        calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts });
+        calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts, seats: None });
     }
 
     pub fn on_facts(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
@@ -241,7 +258,9 @@ impl MemberState {
             incoming.next = incoming.next.after(fact.id(), held.seq);
             incoming.facts.push((fact, held));
         }
-        self.exchange.incoming = Some(incoming);
+        if self.exchange.incoming.insert(incoming).is_complete {
+            self.take_bars(&mut cx.db, page.bars.unwrap_or_default());
+        }
     }
 
     /// Takes the answer to giving `count` facts back.
@@ -312,13 +331,18 @@ impl MemberState {
         view.is_behind = view.is_behind && it.is_due
             || it.cue.is_some()
             || !it.lost.is_empty()
-            || !it.lost_chain_ends.is_empty();
+            || !it.lost_chain_ends.is_empty()
+            || !it.bars.lost.is_empty();
         it.wants_seat |= has_grown && self.roster.awaits_seat(&me);
     }
 
     /// Takes up offering the facts that the store did not take in an earlier sender session.
     pub(super) fn resume_exchange(&mut self, cx: &Ctx) {
         self.exchange.wants_key |= cx.db.get::<()>(&Table::OwedRecords.of(self.chat)).is_some();
+        self.exchange.bars.are_held = !bars::load(&cx.db, self.chat).is_empty();
+        if self.exchange.bars.are_held {
+            self.fall_behind();
+        }
         if cx.db.get::<()>(&Table::Unreturned.of(self.chat)).is_some() {
             self.exchange.rest = Some(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
         }

@@ -7,6 +7,7 @@
 //! `legacy` with groups that are older than facts.
 
 mod admit;
+mod bars;
 mod credentials;
 mod events;
 mod evidence;

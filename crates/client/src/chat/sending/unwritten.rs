@@ -110,10 +110,9 @@ impl Sender<'_> {
     pub fn repeat_departure(&mut self, cx: &mut Ctx) {
         let (mut all, me) = (load(&cx.db, self.chat), cx.me().account);
         let state = self.members.store_state(&cx.db).map(|(state, _)| state);
-        all.retain(|it| {
-            let is_in = |account: &_| state.as_ref().is_some_and(|state| state.is_member(account));
-            is_in(&me) && it.going.iter().any(is_in) && !self.members.holds_any(&cx.db, &it.heads)
-        });
+        let is_in = state.is_some_and(|state| state.is_member(&me));
+        // One who is no member may be about to join, by a change that waits too.
+        all.retain(|it| is_in && !self.members.holds_any(&cx.db, &it.heads));
         let first = all.first().cloned();
         self.save_departures(cx, all);
         let Some(Departure { going, heads, signed_ms }) = first else { return };

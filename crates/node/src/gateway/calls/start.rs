@@ -311,10 +311,18 @@ impl Gateway {
                 let query = Query::GroupFacts { account, asker, chat, after };
                 return Ok(Start::Plan(plan::group::list(query, cx.config.receipt_key.clone())));
             }
-            Request::ReturnFacts { chat, facts, cuts } => {
+            Request::ReturnFacts { chat, facts, cuts, seats } => {
                 let (shard, era) = (chat.shard(shards), cx.cluster.era());
                 let call = plan::group::Return { chat, shard, era, at_ms, cuts };
-                return Ok(Start::Plan(call.plan(facts, cx.config)));
+                return Ok(Start::Plan(match seats {
+                    None => call.plan(facts, cx.config),
+                    Some(_) if cx.cluster.active_version() < lanternpost_wire::BARS_VERSION => {
+                        Err(Denial::Unsupported.into())
+                    }
+                    Some(seats) => {
+                        call.plan_bar(lanternpost_wire::HeldBar { facts, seats }, cx.config)
+                    }
+                }));
             }
             Request::CancelAttempts { chat, attempt } => {
                 let cancel_attempts = Step::Do(Command::CancelAttempts {

@@ -9,7 +9,7 @@ use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Caller, Command, NEEDS_SECOND_DEVICE, Outcome, Query, Resigner, Times};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldFact};
+use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldBar, HeldFact, Role};
 
 use super::chat::fetch_device_sets;
 use super::{Plan, Planned, Step, StepResult, all, answer, each, unexpected};
@@ -65,6 +65,9 @@ pub(crate) fn list(query: Query, key: Secret) -> Planned {
     Step::current(query).then(move |outcome| {
         let Outcome::Answer(Answer::GroupFacts(mut page)) = outcome else { return unexpected() };
         page.facts.iter_mut().for_each(|it| it.receipt = receipt::for_group(&key, &it.bytes));
+        for HeldBar { facts, seats } in page.bars.iter_mut().flatten() {
+            facts.iter_mut().for_each(|it| it.receipt = receipt::for_bar(&key, &it.bytes, seats));
+        }
         Ok(Plan::Answer(Answer::GroupFacts(page)))
     })
 }
@@ -118,6 +121,22 @@ impl Return {
         })
     }
 
+    /// A bar comes back only while the device that asked for it could ask again.
+    pub fn plan_bar(self, bar: HeldBar, config: &Config) -> Planned {
+        receipt::check_bar(&config.receipt_key, &bar)?;
+        let facts = Vec::from_iter(bar.facts.into_iter().map(|it| it.bytes));
+        let signer = parse(&facts).last().and_then(|it| it.signer());
+        let Signer { account, device, .. } = signer.ok_or(Denial::BadSignature)?;
+        let (Self { chat, era, at_ms, .. }, seats) = (self, Some(bar.seats));
+        let (unproven, credentials, cuts) = Default::default();
+        let take =
+            Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts, seats };
+        Step::current(Query::SignIn { account, key: device.key() }).then(|outcome| match outcome {
+            Outcome::Session(it) if it.role == Role::Member => Step::Do(take).last(),
+            _ => Ok(Plan::Answer(Answer::Done)),
+        })
+    }
+
     /// Those whom the facts add gave their leave then. An account that is lost is registered for when
     /// it is back.
     fn register(
@@ -134,8 +153,17 @@ impl Return {
         let published =
             Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
         let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
-        let take =
-            Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts });
+        let seats = None;
+        let take = Step::Do(Command::ReturnFacts {
+            chat,
+            facts,
+            era,
+            at_ms,
+            unproven,
+            credentials,
+            cuts,
+            seats,
+        });
         Step::current(published).then(move |outcome| {
             let Outcome::Unregistered(missing) = outcome else { return take.last() };
             let register = |&account| Step::Do(Command::Reregister { account, at: shard });

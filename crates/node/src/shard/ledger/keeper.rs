@@ -182,7 +182,7 @@ impl Keeper {
         let choice = match choice {
             _ if gate.awaits_recovery() => return Next::Wait,
             Some(choice) => choice,
-            None if gate.closed.is_none() => return Next::Wait,
+            None if gate.closed.is_none() => return it.ending().map_or(Next::Wait, Next::log),
             None => {
                 let (era, has_shard, is_whole) = (it.date.era, false, false);
                 let serve = GateStep::Serve { round, era, has_shard, is_whole };

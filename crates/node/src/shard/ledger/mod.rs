@@ -69,7 +69,9 @@ impl Keepers {
         let Some(gate) = cx.host.read(shard, |it, _| it.gate().clone()) else { return };
         if let Some(word) = gate.choice.as_ref().filter(|_| gate.choice > self.choice) {
             cx.links.send(cx.links.me, PeerMessage::Ledger(word.clone()));
-        } else if self.choice.is_none() {
+        } else if self.choice.is_none()
+            && cx.host.read(shard, |it, _| it.ledger().claim).flatten().is_none()
+        {
             return;
         }
         let (choice, lookout) = (self.choice.as_ref(), &*self.lookout);

@@ -17,7 +17,7 @@ pub(super) struct Vote {
 
 impl Dispute {
     /// A ballot with how its votes count now. The gateway adds the receipt.
-    pub(super) fn weigh(&self, signed: SignedBallot, holders: &Holders) -> HeldBallot {
+    pub fn weigh(&self, signed: SignedBallot, holders: &Holders) -> HeldBallot {
         let voter = signed.ballot.device;
         let is_open = |&target: &DeviceId| {
             signed.ballot.against.contains(&target)

@@ -90,6 +90,7 @@ impl Dispute {
             given_up: given_up::approved(&journal.account(), &ballots, kv),
             ballots: ballots.0.into_iter().map(|it| self.weigh(it, &holders)).collect(),
             in_doubt: self.voters_in_doubt(),
+            joiners: None,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Facts that come with no member's entry: those that are given back, and closings. The store writes
 //! a marker into the log for them, so that members hear of them as of any entry. It writes one
-//! with no facts when an account's change makes a key stale.
+//! with no facts when an account's change makes a key stale, and when members are barred.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,12 +11,12 @@ use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Closing, Entry, Origin, Version};
 
-use super::{Newcomers, Step, fact_key, load_group, may_begin};
+use super::{Newcomers, Step, fact_key, group_state, load_group, may_begin};
 use crate::chat::Chats;
 use crate::chat::record;
 use crate::chat::screen::Screen;
 use crate::chat::state::{
-    Access, KeyState, Listing, Log, MemberList, StoredMemberList, Writer, sorted,
+    Access, KeyState, Listing, Log, MemberList, StoredMemberList, Writer, expelled, sorted,
 };
 use crate::cursor::Commit;
 use crate::rules::Rules;
@@ -204,16 +204,35 @@ impl Chats {
         place: (u64, u64),
         kv: &mut Kv,
     ) -> Vec<Change> {
+        self.mark_each(chats, |chat, _| Entry::marker(chat, Vec::new()), place, kv)
+    }
+
+    /// Tells them in the same way that some others have been barred.
+    pub(crate) fn mark_bars(
+        &mut self,
+        chats: Vec<ChatId>,
+        place: (u64, u64),
+        kv: &mut Kv,
+    ) -> Vec<Change> {
+        let marker =
+            |chat, kv: &Kv| Entry::bar_marker(chat, group_state(&chat, kv).heads().to_vec());
+        self.mark_each(chats, marker, place, kv)
+    }
+
+    fn mark_each(
+        &mut self,
+        chats: Vec<ChatId>,
+        marker: impl Fn(ChatId, &Kv) -> Entry,
+        place: (u64, u64),
+        kv: &mut Kv,
+    ) -> Vec<Change> {
         let (mut marked, mut muted) = (Vec::new(), BTreeSet::new());
         for chat in chats {
             let before = self.logs.load(&chat, kv).map(|log| **log);
             let member_list = self.circles.load(&chat, kv);
             muted.extend(member_list.iter().flat_map(|it| it.screen.muted()).copied());
             let Some((before, member_list)) = before.zip(member_list) else { continue };
-            let expelled = crate::chat::state::expelled(&chat, kv);
-            let audience =
-                member_list.sorted.iter().filter(|it| !expelled.contains(it)).copied().collect();
-            let entry = Arc::new(Entry::marker(chat, Vec::new()));
+            let (audience, entry) = (member_list.sorted.clone(), Arc::new(marker(chat, kv)));
             let log = before.next(&entry, place, before.at_ms, &self.skips);
             self.logs.insert(chat, log);
             marked.push((self.write_marker(entry, &log, audience, kv), chat));
@@ -229,6 +248,7 @@ impl Chats {
         kv: &mut Kv,
     ) -> (Commit, Change) {
         let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
+        let audience = super::audience(audience, &expelled(&entry.chat, kv));
         let bars = self.bars.among(&audience, index);
         let (prev_seq, hints, seals) = Default::default();
         let saved =

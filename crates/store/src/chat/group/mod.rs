@@ -28,6 +28,7 @@ use minicbor::{Decode, Encode};
 
 pub use crate::command::NewFacts;
 pub(super) use amendments::{missed_amendments, note_amendment};
+pub(super) use expelled::audience;
 pub(crate) use lost_chain_ends::keep_lost_chain_end;
 pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
@@ -165,6 +166,11 @@ impl Step {
     }
 }
 
+/// What the group's facts come to.
+pub(crate) fn group_state(chat: &ChatId, kv: &Kv) -> State {
+    Summary::load(chat, kv).state
+}
+
 /// Whether facts, and no longer key records, say who is in `chat`.
 pub(super) fn has_facts(chat: &ChatId, kv: &Kv) -> bool {
     kv.get(Space::Group.of(chat).bytes()).is_some()
@@ -217,7 +223,7 @@ pub(super) fn page(
     let next = if from_start { FactCursor::default() } else { after };
     let records = history.records(shelf.facts(), next.count + 1..u64::MAX, PAGE_BYTES)?;
     let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= PAGE_BYTES;
-    let mut page = GroupFacts { from_start, facts: Vec::new(), next, more };
+    let mut page = GroupFacts { from_start, facts: Vec::new(), next, more, bars: None };
     for Record { fact: bytes, seq, end, credentials, admitted_ms } in
         records.iter().map(|(_, record)| parse(record))
     {

@@ -1,0 +1,71 @@
+//! Keeps the bars that wait for the ledger in a group, and gives back those that a recovery has dropped.
+
+use lanternpost_group::Fact;
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{Answer, ChatId, Failure, HeldBar};
+
+use super::MemberState;
+use super::exchange::MAX_RETRY_MS;
+use crate::chat::calls;
+use crate::chat::common::tables::Table;
+use crate::storage::Db;
+use crate::{Ctx, Lost};
+
+#[derive(Default)]
+pub(super) struct Bars {
+    /// Whether the vault has any.
+    pub are_held: bool,
+    /// Those that the store neither lists nor has applied. Nothing is sent until it has been offered them.
+    pub lost: Vec<HeldBar>,
+}
+
+pub(super) fn load(db: &Db, chat: ChatId) -> Vec<HeldBar> {
+    db.get::<Tagged<_>>(&Table::HeldBars.of(chat)).unwrap_or_default().0
+}
+
+impl MemberState {
+    /// Takes the bars that are `listed` at the end of the store's list of facts.
+    pub(super) fn take_bars(&mut self, db: &mut Db, listed: Vec<HeldBar>) {
+        let mut lost = load(db, self.chat);
+        lost.retain(|bar| {
+            let facts = bar.facts.iter().filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok());
+            let Some(id) = facts.last().map(|it| it.id()) else { return false };
+            let mut incoming = self.exchange.incoming.iter().flat_map(|it| &it.facts);
+            !listed.iter().any(|it| is_same(it, bar))
+                && !incoming.any(|(it, _)| it.id() == id)
+                && !self.holds_any(db, &[id])
+        });
+        self.save_bars(db, [listed, lost.clone()].concat());
+        self.exchange.bars.lost = lost;
+    }
+
+    /// Takes the answer to giving the last lost bar back. If it is in force again, the next list has it.
+    pub fn on_bar_returned(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        let it = &mut self.exchange;
+        it.is_asking = false;
+        let is_over = match &answer {
+            Err(Lost::Failed(Failure::Unwritten(barred))) => !barred.members.is_empty(),
+            answer => answer.is_ok() || calls::denial(answer).is_some(),
+        };
+        if !is_over {
+            return it.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        let (returned, mut all) = (it.bars.lost.pop(), load(&cx.db, self.chat));
+        all.retain(|bar| Some(bar) != returned.as_ref());
+        self.save_bars(&mut cx.db, all);
+    }
+
+    fn save_bars(&mut self, db: &mut Db, all: Vec<HeldBar>) {
+        let key = Table::HeldBars.of(self.chat);
+        self.exchange.bars.are_held = !all.is_empty();
+        match all {
+            _ if all == load(db, self.chat) => {}
+            _ if all.is_empty() => db.delete(key),
+            _ => db.put(key, &Tagged(all)),
+        }
+    }
+}
+
+fn is_same(one: &HeldBar, other: &HeldBar) -> bool {
+    one.facts.iter().map(|it| &it.bytes).eq(other.facts.iter().map(|it| &it.bytes))
+}
