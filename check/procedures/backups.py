@@ -54,6 +54,8 @@ class Backup:
     """A folder's path, or a bucket's URL."""
     owed: set[str] = field(default_factory=set)
     """The facts that a restore must have if `verify` passes."""
+    was_written: bool = False
+    """Until a command has called it whole, it owes only what every unfinished one was to write."""
     is_promised: bool = False
     """Whether a command has called it whole, and the check has not damaged it since."""
     is_due: bool = False

@@ -37,7 +37,7 @@ def with_old_history(world: World, operate: Run, backup: Backup, store: Store) -
     place = store.make_bucket(world.fresh("bucket"))
     if not (copied := operate("copy-backup", backup.place, place, *world.key_for(place))).ok:
         raise BrokenError("unrestorable", f"`verify` passes, but `copy-backup` {copied}")
-    return Backup(place, set(backup.owed), is_promised=True)
+    return Backup(place, set(backup.owed), was_written=True, is_promised=True)
 
 
 def begin(

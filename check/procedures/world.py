@@ -111,12 +111,14 @@ class World:
 
     def will_write(self, backup: Backup, facts: set[str]) -> None:
         """A command is about to put these facts there, and may replace what was given up."""
-        backup.owed = (backup.owed or facts) - self.given_up
+        if not backup.was_written:
+            backup.owed = (backup.owed or facts) & facts
+        backup.owed -= self.given_up
         backup.is_due = True
 
     def has_written(self, backup: Backup, facts: set[str]) -> None:
-        backup.owed |= facts - self.given_up
-        backup.is_promised = True
+        backup.owed = (backup.owed if backup.was_written else set()) | (facts - self.given_up)
+        backup.was_written = backup.is_promised = True
 
     @property
     def followed(self) -> list[Backup]:

@@ -156,8 +156,10 @@ def lose_history(world: World) -> None:
     old = [name for name in world.store.objects(place) if "/old/" in name]
     source, facts = world.new_backup("single"), set(world.people.facts)
     world.hand_over_keys(world.acting.folder)
-    source.owed, source.is_promised = facts, world.order("backup", source.place).ok
-    if not source.is_promised or part(world.status().last, "old_history")["waiting_bytes"]:
+    if not world.order("backup", source.place).ok:
+        return
+    world.has_written(source, facts)
+    if part(world.status().last, "old_history")["waiting_bytes"]:
         return
     for name in old:
         world.store.write(name, None)
