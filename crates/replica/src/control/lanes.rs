@@ -7,17 +7,28 @@ use super::{Context, NodeControl};
 use crate::ids::{MAX_LANES, host_id, lane_of_host, node_of_host};
 use crate::lane::{LANES_VERSION, LaneState};
 use crate::map::Lanes;
-use crate::{DiskError, Event, HostId, Machine, NodeId, ShardId};
+use crate::{DiskError, Event, HostId, Machine, NodeId, NodeState, ShardId};
 
 impl NodeControl {
     pub fn node(&self) -> NodeId {
         node_of_host(self.me())
     }
 
-    /// Whether it keeps links to every lane of every node. One with a replica that belongs elsewhere
-    /// does so whatever the map says, since the map may have no leader to be told.
+    /// Whether it keeps links to every lane of every node. One that the map has yet to catch up
+    /// with does so whatever that says, since the map may have no leader to be told.
     pub fn needs_all_lanes(&self) -> bool {
-        self.has_strays || self.cluster_map().is_some_and(|map| map.has_mixed_lanes())
+        self.is_ahead_of_map() || self.cluster_map().is_some_and(|map| map.has_mixed_lanes())
+    }
+
+    /// It has a replica that belongs elsewhere, or its node reaches shards through it that the map gives
+    /// to another lane.
+    fn is_ahead_of_map(&self) -> bool {
+        let listed = self.cluster_map().and_then(|map| map.nodes.get(&self.node()));
+        self.has_strays
+            || self.lane.index < self.lane.count
+                && listed.is_some_and(|it| {
+                    it.state != NodeState::Reserved && it.lane_count() != self.lane.count
+                })
     }
 
     /// To be called whenever the map or [`Self::has_strays`] has changed.
@@ -25,7 +36,7 @@ impl NodeControl {
         let (own, needs_all) = (self.lane.index, self.needs_all_lanes());
         self.hosts = self.cluster_map().map(|map| {
             let listed = map.nodes.get(&self.node()).map_or(1, |it| it.running_lanes());
-            let takes_part = own < listed || self.has_strays;
+            let takes_part = own < listed || self.is_ahead_of_map();
             map.of_hosts(|lane| takes_part && (needs_all || lane == own))
         });
     }

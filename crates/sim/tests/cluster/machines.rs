@@ -134,3 +134,27 @@ fn a_slow_node_takes_one_verdict_while_the_nodes_numbers_of_lanes_differ() {
         assert_eq!(Vec::from_iter(lane.host().status().slow.iter().map(|it| it.node)), [2]);
     }
 }
+
+#[test]
+fn sound_shards_serve_when_lanes_are_raised_while_the_map_has_no_leader() {
+    let mut world = World::with(1, Setup { nodes: 5, lanes: 1, shards: 12, ..Setup::default() });
+    let map = world.node(1).unwrap().host().map().unwrap().clone();
+    let down = &map.keepers[..2];
+    let is_sound = |shard| !down.iter().all(|id| map.placement[usize::from(shard)].contains(id));
+    let mut people = Vec::from_iter((0..12).map(|n| format!("ada{n}")).map(|name| {
+        let (who, name) = (world.sign_up(&name).0, format!("@{name}"));
+        world.say(who, &name, "before");
+        (who, name, world.keys(who).0)
+    }));
+    people.retain(|(.., id)| is_sound(id.shard(12)) && is_sound(ChatId::direct(id, id).shard(12)));
+    assert!(people.len() > 3);
+
+    down.iter().for_each(|id| world.kill_node(*id));
+    for id in map.nodes.keys().filter(|id| !down.contains(id)) {
+        restart(&mut world, *id, 3);
+        world.run_for(4_000);
+    }
+    for (who, name, _) in people {
+        assert_eq!(world.send(who, &name, "after").status, SendStatus::Saved);
+    }
+}
