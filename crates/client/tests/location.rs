@@ -223,6 +223,27 @@ fn tagged(handler: &[u8; 4], format: &[u8; 4], tag: &[u8; 4]) -> Vec<u8> {
 }
 
 #[test]
+fn a_track_of_data_is_refused_unless_it_is_known_to_hold_no_place() {
+    let is_sent = |format, name: &[u8]| {
+        let table = boxed(b"stsd", &[&[0; 8], &boxed(format, name)[..]].concat());
+        let handler = boxed(b"hdlr", b"\0\0\0\0\0\0\0\0meta");
+        let media = [handler, boxed(b"minf", &boxed(b"stbl", &table))].concat();
+        remove_location(&mut video(b"samples", &boxed(b"trak", &boxed(b"mdia", &media)))).is_ok()
+    };
+    assert!(!is_sent(b"mett", b"application/octet-stream;type=com.parrot.videometadata3\0"));
+    assert!(!is_sent(b"abcd", b""));
+    assert!(is_sent(b"mett", b"application/meta\0") && is_sent(b"mebx", b"video-orientation"));
+}
+
+#[test]
+fn a_dashcams_log_goes_from_any_box() {
+    let log = b"$GPRMC,123519.00,A,48.8584,N";
+    for (kind, body) in [(b"free", &log[..]), (b"udat", log), (b"gps0", b"\x018584")] {
+        assert!(!has(&cleaned([video(b"frames", b""), boxed(kind, body)].concat()), b"8584"));
+    }
+}
+
+#[test]
 fn peoples_own_words_are_no_place() {
     let text = b"GIF89a format\n\nIt has no field for a latitude.\n".to_vec();
     let thanks = video(b"media", &boxed(b"udta", &boxed(b"note", b"Gratitude")));

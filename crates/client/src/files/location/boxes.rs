@@ -8,6 +8,8 @@ use super::{deeper, jpeg, signs, tracks};
 use crate::Error;
 
 const POSITIONS: [&[u8; 4]; 3] = [b"\xa9xyz", b"loci", b"CMT4"];
+/// The outermost boxes that hold only samples, or where those are. Any other is a maker's own.
+const STRUCTURE: [&[u8; 4]; 7] = [MEDIA, b"ftyp", b"styp", b"moof", b"mfra", b"sidx", b"ssix"];
 /// The start of the name of the box in which Canon's cameras keep Exif.
 const CANON: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0";
 
@@ -92,10 +94,15 @@ fn clean_box(
         _ if POSITIONS.contains(&kind) => return Ok(true),
         (_, b"moov") if tracks::are_only_sound(body) => clean_recording(body, depth)?,
         (b"moov", b"gps ") => return Err(tracks::has_positions()),
+        (_, [b'g', b'p', b's', _] | [b'G', b'P', b'S', _]) => return Ok(true),
+        (_, b"mdia") => {
+            tracks::check_data(body)?;
+            clean_inside(body, kind, depth)?;
+        }
         (_, b"stsd") => {
             children(body, 8).try_for_each(|it| tracks::check(&it.kind, &body[it.body]))?;
         }
-        (_, b"moov" | b"trak" | b"mdia" | b"minf" | b"stbl" | b"udta" | b"ilst" | b"mpvd") => {
+        (_, b"moov" | b"trak" | b"minf" | b"stbl" | b"udta" | b"ilst" | b"mpvd") => {
             clean_inside(body, kind, depth)?;
         }
         (_, b"meta") => {
@@ -110,6 +117,7 @@ fn clean_box(
         (b"udta" | b"ilst", _) | (_, b"uuid" | b"xml " | b"free" | b"skip") => {
             return clean_unknown(body, depth);
         }
+        (b"file", _) if !STRUCTURE.contains(&kind) => return clean_unknown(body, depth),
         _ => {}
     }
     Ok(false)

@@ -4,7 +4,7 @@
 use memchr::memmem;
 
 /// Each is long enough that compressed data does not spell it by chance.
-const SIGNS_OF_A_PLACE: [&[u8]; 22] = [
+const SIGNS_OF_A_PLACE: [&[u8]; 26] = [
     // The names of fields.
     b":GPSL",
     b":GPSCoord",
@@ -19,6 +19,11 @@ const SIGNS_OF_A_PLACE: [&[u8]; 22] = [
     b":CiAdr",
     b"ISO6709",
     b"\xa9xyz\0",
+    // A satellite receiver's sentences, as dashcams log them.
+    b"$GPRMC,",
+    b"$GNRMC,",
+    b"$GPGGA,",
+    b"$GNGGA,",
     // Exif.
     b"Exif\0\0",
     b"II*\0\x08\0\0\0",

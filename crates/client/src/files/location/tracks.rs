@@ -1,6 +1,8 @@
 //! Judges a video's track by its description. Samples are never read or changed, so a video is
 //! refused if those of a track can hold a place.
 
+use memchr::memmem;
+
 use super::box_headers::children;
 use super::{cannot_clean, signs};
 use crate::Error;
@@ -9,6 +11,38 @@ use crate::Error;
 const VISUAL_FIELDS: usize = 78;
 /// MPEG-4's numbers for frames that are JPEG and PNG files.
 const PHOTO_OBJECT_TYPES: [u8; 2] = [0x6c, 0x6d];
+
+/// The kinds of track that hold pictures, sound or a time code.
+const PLAIN_HANDLERS: [&[u8]; 5] = [b"vide", b"pict", b"auxv", b"soun", b"tmcd"];
+/// How Android's camera names its tracks of motion and focus.
+const ANDROID_TYPES: [&[u8]; 3] =
+    [b"application/meta\0", b"application/microvideo-", b"application/motionphoto-"];
+
+/// Makers invent tracks of data faster than any list could follow, so only known ones pass.
+pub(super) fn check_data(media: &[u8]) -> Result<(), Error> {
+    let is_plain = |it: &[u8]| it.get(8..12).is_some_and(|it| PLAIN_HANDLERS.contains(&it));
+    if bodies(media, b"hdlr").all(is_plain) {
+        return Ok(());
+    }
+    let tables = bodies(media, b"minf").flat_map(|it| bodies(it, b"stbl"));
+    for table in tables.flat_map(|it| bodies(it, b"stsd")) {
+        for format in children(table, 8) {
+            let description = &table[format.body];
+            check(&format.kind, description)?;
+            let names = |name: &&[u8]| memmem::find(description, name).is_some();
+            match &format.kind {
+                b"mebx" | b"tmcd" => {}
+                b"mett" if ANDROID_TYPES.iter().any(names) => {}
+                _ => {
+                    return Err(cannot_clean(
+                        "it has a track that is unknown or damaged, and could record the camera's way",
+                    ));
+                }
+            }
+        }
+    }
+    Ok(())
+}
 
 pub(super) fn check(format: &[u8; 4], description: &[u8]) -> Result<(), Error> {
     let has_photos = || cannot_clean("each of its frames can hold a photo's records");
