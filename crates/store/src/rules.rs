@@ -107,6 +107,11 @@ impl Rules {
         self >= Self::V3
     }
 
+    /// Whether a group that is answered stays muted for those who have left it.
+    pub fn keeps_past_members_muted(self) -> bool {
+        self >= Self::V7
+    }
+
     /// Whether a message is stored with the cluster's uptime.
     pub fn keeps_uptimes(self) -> bool {
         self >= Self::V5

@@ -3,7 +3,7 @@
 //! nothing about what is history.
 
 use lanternpost_client::{ChatCommand, ChatId, ChatRef, Command, Person, Stance};
-use lanternpost_sim::{Who, World};
+use lanternpost_sim::{Setup, Who, World};
 use lanternpost_wire::limits::MAX_GROUP_REQUESTS;
 
 /// Starts `count` groups with bob, all at once, and returns how many were made.
@@ -186,6 +186,24 @@ fn add_bob(world: &mut World, admin: Who, chat: &str) {
 fn leave(world: &mut World, who: Who, chat: &str) {
     world.sync(who);
     world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat.parse().expect("it is an id"))));
+}
+
+#[test]
+fn an_unblock_brings_a_past_groups_messages_although_others_have_written_there_since() {
+    let mut world = World::with(15, Setup { shards: 1, ..Setup::default() });
+    let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    set_stance(&mut world, bob, ada, Stance::Blocked);
+    let club = world.create_group(ada, "club", &["bob", "cyd"]);
+    world.say(ada, &club.to_string(), "from ada");
+    let people = vec![Person::Name("bob".into())];
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: club.into(), people });
+    world.say(cyd, "@bob", "hello");
+    world.sync(bob);
+    world.sync(cyd);
+    world.say(cyd, &club.to_string(), "bob has gone");
+    set_stance(&mut world, bob, ada, Stance::Stranger);
+    world.sync(bob);
+    assert_eq!(world.shown(bob), ["hello", "from ada"]);
 }
 
 #[test]

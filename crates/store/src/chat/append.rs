@@ -283,7 +283,9 @@ impl Chats {
             audience = self.regroup((&chat, &after), &audience, member_list, |_| by, kv);
         }
         if is_screened {
-            audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
+            let spares_past = rules.keeps_past_members_muted();
+            audience =
+                self.screen((&saved.entry, bytes), (index, at_ms), audience, spares_past, kv);
         }
         let audience = super::group::audience(audience, &expelled);
         let wakes = matches!(saved.entry.body, Body::Message { .. }) && is_quiet != Some(true);

@@ -95,11 +95,15 @@ pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, version: Version, 
 
 impl Chats {
     /// Counts a saved entry of `bytes`, and returns those of `audience` who are to be told of it.
+    ///
+    /// If it `spares_past_members`, an answer leaves those muted. They can't read it, and only their own
+    /// consent makes the conversation move for their devices.
     pub(super) fn screen(
         &mut self,
         (entry, bytes): (&Entry, u64),
         (index, at_ms): (u64, u64),
         audience: Arc<[AccountId]>,
+        spares_past_members: bool,
         kv: &mut Kv,
     ) -> Arc<[AccountId]> {
         let Some(member_list) = self.circles.load(&entry.chat, kv) else { return audience };
@@ -115,7 +119,9 @@ impl Chats {
         // Writing in a group answers it for all. Writing to a blocked account does not end the block.
         let answers = is_message
             && matches!(member_list.members.origin, Origin::Group { creator, .. } if creator != author);
-        let is_told = |account: &&AccountId| answers || **account == author;
+        let is_told = |account: &&AccountId| {
+            answers && (member_list.holds(account) || !spares_past_members) || **account == author
+        };
         for account in Vec::from_iter(member_list.screen.muted.iter().filter(is_told).copied()) {
             let key = Access::key(&account, &entry.chat);
             let mut access: Access = key.get(kv).unwrap_or_default();

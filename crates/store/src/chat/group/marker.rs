@@ -247,7 +247,7 @@ impl Chats {
         audience: Arc<[AccountId]>,
         kv: &mut Kv,
     ) -> (Commit, Change) {
-        let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
+        let audience = self.screen((&entry, 0), (index, at_ms), audience, true, kv);
         let audience = super::audience(audience, &expelled(&entry.chat, kv));
         let bars = self.bars.among(&audience, index);
         let (prev_seq, hints, seals) = Default::default();
