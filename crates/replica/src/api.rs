@@ -25,6 +25,11 @@ pub trait Machine: Sized {
         0
     }
 
+    /// Whether `command` may use the room that an overloaded leader keeps in reserve. It is asked only then.
+    fn is_urgent(_command: &[u8]) -> bool {
+        false
+    }
+
     /// `command` as it is logged while the version `active` is. That version's rules then apply to it on
     /// every replica and in every replay.
     fn stamp(command: Bytes, _active: Version) -> Bytes {

@@ -41,6 +41,7 @@ mod served;
 mod shard;
 mod strangers;
 mod uploads;
+mod urgency;
 mod wakeups;
 
 pub use account::wakeups::WakeupQuery;

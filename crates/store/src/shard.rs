@@ -121,6 +121,10 @@ impl Machine for Shard {
         Command::version(command)
     }
 
+    fn is_urgent(command: &[u8]) -> bool {
+        Command::decode(command).is_ok_and(|(_, it)| it.is_urgent())
+    }
+
     fn stamp(command: Bytes, active: Version) -> Bytes {
         Command::stamp(command, active)
     }

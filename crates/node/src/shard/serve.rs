@@ -22,6 +22,8 @@ use crate::{
 
 /// How many entries may wait for the disk before they are proposed.
 const MAX_QUEUED: usize = 8_192;
+/// So many more may, if a removal needs them.
+const RESERVE: usize = 512;
 
 /// What a proposed command is, as far as lulls care.
 #[derive(Clone, Copy, Debug)]
@@ -104,12 +106,14 @@ impl Server {
         }
     }
 
+    fn has_room_for(&self, offered: &Offered) -> bool {
+        self.queued < MAX_QUEUED || self.queued < MAX_QUEUED + RESERVE && offered.is_urgent()
+    }
+
     fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, cx: &mut Context) {
-        let at = (shard, offered.chat);
+        let (at, has_room) = ((shard, offered.chat), self.has_room_for(&offered));
         match self.queues.get_mut(&at) {
-            Some(_) if self.queued >= MAX_QUEUED => {
-                cx.links.answer(asker, Ended::Refused(Refusal::Busy))
-            }
+            Some(_) if !has_room => cx.links.answer(asker, Ended::Refused(Refusal::Busy)),
             Some(queue) => {
                 queue.push((asker, offered));
                 self.queued += 1;
@@ -135,7 +139,7 @@ impl Server {
                 }
                 return;
             }
-            Some(Err(load)) if self.queued < MAX_QUEUED => {
+            Some(Err(load)) if queue.iter().any(|(_, it)| self.has_room_for(it)) => {
                 let recipient = Recipient { asker: queue[0].0, call: None, committed: false };
                 self.queued += queue.len();
                 self.queues.insert(at, queue);

@@ -27,7 +27,7 @@ use crate::{Event, Fate, Job, Machine};
 /// About the most that one replica applies in a round, so that no round is long.
 const ROUND_BYTES: usize = 32 << 10;
 /// With this much committed and not yet applied, a replica takes no more.
-const BACKLOG_BYTES: usize = 4 << 20;
+pub(super) const BACKLOG_BYTES: usize = 4 << 20;
 /// Dry runs end once this many commands in a row have missed no key.
 const COLD_COMMANDS: u64 = 64;
 /// They go this many entries past the last that was applied, and pause while this many reads are out,
@@ -79,8 +79,12 @@ impl Backlog {
 impl<M: Machine> Group<M> {
     /// Raft hands committed entries over a few at a time, and the rest wait in the log's cache.
     pub(super) fn has_full_backlog(&self) -> bool {
-        self.backlog.bytes > BACKLOG_BYTES
-            || self.replica.is_behind() && self.replica.raft.store().cache_bytes > BACKLOG_BYTES
+        self.has_backlog_over(BACKLOG_BYTES)
+    }
+
+    pub(super) fn has_backlog_over(&self, bytes: usize) -> bool {
+        self.backlog.bytes > bytes
+            || self.replica.is_behind() && self.replica.raft.store().cache_bytes > bytes
     }
 
     pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {

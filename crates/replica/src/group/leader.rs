@@ -4,6 +4,7 @@ use raft::eraftpb::{Message, MessageType::MsgHeartbeat};
 use raft::{Progress, ProgressState};
 
 use super::Group;
+use super::apply::BACKLOG_BYTES;
 use crate::context::Context;
 use crate::frame::{COMMITS_VERSION, CommitNotice};
 use crate::stored::{MAP_GROUP, ReplicaId, node_of};
@@ -12,9 +13,21 @@ use crate::{Machine, Refusal};
 /// How long a [`CommitNotice`] stands in for a heartbeat.
 const NOTICE_MS: u64 = 1_000;
 
+/// How much may wait before a leader refuses a command.
+struct Bounds {
+    flushes: u64,
+    proposed_bytes: u64,
+    backlog_bytes: usize,
+}
+
+const USUAL: Bounds = Bounds { flushes: 4, proposed_bytes: 32 << 20, backlog_bytes: BACKLOG_BYTES };
+/// The lane's followers alone can bring it to eight flushes, so the reserve lies above that.
+const URGENT: Bounds =
+    Bounds { flushes: 10, proposed_bytes: 36 << 20, backlog_bytes: 2 * BACKLOG_BYTES };
+
 impl<M: Machine> Group<M> {
     /// Why a serving leader can't take a write now, if it can't.
-    pub(crate) fn write_refusal(&self, cx: &Context<M>) -> Option<Refusal> {
+    pub(crate) fn write_refusal(&self, cx: &Context<M>, command: &[u8]) -> Option<Refusal> {
         // The map is how full disks get more nodes.
         let is_full = match self.replica.shard() {
             MAP_GROUP => cx.shared.reserve_spent,
@@ -23,8 +36,13 @@ impl<M: Machine> Group<M> {
         if is_full {
             return Some(Refusal::DiskFull);
         }
-        let is_overloaded =
-            cx.is_backed_up(4) || cx.shared.proposed_bytes > 32 << 20 || self.has_full_backlog();
+        let is_past = |it: Bounds| {
+            cx.is_backed_up(it.flushes)
+                || cx.shared.proposed_bytes > it.proposed_bytes
+                || self.has_backlog_over(it.backlog_bytes)
+        };
+        let is_urgent = || self.replica.shard() != MAP_GROUP && M::is_urgent(command);
+        let is_overloaded = is_past(USUAL) && (is_past(URGENT) || !is_urgent());
         (is_overloaded || self.membership.must_pause(&self.replica) || self.holds_still(cx))
             .then_some(Refusal::Busy)
     }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::*;
-use crate::{Kv, MemoryDisk, NodeInfo, ShardId, Tuning};
+use crate::{Kv, MemoryDisk, NodeInfo, Refusal, ShardId, Tuning};
 
 /// It writes many keys at each flush, and counts the flushes of all shards.
 struct Wide(Arc<AtomicUsize>);
@@ -15,6 +15,10 @@ impl Machine for Wide {
         Self(flushes.clone())
     }
 
+    fn is_urgent(command: &[u8]) -> bool {
+        command[0] == 1
+    }
+
     fn apply(&mut self, _: u64, _: &Bytes, _: &mut Kv) {}
 
     fn flush(&mut self, kv: &mut Kv) {
@@ -23,25 +27,32 @@ impl Machine for Wide {
     }
 }
 
-/// The times between the freezing of four shards, once each has applied a command of this size.
-fn pauses_ms(command_bytes: usize) -> Vec<u64> {
+fn with_four_shards(flushes: Arc<AtomicUsize>) -> Host<Wide> {
     let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
     let tuning = Tuning { flush_after_bytes: 4_000, ..Tuning::default() };
     let (founders, version) = (vec![me.clone()], 6);
     let config = Config { me, founders, shards: 4, replicas: 1, seed: 1, version, tuning };
+    Host::open(config, flushes, MemoryDisk::new().disk(), 0).unwrap()
+}
+
+fn advance(host: &mut Host<Wide>, now_ms: u64) {
+    host.advance(now_ms);
+    while let Some(event) = host.next_event() {
+        if let Event::Job(job) = event {
+            host.job_done(job.run());
+        }
+    }
+}
+
+/// The times between the freezing of four shards, once each has applied a command of this size.
+fn pauses_ms(command_bytes: usize) -> Vec<u64> {
     let (flushes, mut times_ms) = (Arc::<AtomicUsize>::default(), Vec::new());
-    let mut host =
-        Host::<Wide>::open(config, flushes.clone(), MemoryDisk::new().disk(), 0).unwrap();
+    let mut host = with_four_shards(flushes.clone());
     for now_ms in 0..2_000 {
         if now_ms == 1_000 {
             (0..4).for_each(|it| _ = host.propose(it, vec![0; command_bytes].into()).unwrap());
         }
-        host.advance(now_ms);
-        while let Some(event) = host.next_event() {
-            if let Event::Job(job) = event {
-                host.job_done(job.run());
-            }
-        }
+        advance(&mut host, now_ms);
         times_ms.extend((flushes.swap(0, Relaxed) > 0 && now_ms >= 1_000).then_some(now_ms));
     }
     times_ms.windows(2).map(|it| it[1] - it[0]).collect()
@@ -50,4 +61,19 @@ fn pauses_ms(command_bytes: usize) -> Vec<u64> {
 #[test]
 fn a_flush_pauses_between_shards_unless_it_is_overdue() {
     assert_eq!([1_000, 2_000].map(pauses_ms), [[10; 3], [1; 3]]);
+}
+
+#[test]
+fn an_overloaded_leader_keeps_a_bounded_reserve_for_urgent_commands() {
+    let mut host = with_four_shards(Arc::default());
+    (0..1_000).for_each(|now_ms| advance(&mut host, now_ms));
+    let fill = |host: &mut Host<Wide>, first| {
+        (0..100).take_while(|_| host.propose(0, vec![first; 1 << 20].into()).is_ok()).count()
+    };
+    assert_eq!([0, 1].map(|first| fill(&mut host, first)), [32, 4]);
+
+    (1_000..2_000).for_each(|now_ms| advance(&mut host, now_ms));
+    host.shared.unflushed_bytes = 8 << 20;
+    let refusals = [0, 1].map(|first| host.propose(1, vec![first].into()).err());
+    assert_eq!(refusals, [Some(Refusal::Busy), None]);
 }

@@ -84,7 +84,7 @@ impl<M: Machine> RaftHost<M> {
         let Some(group) = self.groups.get_mut(&shard).filter(|group| group.is_serving()) else {
             return Err(self.why_not(cx.control, shard));
         };
-        group.write_refusal(cx).map_or(Ok(()), Err)?;
+        group.write_refusal(cx, &command).map_or(Ok(()), Err)?;
         if !group.requests.has_batch() {
             self.batching.push(shard);
         }

@@ -32,6 +32,11 @@ impl Offered {
         let chat = append_of(&command)?.entry.chat;
         Some(Self { command, chat, bytes: bytes.clone() })
     }
+
+    /// Whether it may use the room that an overloaded leader keeps in reserve.
+    pub fn is_urgent(&self) -> bool {
+        self.command.is_urgent()
+    }
 }
 
 impl Chats {
