@@ -88,6 +88,9 @@ fn a_backup_from_the_time_of_an_outage_keeps_its_bars() {
         let backup = world.stop_following().expect("a backup");
         world.node_ids().into_iter().for_each(|id| world.cut_power(id));
         world.set_ledger_up(BUCKET, true);
+        if ledger.is_none() {
+            *world.ledger_store(BUCKET) = Default::default();
+        }
         assert_eq!(world.restore_with(&backup, ledger), ledger.is_some());
         world.run_for(30_000);
         let synced = world.call(stolen, Command::Sync);
