@@ -11,7 +11,7 @@ use lanternpost_server::audit::{
 };
 use lanternpost_server::control::AuditStatus;
 use lanternpost_server::files;
-use lanternpost_server::pki::{Keys, OperatorName, ensure_no_keys};
+use lanternpost_server::pki::{Credentials, Keys, OperatorName, ensure_no_keys};
 use serde::Serialize;
 
 use super::line::Refused;
@@ -20,6 +20,8 @@ use super::{ClusterStatus, NodeStatus, Operator, REPORT_TIMEOUT, ROSTER, to_remo
 /// What a new operator's folder gets from the present one. The keys to buckets are not among them.
 const SHARED_FILES: [&str; 5] =
     ["invitation.key", "cluster.json", "link.txt", "front.key", "closures.json"];
+/// A new folder's credentials, until all else is written.
+const UNFINISHED: &str = "operator.unfinished";
 /// How long the nodes and the ledger have to save a revocation.
 pub(super) const SAVING: Duration = Duration::from_secs(30);
 
@@ -124,11 +126,16 @@ impl Operator {
     }
 
     /// Makes a folder for a further operator. It needs only the authority's key, so it is also the way
-    /// back in when this folder no longer counts.
+    /// back in when this folder no longer counts. If it is interrupted, repeating it finishes the folder.
     pub fn add_operator(&self, name: &OperatorName, dir: &Path) -> Result<()> {
         ensure!(*name != OperatorName::founder(), "only `cluster init` gives the name {name}");
-        let credentials = self.any_authority()?.issue_operator(name)?;
-        ensure_no_keys(dir, None)?;
+        let (authority, unfinished) = (self.any_authority()?, dir.join(UNFINISHED));
+        let begun = files::read_json(&unfinished).ok().filter(|it: &Credentials| {
+            it.operator().as_ref() == Some(name) && it.are_issued_by(&authority).unwrap_or(false)
+        });
+        let credentials = begun.map_or_else(|| authority.issue_operator(name), Ok)?;
+        let key = credentials.public_key()?;
+        ensure_no_keys(dir, Some(&credentials))?;
         let counts = match self.status() {
             Ok(status) => {
                 status.ensure_has_operators()?;
@@ -140,32 +147,35 @@ impl Operator {
         if counts {
             self.authority()?;
             ensure!(
-                self.standing().current().all(|it| it.name != *name),
+                self.standing().current().all(|it| it.name != *name || it.key == key),
                 "there is already an operator named {name}; choose another name, or revoke that one"
             );
         }
         self.ensure_is_not_before_folder(&credentials)?;
         // A folder that can't be written must not use up the name.
-        let roster = self.roster()?;
-        files::write_json(&dir.join(ROSTER), &roster)?;
-        // The nodes list her before her key is on any disk, so that it can always be revoked.
-        let new = Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?;
+        files::write_json(&unfinished, &credentials)?;
         if counts {
             self.note_now(format!("adds the operator {name}"))?;
         }
+        let (new, roster) =
+            (Self::with_keys(&self.dir, Keys::new(credentials.clone())?)?, self.roster()?);
         let reports = Vec::from_iter(roster.listed().map(|node| new.report(&node.addr)));
-        let is_refused = |it: &Result<_>| it.as_ref().is_err_and(|it| it.is::<Refused>());
-        if !reports.iter().any(Result::is_ok) && (counts || reports.iter().any(is_refused)) {
-            std::fs::remove_file(dir.join(ROSTER))?;
-            return reports.into_iter().max_by_key(is_refused).transpose().map(drop);
+        if !reports.iter().any(Result::is_ok)
+            && let Some(refusal) =
+                reports.into_iter().filter_map(Result::err).find(|it| it.is::<Refused>())
+        {
+            std::fs::remove_file(unfinished)?;
+            return Err(refusal);
         }
-        // If none has answered, this folder's next command does that.
+        // So that her key can always be revoked. If no node has answered, this folder's next command lists it.
         self.learn(vec![Entry::operator(&credentials.chain()?).line()])?;
         for file in SHARED_FILES.into_iter().filter(|it| self.dir.join(it).exists()) {
             files::write(&dir.join(file), &files::read_text(&self.dir.join(file))?)?;
         }
         credentials.save(dir)?;
-        audit::append(dir, &AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]))
+        audit::append(dir, &AuditLog::load(&self.dir)?.lines_in(&[STANDING_PART]))?;
+        files::write_json(&dir.join(ROSTER), &roster)?;
+        Ok(std::fs::remove_file(unfinished)?)
     }
 
     /// Ends every key of that name, with its open connections and its unused invitations. Safe to repeat.

@@ -137,3 +137,15 @@ fn a_follower_that_is_not_the_ledger_keeps_revocations_and_acts() {
         lines.contains("revocation") && lines.contains("adds the operator ada")
     });
 }
+
+#[test]
+fn an_addition_that_was_interrupted_is_finished_by_repeating_it_and_leaves_one_key() {
+    let cluster = Cluster::new(1);
+    // No file can take a folder's name.
+    let obstacle = cluster.dir().join("ada/cluster.json");
+    std::fs::create_dir_all(&obstacle).unwrap();
+    fails(&cluster, "operator", "operator add ada --out ada", "can't write");
+    std::fs::remove_dir(obstacle).unwrap();
+    add(&cluster, "ada");
+    assert_eq!(run(&cluster, "ada", "operator list").matches("ada").count(), 1);
+}
