@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternpost_node::NodeLane;
 use lanternpost_replica::Admin;
 use lanternpost_store::Closure;
@@ -119,7 +119,11 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         }
         Order::Note(..) | Order::Vouch(_) => {}
         Order::GiveKeys(keys) => shared.audit.take_keys(keys).await?,
-        Order::FetchKeys => return Ok(Reply::Keys(shared.audit.present_keys())),
+        Order::FetchKeys => {
+            let has_map = visit(shared, |node| node.host().map().is_some()).await?;
+            ensure!(has_map, "with no map, it can't tell whether the caller has been removed");
+            return Ok(Reply::Keys(shared.audit.present_keys()));
+        }
         Order::DrawKey => {
             return Ok(Reply::PublicKey(key.insert(crate::pki::new_key()?).public_key_pem()));
         }

@@ -79,6 +79,8 @@ fn a_node_with_an_empty_disk_refuses_a_revoked_one() {
     assert!(!is_refused_by(&cluster, cluster.operator(), 0));
     let said = answer(&cluster, &node_dir(&cluster, 2), &Order::AuditDigests);
     assert!(said.contains("needs the operator's"), "{said}");
+    let said = answer(&cluster, &node_dir(&cluster, 1), &Order::FetchKeys);
+    assert!(said.contains("with no map"), "{said}");
 }
 
 #[test]
