@@ -24,18 +24,24 @@ def some_promised(world: World) -> Backup | None:
     return world.dice.choice(promised) if promised else None
 
 
-def single(world: World) -> None:
+def some_target(world: World) -> Backup:
     earlier = world.idle_folders
     if world.dice.random() < 0.5:
-        target = some_bucket(world)
-    elif earlier and world.dice.random() < 0.6:
-        target = world.dice.choice(earlier)
-    else:
-        target = world.new_backup("single")
+        return some_bucket(world)
+    if earlier and world.dice.random() < 0.6:
+        return world.dice.choice(earlier)
+    return world.new_backup("single")
+
+
+def back_up(world: World, target: Backup) -> None:
     facts = set(world.people.facts)
     world.will_write(target, facts)
     if perform(world, "backup", target.place, *world.key_for(target.place)).ok:
         world.has_written(target, facts)
+
+
+def single(world: World) -> None:
+    back_up(world, some_target(world))
 
 
 def copy_from(world: World, source: Backup) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from check.procedures import folders, judge, restoring
 from check.procedures.backups import Backup
 from check.procedures.hindrances import interrupting
-from check.procedures.steps.copies import some_promised
+from check.procedures.steps.copies import back_up, some_promised, some_target
 from check.procedures.steps.moves import start_follower
 from check.procedures.verdicts import BrokenError
 from check.procedures.waiting import until
@@ -115,6 +115,10 @@ def old_disks(world: World) -> None:
     world.machines.start()
     judge.settle(world)
     world.people.live(world.dice)
+    # This backup gets far ahead of what the disks will have, and is written again afterwards.
+    if ahead := some_target(world) if world.dice.random() < 0.6 else None:
+        world.people.write(100)
+        back_up(world, ahead)
     judge.settle(world)
     world.machines.cut_power()
     for node in world.machines.nodes:
@@ -131,6 +135,9 @@ def old_disks(world: World) -> None:
         world.will_write(backup, set())
     _trust(world)
     world.people.connect()
+    if ahead:
+        world.people.write()
+        back_up(world, ahead)
 
 
 def _has_forked(world: World) -> bool:
