@@ -13,11 +13,17 @@ use serde::{Deserialize, Serialize};
 /// The longest line.
 pub const MAX_LINE_BYTES: u64 = 8 << 20;
 
+/// How a node refuses a change from a program that has not [said](Order::Speaks) that it is new enough.
+pub const OLD_PROGRAM: &str = "this program is older than the cluster's active version, and could \
+    undo what newer ones have done; upgrade it";
+
 /// What an operator asks of a node.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Answered [`Reply::Report`].
     Report,
+    /// The caller's program speaks this version. It says so when a node refuses it with [`OLD_PROGRAM`].
+    Speaks(Version),
     /// Change the list of nodes. From version 6 it must be signed.
     Change(Admin),
     /// The same, with the operator's signature on [its digest](crate::audit::change_digest).

@@ -23,7 +23,7 @@ pub struct Closure {
     /// The account.
     #[n(0)]
     pub account: AccountId,
-    /// Its name.
+    /// Its name, or nothing if the cluster had lost the account.
     #[n(1)]
     pub name: String,
     /// The Unix time of the decision, and above that of every earlier one.

@@ -693,7 +693,7 @@ const BATCH: usize = 32;
 impl Closure {
     /// What makes `all` hold in a cluster, even one that has lost the accounts. Each is safe to repeat.
     pub fn commands(all: &[Self], shards: u16, era: u64) -> impl Iterator<Item = Command> {
-        let names = all.iter().map(|it| Command::Reclaim {
+        let names = all.iter().filter(|it| !it.name.is_empty()).map(|it| Command::Reclaim {
             claim: Claim::Name(it.name.clone()),
             account: it.account,
         });

@@ -837,7 +837,14 @@ impl Shard {
                 kv,
             )),
             Query::Pending { caller, times } => {
-                Outcome::Answer(accounts.pending(caller, self.watch.date(*times, Rules::V5), kv)?)
+                let mut answer =
+                    accounts.pending(caller, self.watch.date(*times, Rules::V5), kv)?;
+                if let Answer::Pending(pending) = &mut answer {
+                    let has_skipped = chats.has_skipped(account_index >> INDEX_ERA_SHIFT);
+                    pending.may_lack_facts =
+                        (has_skipped && self.gate.ledger().is_none()).then_some(true);
+                }
+                Outcome::Answer(answer)
             }
             Query::Shards { account } => match Accounts::shards(account, kv)? {
                 shards if !self.opened.is_renewing => Outcome::Shards(shards),

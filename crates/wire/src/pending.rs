@@ -32,6 +32,10 @@ pub struct Pending {
     /// The devices whose links wait for the ledger. A vote against one bars it.
     #[n(6)]
     pub joiners: Option<Vec<DeviceId>>,
+    /// Set if the account's shard has gone on from disks that nothing could vouch for, so that facts
+    /// which it has lost unnoticed may yet come back.
+    #[n(7)]
+    pub may_lack_facts: Option<bool>,
 }
 
 /// A member whose removal has been asked for. No key has changed.

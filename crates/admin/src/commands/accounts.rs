@@ -234,7 +234,8 @@ impl AccountCommand {
             Self::Resume(who) => operator.restrict(&who.name, Restriction::Resume),
             Self::Close { who, yes } => {
                 if !yes && !json {
-                    let name = operator.account(&who.name)?.name;
+                    // The closing itself says what is wrong with a name, and takes a lost account's id.
+                    let name = operator.account(&who.name).map_or(who.name.clone(), |it| it.name);
                     super::confirm(format!(
                         "Close @{name}? It leaves all its groups, and only their admins can add it again."
                     ))?;
@@ -243,7 +244,11 @@ impl AccountCommand {
             }
             Self::Reopen(who) => operator.reopen_account(&who.name).map(note_backup),
         }?;
-        if info.closed {
+        if info.name.is_empty() {
+            let state = if info.closed { "closed" } else { "open" };
+            let text = format!("No account has that id now. If it returns, it is {state}.");
+            return say(json, to_value(&info)?, text);
+        } else if info.closed {
             return say(json, to_value(&info)?, usage(&info).trim_start());
         }
         let limits = info.limits;

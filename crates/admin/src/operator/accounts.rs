@@ -39,6 +39,23 @@ pub struct AccountInfo {
     pub limits: AccountLimits,
 }
 
+impl AccountInfo {
+    /// All that is known of an account that the cluster does not have.
+    pub(super) fn of_lost(account: AccountId) -> Self {
+        Self {
+            name: String::new(),
+            account,
+            devices: 0,
+            stored_bytes: 0,
+            file_bytes: 0,
+            file_limit_bytes: 0,
+            suspended: false,
+            closed: false,
+            limits: AccountLimits::default(),
+        }
+    }
+}
+
 /// A line to one node, through which every shard can be asked.
 pub(super) struct Desk {
     line: Line,
@@ -128,6 +145,11 @@ impl Desk {
             );
         }
         found.pop().with_context(|| format!("no account is named {name}"))
+    }
+
+    /// Whether no account has this id, or a name that is `typed` like it.
+    pub fn is_unknown(&mut self, id: AccountId, typed: &str) -> Result<bool> {
+        Ok(self.owner_of(&bare(typed))?.is_none() && self.describe(vec![id])?.is_empty())
     }
 
     pub fn owner_of(&mut self, name: &str) -> Result<Option<AccountId>> {

@@ -9,7 +9,7 @@ use lanternpost_node::Inquiry;
 use lanternpost_server::control::Order;
 use lanternpost_server::files;
 use lanternpost_store::{Closure, Outcome};
-use lanternpost_wire::{Answer, BackedUp, Closing, GroupFactId};
+use lanternpost_wire::{Answer, BackedUp, Closing, Denial, GroupFactId};
 
 use super::accounts::{AccountInfo, Desk};
 use super::{ClusterStatus, ORDER_TIMEOUT, Operator, lock};
@@ -23,7 +23,7 @@ impl Operator {
     pub fn close_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
         self.authority().context("a closing must be signed, though a suspension need not be")?;
         let mut desk = self.desk()?;
-        let account = desk.named(name)?.account;
+        let account = self.subject(&mut desk, name)?.account;
         let named = last_facts(&mut desk, account)
             .context("not every shard answers, so the account has not been closed")?;
         let closed = self.decide(&mut desk, name, Some(named.clone()))?;
@@ -73,7 +73,8 @@ impl Operator {
         name: &str,
         found: Option<Vec<GroupFactId>>,
     ) -> Result<(AccountInfo, BackedUp)> {
-        let AccountInfo { account, name, .. } = desk.named(name)?;
+        let subject = self.subject(desk, name)?;
+        let (account, name) = (subject.account, subject.name.clone());
         let held = held_closure(desk, account)?;
         let lock = lock(&self.dir)?;
         // A restore's tokens hold the decisions that were made before them.
@@ -103,15 +104,30 @@ impl Operator {
         }
         drop(lock);
         let backed_up = told?;
-        Ok((desk.with_id(account)?, backed_up))
+        let now = desk.describe(vec![account])?.pop();
+        Ok((now.unwrap_or(AccountInfo { closed: closes, ..subject }), backed_up))
+    }
+
+    /// The account that is meant. After a recovery, an id may be that of one which is lost, and may
+    /// return. Its name is then empty.
+    fn subject(&self, desk: &mut Desk, typed: &str) -> Result<AccountInfo> {
+        let id = typed.trim().parse().ok();
+        match id {
+            Some(id) if desk.is_unknown(id, typed)? && self.status()?.present_era() > 0 => {
+                Ok(AccountInfo::of_lost(id))
+            }
+            _ => desk.named(typed),
+        }
     }
 }
 
 /// The latest decision that the account's shard has.
 fn held_closure(desk: &mut Desk, account: AccountId) -> Result<Option<Box<Closure>>> {
-    match desk.ask(Inquiry::Profile(account))?? {
-        Outcome::Profile { closure, .. } => Ok(closure),
-        _ => bail!("the node's answer does not fit the question"),
+    match desk.ask(Inquiry::Profile(account))? {
+        Ok(Outcome::Profile { closure, .. }) => Ok(closure),
+        Err(Denial::NoSuchAccount) => Ok(None),
+        Err(denial) => Err(denial.into()),
+        Ok(_) => bail!("the node's answer does not fit the question"),
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use lanternpost_dial::{Proxies, within};
 use lanternpost_server::audit::{Refusal, UNHEARD, printable};
-use lanternpost_server::control::{MAX_LINE_BYTES, Order, Reply};
+use lanternpost_server::control::{MAX_LINE_BYTES, OLD_PROGRAM, Order, Reply};
 use lanternpost_server::pki::{Authority, connection_name, node_behind, node_name};
 use lanternpost_wire::Certified;
 use rustls::AlertDescription::{DecryptError, UnknownCA};
@@ -75,7 +75,13 @@ impl Line {
 
     pub fn ask(&mut self, order: &Order) -> Result<Reply> {
         self.send(order)?;
-        let reply = self.receive();
+        let mut reply = self.receive();
+        if reply.as_ref().is_err_and(|it| it.to_string() == OLD_PROGRAM) {
+            self.send(&Order::Speaks(lanternpost_wire::VERSION))?;
+            self.receive()?;
+            self.send(order)?;
+            reply = self.receive();
+        }
         let is_unheard = reply.as_ref().is_err_and(|it| it.to_string().starts_with(UNHEARD));
         let Some((key, first_cert)) = self.authority.take_if(|_| is_unheard) else { return reply };
         let name = connection_name(&self.stream.get_ref().conn)?;

@@ -120,7 +120,7 @@ fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
         if policy != old {
             return make(env, change, String::new(), 0);
         }
-        // An earlier change may yet arrive: one that was given up, or one that a restore has lost. So the
+        // An earlier change may yet arrive: one that was given up, or one that a restore or a rollback has lost. So the
         // policy is written again. Other devices are asked to sign that only if there is cause to fear one.
         ballots::fetch(move |env, pending| {
             let cx = &mut *env.cx;
@@ -136,6 +136,7 @@ fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
                     && !journal.has_policy_beside(fact.parents())
             };
             let is_written = is_alone
+                || pending.may_lack_facts == Some(true)
                 || journal.restored_ms() < restored_ms(cx.session_state.cluster_era)
                 || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
             match is_written {

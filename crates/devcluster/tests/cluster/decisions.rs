@@ -126,14 +126,22 @@ fn a_follower_that_was_retired_after_a_power_cut_is_restored_with_a_quarantine()
 }
 
 #[test]
-#[should_panic = "no account is named"]
-fn known_issue_an_account_that_a_restore_has_lost_can_be_closed() {
+fn an_account_that_a_restore_has_lost_can_be_closed_and_is_so_when_it_returns() {
     let mut cluster = Cluster::new(1);
     crate::founding::back_up(&cluster, &cluster.backup_dir());
-    drop(People::sign_up(&cluster.cluster_file(), 2));
-    let lost = cluster.operator().accounts(1).unwrap().0.remove(0).account;
+    let (file, runtime) =
+        (read_cluster_file(&cluster.cluster_file()), tokio::runtime::Runtime::new().unwrap());
+    let _entered = runtime.enter();
+    let ada = Client::open(Options::memory(file), drop).unwrap().with_timeout(PATIENCE);
+    runtime.block_on(ada.sign_up(SignUp::new("ada", "phone"))).unwrap();
+    ada.set_online(false);
+    let lost = cluster.operator().account("ada").unwrap().account;
     cluster.kill(0).unwrap();
     cluster.restore().unwrap();
     cluster.wait_ready(PATIENCE).unwrap();
-    cluster.operator().close_account(&lost.to_string()).unwrap();
+    assert!(cluster.operator().close_account(&lost.to_string()).unwrap().0.closed);
+    ada.set_online(true);
+    let sent =
+        runtime.block_on(ada.send(lanternpost_client::ChatRef::Name("ada".into()), "note".into()));
+    assert!(format!("{sent:?}").contains("closed"), "{sent:?}");
 }

@@ -61,11 +61,31 @@ fn lose_log(dir: &Path) {
 
 /// What the first node answers to one order from the holder of a folder.
 fn answer(cluster: &Cluster, folder: &Path, order: &Order) -> String {
-    let (mut stream, mut line) =
-        (BufReader::new(tls(cluster, CONTROL, Some(folder))), String::new());
+    let mut stream = BufReader::new(tls(cluster, CONTROL, Some(folder)));
+    let first = ask(&mut stream, order);
+    if !first.contains("this program is older") {
+        return first;
+    }
+    ask(&mut stream, &Order::Speaks(lanternpost_wire::VERSION));
+    ask(&mut stream, order)
+}
+
+fn ask(stream: &mut BufReader<impl std::io::Read + Write>, order: &Order) -> String {
+    let mut line = String::new();
     writeln!(stream.get_mut(), "{}", serde_json::to_string(order).unwrap()).unwrap();
     stream.read_line(&mut line).ok();
     line
+}
+
+#[test]
+fn a_program_that_names_no_version_may_look_but_changes_nothing() {
+    let cluster = Cluster::new(1);
+    let (folder, order) =
+        (cluster.dir().join("operator"), Order::Activate(lanternpost_wire::VERSION));
+    assert!(answer(&cluster, &folder, &Order::Report).contains("release"));
+    let mut stream = BufReader::new(tls(&cluster, CONTROL, Some(&folder)));
+    assert!(ask(&mut stream, &order).contains("this program is older"));
+    run(&cluster, "operator", "resume n1");
 }
 
 /// Goes by the node's first answer.

@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// The time and the bytes that a node gets before it is known to be in the cluster.
 const FIRST_LINE: (Duration, u64) = (Duration::from_secs(10), 4096);
 
+/// The last version whose programs don't say which they speak.
+const UNSPOKEN_VERSION: lanternpost_wire::Version = 6;
+
 /// What one connection's orders have left for its next.
 #[derive(Default)]
 struct Kept {
@@ -52,6 +55,7 @@ async fn take_orders(
     mut tls: BufReader<Accepted>,
 ) -> Result<()> {
     let (mut kept, mut is_vouched) = (Kept::default(), false);
+    let mut speaks = UNSPOKEN_VERSION;
     let mut is_member = !matches!(caller, Caller::Node(_));
     loop {
         let mut line = String::new();
@@ -65,8 +69,12 @@ async fn take_orders(
             tls.write_all(&shared.peer_check.incarnation_table(lane)).await?;
             return Ok(tls.shutdown().await?);
         }
-        let reply = match caller.permit(shared, serde_json::from_str(&line).ok(), is_vouched).await
-        {
+        let order = serde_json::from_str(&line).ok();
+        let reply = match caller.permit(shared, order, (is_vouched, speaks)).await {
+            Ok(Order::Speaks(version)) => {
+                speaks = version;
+                Ok(Reply::Done)
+            }
             Ok(Order::Vouch(proof)) => {
                 let name = connection_name(tls.get_ref().get_ref().1)?;
                 let checked = shared.audit.keys.check_vouching(&name, &proof);
@@ -117,7 +125,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, kept: &mut Kept) -> Result<Rep
         Order::SwapAudit(parts, lines) => {
             return Ok(Reply::Lines(audit::swap(shared, &parts, lines).await));
         }
-        Order::Note(..) | Order::Vouch(_) => {}
+        Order::Note(..) | Order::Speaks(_) | Order::Vouch(_) => {}
         Order::GiveKeys(keys) => shared.audit.take_keys(keys).await?,
         Order::FetchKeys => {
             let has_map = visit(shared, |node| node.host().map().is_some()).await?;

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::Inquiry;
 use lanternpost_replica::{Admin, ClusterMap, NodeId, NodeState};
 use lanternpost_store::{HistoryStep, Outcome, Restriction};
-use lanternpost_wire::Certified;
+use lanternpost_wire::{Certified, Version};
 use rustls::CommonState;
 
 use super::input::visit;
@@ -26,7 +26,7 @@ use super::{Shared, audit};
 use crate::audit::{
     AuditLog, Entry, OPERATORS_VERSION, Refusal, Revoked, STANDING_PART, UNHEARD, fingerprint,
 };
-use crate::control::{LedgerOrder, Order, Reply};
+use crate::control::{LedgerOrder, OLD_PROGRAM, Order, Reply};
 use crate::ledger::Place;
 use crate::pki::{OperatorName, node_behind, operator_in};
 
@@ -100,12 +100,13 @@ impl Caller {
     }
 
     /// Returns the order if the caller may give it. `None` stands for one that this release does not know.
-    /// `is_vouched` says that the newest authority has vouched for this connection.
+    /// `is_vouched` says that the newest authority has vouched for this connection, and `speaks` is the
+    /// version of the caller's program.
     pub async fn permit(
         &self,
         shared: &Arc<Shared>,
         order: Option<Order>,
-        is_vouched: bool,
+        (is_vouched, speaks): (bool, Version),
     ) -> Result<Order> {
         let (name, key) = match (self, &order) {
             (Self::Operator(name, key), _) => (name, key),
@@ -128,6 +129,9 @@ impl Caller {
             Need::Look => {}
             Need::Backup => audit::note_backup(shared, name).await,
             Need::Act(words) => {
+                let active = visit(shared, |node| node.host().active_version()).await?;
+                // The made-up next version changes no order.
+                ensure!(speaks >= active.min(lanternpost_wire::VERSION), OLD_PROGRAM);
                 // A node that has been away hears of her revocation here.
                 may_be_revoked = !log(shared, name, Some(words)).await
                     && !is_vouched
@@ -175,6 +179,7 @@ async fn need(shared: &Shared, key: &str, order: &Order) -> Result<Need> {
         | Order::ReportUsage
         | Order::AuditDigests
         | Order::DrawKey
+        | Order::Speaks(_)
         | Order::SurveyLedger(..)
         | Order::Vouch(_) => {
             return Ok(Need::Look);
@@ -298,9 +303,12 @@ async fn describe_inquiry(shared: &Shared, inquiry: &Inquiry) -> Option<String> 
         Inquiry::OldHistory(shard, _) => Some(format!("changes the old history of shard {shard}")),
         Inquiry::Revoke(id) => Some(format!("revokes the invitation {}", hex::encode(&id.0[..6]))),
         Inquiry::Close(closures) => {
-            let acts = closures.iter().map(|it| match it.signature {
-                Some(_) => format!("closes the account {}", it.name),
-                None => format!("reopens the account {}", it.name),
+            let acts = closures.iter().map(|it| {
+                let act = if it.signature.is_some() { "closes" } else { "reopens" };
+                match &it.name[..] {
+                    "" => format!("{act} the lost account {}", it.account),
+                    name => format!("{act} the account {name}"),
+                }
             });
             Some(Vec::from_iter(acts).join("; "))
         }

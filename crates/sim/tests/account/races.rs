@@ -779,7 +779,16 @@ fn a_policy_from_a_clock_that_was_ahead_gives_way_to_the_next_and_to_one_after_a
     assert_eq!(assert_agree(&mut world, &devices).grant, 3);
 }
 
+#[test]
+fn the_value_in_force_is_written_again_after_a_rollback_and_outranks_a_lost_policy() {
+    (75..79).for_each(|seed| set_policy_after_a_rollback(seed, 0, 2));
+}
+
 fn set_policies_around_a_rollback(seed: u64, first_ahead_ms: i64) {
+    set_policy_after_a_rollback(seed, first_ahead_ms, 3);
+}
+
+fn set_policy_after_a_rollback(seed: u64, first_ahead_ms: i64, grant: u8) {
     let (mut world, devices @ [a, b, c, d], _) = ada_with(seed);
     world.skew_device_clock(b, first_ahead_ms);
     let disks = world.copy_disks();
@@ -789,10 +798,14 @@ fn set_policies_around_a_rollback(seed: u64, first_ahead_ms: i64) {
     [a, b].into_iter().for_each(|who| world.crash(who));
     world.roll_back(disks);
     [c, d].into_iter().for_each(|who| world.restart(who));
-    assert_eq!(world.change(&[c, d], set_grant(3)), ChangeStatus::Done);
+    assert_eq!(world.change(&[c, d], set_grant(grant)), ChangeStatus::Done);
     [a, b].into_iter().for_each(|who| world.restart(who));
     world.run_for(10_000);
-    assert_eq!(assert_agree(&mut world, &devices).grant, 3, "a lost policy has undone a later one");
+    assert_eq!(
+        assert_agree(&mut world, &devices).grant,
+        grant,
+        "a lost policy has undone a later one"
+    );
 }
 
 #[test]

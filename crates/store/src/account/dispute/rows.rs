@@ -91,6 +91,7 @@ impl Dispute {
             ballots: ballots.0.into_iter().map(|it| self.weigh(it, &holders)).collect(),
             in_doubt: self.voters_in_doubt(),
             joiners: None,
+            may_lack_facts: None,
         }
     }
 }
