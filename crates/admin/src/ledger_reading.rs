@@ -1,7 +1,8 @@
 //! The one reading of a ledger, by which `verify` and `restore` say whether it is whole.
 
 use anyhow::{Context, Result};
-use lanternpost_backup::{Chain, Intent, LedgerId, Place, Reading, Recovery, Sealed};
+use lanternpost_backup::{Chain, Halt, Intent, LedgerId, Place, Reading, Recovery, Sealed};
+use lanternpost_store::ledger::check_record;
 
 use crate::ledger_store::LedgerStore;
 
@@ -48,7 +49,7 @@ impl LedgerStore {
         while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
             let replies = self.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;
             for ((chain, place), reply) in batch.iter().zip(replies) {
-                place.content(*chain, reply)?;
+                check_record(&place.content(*chain, reply)?).map_err(|_| Halt::Damaged)?;
             }
         }
         Ok(())

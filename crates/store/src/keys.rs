@@ -213,6 +213,8 @@ spaces! {
     SetAside = 211, No;
     /// Nothing: which ledger the shard follows, and whether it serves.
     Gate = 220, No;
+    /// Nothing: how far the shard's time has come on each count, as far as its ledger has been told.
+    TimeReached = 221, Row;
     /// Nothing: how far its history has moved to a bucket.
     OldHistory = 230, No;
     /// A number: that segment of old history.

@@ -78,6 +78,11 @@ impl Rules {
         self >= Self::V7
     }
 
+    /// Whether the ledger is told how far the shard's time has come while a dispute is open.
+    pub fn records_time(self) -> bool {
+        self >= Self::V7
+    }
+
     pub fn has_ballots(self) -> bool {
         self >= Self::V4
     }

@@ -17,6 +17,8 @@ use crate::rules::Rules;
 
 /// A dispute that ends so shortly before a backup may be open again after its restore.
 const TICK_MS: u64 = 60_000;
+/// The same for a ledger, each of whose records costs a write and stays for good.
+const LEDGER_TICK_MS: u64 = 60 * TICK_MS;
 /// The most that a gap between two noted times counts for.
 const MAX_GAP_MS: u64 = 5 * TICK_MS;
 
@@ -57,6 +59,14 @@ impl Watch {
         let step_ms = MAX_GAP_MS - 2 * TICK_MS;
         (1..=ms.min(wanted_ms).div_ceil(step_ms))
             .map(move |step| Times { now_ms: from.now_ms + ms.min(step * step_ms), ..from })
+    }
+
+    /// Whether the ledger is to be told the time, now that the watch has moved on from `before`.
+    pub(crate) fn is_news_since(self, before: Self) -> bool {
+        let ticks = |it: Self| it.seen.now_ms / LEDGER_TICK_MS;
+        before.is_on()
+            && self.seen.restored_ms == before.seen.restored_ms
+            && (!self.is_on() || ticks(self) > ticks(before))
     }
 
     /// The same, with the shard's time stopped or running.
@@ -153,10 +163,24 @@ impl Served {
         watch
     }
 
+    /// The last time on each count, oldest first. The ledger may know of later ones than a backup does.
+    pub fn reached(kv: &Kv) -> Vec<Times> {
+        let Self { watch, mut earlier } = Self::load(kv);
+        earlier.push(watch.seen);
+        for told in Space::TimeReached.key().get::<Vec<Times>>(kv).unwrap_or_default() {
+            let at = earlier.partition_point(|it| it.restored_ms < told.restored_ms);
+            match earlier.get_mut(at).filter(|it| it.restored_ms == told.restored_ms) {
+                Some(own) => own.now_ms = own.now_ms.max(told.now_ms),
+                None => earlier.insert(at, told),
+            }
+        }
+        earlier
+    }
+
     /// Whether a dispute that was to last until `until_ms`, on the count that began at `restored_ms`,
     /// was over before the latest restore. Each restore that found it open gave it three days more.
-    pub fn has_outlasted(&self, (restored_ms, until_ms): (u64, u64), times: Times) -> bool {
-        let all = self.earlier.iter().chain([&self.watch.seen]);
+    pub fn has_outlasted((restored_ms, until_ms): (u64, u64), times: Times, kv: &Kv) -> bool {
+        let all = Self::reached(kv).into_iter();
         let since = all.skip_while(|seen| seen.restored_ms != restored_ms);
         since.filter(|seen| seen.restored_ms != times.restored_ms).any(|seen| {
             let is_first = seen.restored_ms == restored_ms;

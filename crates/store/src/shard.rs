@@ -136,7 +136,7 @@ impl Machine for Shard {
         self.log_hash = hash_command(self.log_hash, command);
         self.trail.push(self.moment());
         let (bytes, queue, mut written) = (command.len() as u64, self.queue, None);
-        let rules = Rules::of(Command::version(command));
+        let (rules, watch) = (Rules::of(Command::version(command)), self.watch);
         self.note_opening(rules, kv);
         let result = Command::decode(command).and_then(|(version, command)| match command {
             Command::Ledger { step, .. } => {
@@ -165,6 +165,9 @@ impl Machine for Shard {
         self.note_opening(rules, kv);
         if let Ok((_, Some(change))) = &result {
             self.queue.note_growth(change, kv);
+        }
+        if rules.records_time() && self.watch.is_news_since(watch) {
+            self.queue.note_time(kv);
         }
         if self.queue != queue {
             self.queue.fix_record(&self.chats, kv);

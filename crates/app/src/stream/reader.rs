@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use lanternpost_client::{Command as Ask, Error, Message};
+use lanternpost_client::{ChatCommand, Command as Ask, Error, Message};
 use lanternpost_platform::{Instant, sleep};
 
 use self::unblocking::List;
@@ -17,6 +17,7 @@ use super::printing::{Lines, print, tell_missed};
 use super::settled::Settled;
 use super::{BATCH, inbox, position};
 use crate::cursor::Cursor;
+use crate::device::ask_chat;
 use crate::index::Index;
 use crate::news::News;
 use crate::printed::Unprinted;
@@ -24,6 +25,8 @@ use crate::shown::Shown;
 use crate::{App, Event, Line, Out, Outcome, Resume, signers};
 
 const STUCK_POLL: Duration = Duration::from_millis(25);
+/// In a cluster that has been restored, a sync that ends within this time prints only then.
+const AFTER_RESTORE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Batch {
@@ -97,7 +100,14 @@ impl<'a> Reader<'a> {
         };
         let showing = async {
             let _done = done.drop_guard_ref();
+            let began = Instant::now();
             while let Some(Ok(())) = done.run_until_cancelled(device_status.changed()).await {
+                // A deletion that a restore has lost comes again under a new key, and so after its text.
+                if let Some(left) = AFTER_RESTORE.checked_sub(began.elapsed())
+                    && ask_chat!(app.device, ChatCommand::Era => Era).await.is_ok_and(|it| it > 0)
+                {
+                    done.run_until_cancelled(sleep(left)).await;
+                }
                 self.drain().await?;
             }
             self.drain().await

@@ -247,3 +247,16 @@ fn a_node_that_was_paused_with_its_clocks_begins_no_wait_in_the_past() {
         assert!(left_ms(&mut world, devices) > REMOVAL_WAIT_MS - HOUR_MS, "the wait was cut short");
     }
 }
+
+#[test]
+fn the_ledger_shows_that_a_devices_three_days_were_over_although_the_backup_is_older() {
+    for (ms, voters) in [(REMOVAL_WAIT_MS - HOUR_MS, 3), (REMOVAL_WAIT_MS + HOUR_MS, 0)] {
+        let from_older_backup = |world: &mut World| {
+            world.use_bucket_ledger();
+            let backup = world.back_up();
+            pass(world, ms);
+            restore(world, &backup);
+        };
+        assert_eq!(voters_after(from_older_backup), voters);
+    }
+}

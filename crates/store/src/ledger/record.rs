@@ -9,9 +9,9 @@ use lanternpost_wire::{ChatId, Entry};
 use minicbor::{Decode, Encode};
 
 use super::{LedgerClaim, LedgerStep, OpeningDate};
-use crate::Caller;
 use crate::keys::{InLedger, Space, parses};
 use crate::quota::Restrictions;
+use crate::{Caller, Times};
 
 /// A replay's command is full once it has this much.
 const STEP_BYTES: usize = 128 << 10;
@@ -130,6 +130,7 @@ pub(crate) fn decode(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
 pub(crate) fn decode_checked(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
     let is_sound = |Row { key, value }: &Row| match Space::find(key) {
         Some((Space::Claim, _)) => value.as_ref().is_none_or(|it| parses::<AccountId>(it)),
+        Some((Space::TimeReached, _)) => value.as_ref().is_none_or(|it| parses::<Vec<Times>>(it)),
         Some((_, held)) => held == InLedger::Row && key.len() > size_of::<AccountId>(),
         None => false,
     };

@@ -18,6 +18,7 @@ use crate::chat::{self, Chats};
 use crate::keys::{Key, Space};
 use crate::ledger::record::{self, Part};
 use crate::ledger::{LedgerState, OpeningDate, Record};
+use crate::served::Served;
 use crate::{Caller, Change, Command, Origin, Restriction, Times};
 
 /// A record takes no further change once it has this much.
@@ -29,6 +30,8 @@ const MAX_CHANGES_EACH: usize = 8;
 const MAX_VOTES_EACH: usize = 16;
 /// The subject of the empty change that shows how far the logs have grown.
 const GROWTH: Bytes = Bytes::from_static(b"growth");
+/// That of the one which shows how far the time has come.
+const TIME: Bytes = Bytes::from_static(b"time");
 
 /// A change that has been judged, and is yet to be applied.
 #[derive(Encode, Decode)]
@@ -336,6 +339,17 @@ impl Queue {
                 self.push(&Prepared::new(&GROWTH, Part::Rows(Vec::new()), Sequel::None), kv);
             }
             _ => {}
+        }
+    }
+
+    /// Tells the ledger how far the shard's time has come. A dispute's row is not written when it runs
+    /// out, so a restore from an older backup would otherwise open it again.
+    pub fn note_time(&mut self, kv: &mut Kv) {
+        if self.phase == Phase::Recording && self.has_room(&TIME, kv) {
+            let key = Bytes::copy_from_slice(Space::TimeReached.key().bytes());
+            let value = Some(lanternpost_wire::to_bytes(&Served::reached(kv)).into());
+            let part = Part::Rows(vec![record::Row { key, value }]);
+            self.push(&Prepared::new(&TIME, part, Sequel::None), kv);
         }
     }
 

@@ -32,7 +32,7 @@ impl Dispute {
     pub fn at(times: Times, journal: &Journal, kv: &Kv) -> Self {
         let mut dispute = Self::load(&journal.account(), kv);
         if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
-            if Served::load(kv).has_outlasted((dispute.restored_ms, dispute.until_ms), times) {
+            if Served::has_outlasted((dispute.restored_ms, dispute.until_ms), times, kv) {
                 dispute.close_if_over(dispute.until_ms);
             }
             match Served::may_lack_changes(times, kv) {
