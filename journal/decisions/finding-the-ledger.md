@@ -22,3 +22,4 @@ A follower's ledger that was retired while its machine was away is the same, byt
 later record, or a device that has seen the change, which gives it back. `retired_ledger_readmits_a_removed_device` has none of those, since it restores with a folder from before, and the owner's device stays away.
 
 We weighed having the follower note that it saw the nodes go first. A cut link looks the same, and a site that loses its power would then need a quarantine or the operator's word at every restore.
+`known_issue_a_ledger_that_was_retired_out_of_reach_is_known_by_a_folder_from_before` shows the case.

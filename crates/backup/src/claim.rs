@@ -46,7 +46,12 @@ impl Claim {
 
     /// The highest in the answer to [`crate::Chain::list_claims`].
     pub fn highest(reply: &crate::Reply) -> Option<Self> {
-        reply.names()?.filter_map(Self::parse).max()
+        Self::all(reply).max()
+    }
+
+    /// All those in that answer.
+    pub fn all(reply: &crate::Reply) -> impl Iterator<Item = Self> {
+        reply.names().into_iter().flatten().filter_map(Self::parse)
     }
 
     /// The era in which it was made.

@@ -3,6 +3,7 @@
 //! The backup says which ledger its cluster had, and a ledger that has moved says where to. The operator's
 //! folder is only one more witness. A ledger is known by its id, at whatever address it is found.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -42,6 +43,8 @@ pub(super) struct Shelf {
 pub(super) struct Trail {
     pub latest: (LedgerId, Shelf),
     pub previous: Option<(LedgerId, Place)>,
+    /// The ledgers that are known to be of the same cluster: the latest, and those that have passed on to it.
+    pub line: Vec<LedgerId>,
 }
 
 pub(super) struct Search<'a> {
@@ -110,6 +113,9 @@ impl<'a> Search<'a> {
         let mut known =
             Vec::from_iter(word.and_then(|it| it.previous.as_ref()).map(|it| named((it.0, &it.1))));
         known.extend(word.map(|it| named((it.id, &it.place))));
+        // Each ledger, with the one that it has taken over from.
+        let mut links =
+            BTreeMap::from_iter(word.and_then(|it| Some((it.id, it.previous.as_ref()?.0))));
         for shelf in &self.at_hand {
             let last = known.last().map(|it| it.0);
             let later = shelf.survey.ledgers().max().filter(|it| Some(*it) > last);
@@ -121,9 +127,11 @@ impl<'a> Search<'a> {
             let shelf = if is_given_up { self.near(id) } else { self.locate(id, &place)? };
             let Some(shelf) = shelf else { break };
             if let Some(next) = shelf.after(id)? {
+                links.extend(shelf.survey.next(id).map(|next| (next, id)));
                 known.extend([(id, place), next]);
             } else if !is_given_up && !shelf.survey.is_retired(id) {
-                return Ok(Some(Trail { latest: (id, shelf), previous: known.pop() }));
+                let line = std::iter::successors(Some(id), |it| links.remove(it)).collect();
+                return Ok(Some(Trail { latest: (id, shelf), previous: known.pop(), line }));
             } else {
                 break;
             }

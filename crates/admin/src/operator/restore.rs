@@ -102,15 +102,13 @@ impl Operator {
             give_up_messages: *give_up_messages,
             give_up_files: *give_up_files,
         })?;
-        let word = match backup.ledger_word()? {
-            Some(word) => Some(word.merge(roster.ledger.as_ref())),
-            None => roster.ledger.clone(),
-        };
+        let followed = backup.ledger_word()?;
+        let word = roster.later_word(followed.as_ref());
         let ledger = match without_ledger {
             true => None,
-            false => {
-                self.find_ledger((&backup, word.as_ref()), &roster, ledger).context(DO_WITHOUT)?
-            }
+            false => self
+                .find_ledger((&backup, followed.as_ref()), &roster, ledger)
+                .context(DO_WITHOUT)?,
         };
         // A ledger knows of every era in which its cluster has served.
         ensure!(

@@ -55,7 +55,7 @@ pub(super) struct Roster {
     /// The latest word on the ledger that it has heard or given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger: Option<Choice>,
-    /// What `era` was when it first heard of that ledger. Earlier backups don't lead up to it.
+    /// What `era` was when it first heard of that ledger. Backups from then on lead up to it.
     #[serde(default)]
     pub ledger_era: u64,
     /// The latest era in which nodes may have served, even if those that answer have gone back.
@@ -297,6 +297,11 @@ impl Roster {
     /// Where the ledger was last known to be, unless it is retired.
     pub fn live_ledger(&self) -> Option<Place> {
         self.ledger.as_ref().filter(|it| !it.is_retired).map(|it| Place::parse(&it.place))
+    }
+
+    /// The later of its own word on the ledger and a backup's.
+    pub fn later_word(&self, other: Option<&Choice>) -> Option<Choice> {
+        self.ledger.clone().map(|own| own.merge(other)).or(other.cloned())
     }
 
     /// Takes a word on the ledger, unless it has a later one.

@@ -50,28 +50,27 @@ struct Reading {
     shelf: Shelf,
     found: Sealed,
     is_previous: bool,
-    /// The latest era in which any shard has claimed it.
-    claimed_era: u64,
+    /// The first and the latest era in which any shard has claimed it.
+    eras: (u64, u64),
     /// The last record that the backup has of each shard. No node replays an earlier one.
     applied: Positions,
 }
 
 impl Operator {
-    /// Finds the live ledger of the cluster of `backup`, whose latest `word` on that is given, and reads
-    /// all that a restore needs of it. It writes nothing. `None` if there is known to be none at hand.
+    /// Finds the live ledger of the cluster of `backup`, which has `followed` some, and reads all that a
+    /// restore needs of it. It writes nothing. `None` if there is known to be none at hand.
     pub(super) fn find_ledger(
         &self,
-        (backup, word): (&Source, Option<&Choice>),
+        (backup, followed): (&Source, Option<&Choice>),
         roster: &Roster,
         hint: &LedgerHint,
     ) -> Result<Option<LiveLedger>> {
-        let leads_up_to_it = backup.active_version() >= Some(ROLL_CALL_VERSION)
-            && era_rank(backup.eras().0) >= era_rank(roster.ledger_era);
-        if !leads_up_to_it {
+        if backup.active_version() < Some(ROLL_CALL_VERSION) {
             return Ok(None);
         }
-        let mut search = Search::begin(self, backup, hint)?;
-        let Some(Trail { latest: (id, shelf), previous }) = search.follow(word)? else {
+        let (word, mut search) = (roster.later_word(followed), Search::begin(self, backup, hint)?);
+        let Some(Trail { latest: (id, shelf), previous, line }) = search.follow(word.as_ref())?
+        else {
             return Ok(None);
         };
         let (is_begun, place) = (shelf.has(id), shelf.place.clone());
@@ -90,8 +89,15 @@ impl Operator {
         let previous = previous.and_then(|it: Result<_>| it.ok());
         let has_backup = backup.access().is_some_and(|it| it.place() == place)
             || word.is_some_and(|it| it.has_backup && latest.shelf.access.is_some());
-        let claimed_era = latest_era(latest.claimed_era, previous.as_ref());
-        if era_rank(roster.era) > era_rank(claimed_era) {
+        let (claimed_era, (founded, last)) =
+            (latest_era(latest.eras.1, previous.as_ref()), backup.eras());
+        let is_left = era_rank(roster.era).max(era_rank(founded)) > era_rank(claimed_era);
+        // A restore between the backup and the ledger's beginning may have lost what the backup has.
+        let leads_up_to_it = followed.is_some_and(|it| line.contains(&it.id))
+            || era_rank(last) >= era_rank(latest.eras.0)
+            || roster.ledger.as_ref().is_some_and(|it| it.id == id)
+                && era_rank(founded) >= era_rank(roster.ledger_era);
+        if is_left || !leads_up_to_it {
             return Ok(None);
         }
         ensure!(is_begun || previous.is_some(), "{place} does not have the cluster's ledger");
@@ -113,7 +119,7 @@ impl Operator {
             return Ok(());
         };
         let shards = roster.plan.shards;
-        let ensure_own = |claimed_era| {
+        let ensure_own = |(_, claimed_era)| {
             ensure!(
                 era_rank(claimed_era) <= era_rank(era),
                 "another restore or `trust-disk` has claimed the ledger since `cluster restore`, so its \
@@ -125,7 +131,7 @@ impl Operator {
         if place.identity().is_none() {
             // The new nodes look too, and wait for a bucket that is down.
             let access = Access::load(&self.dir, &place)?;
-            let claimed = access.map(|it| claimed_era(&self.open_ledger(&it)?, word.id, shards));
+            let claimed = access.map(|it| claimed_eras(&self.open_ledger(&it)?, word.id, shards));
             return claimed.into_iter().flatten().try_for_each(ensure_own);
         }
         let advice = || OutOfReach(place.clone());
@@ -133,20 +139,21 @@ impl Operator {
         let folder = folder.filter(|it| Some(it.identity) == place.identity());
         let store = folder.with_context(advice)?.open().with_context(advice)?;
         // The mark counts for nothing under a later claim, which in turn has either seen it or is seen here.
-        ensure_own(claimed_era(&store, word.id, shards)?)?;
+        ensure_own(claimed_eras(&store, word.id, shards)?)?;
         store.run(Mark::Ended(era).put(word.id)).with_context(advice)?;
-        ensure_own(claimed_era(&store, word.id, shards)?)
+        ensure_own(claimed_eras(&store, word.id, shards)?)
     }
 }
 
-fn claimed_era(store: &LedgerStore, ledger: LedgerId, shards: u16) -> Result<u64> {
-    let claims =
+fn claimed_eras(store: &LedgerStore, ledger: LedgerId, shards: u16) -> Result<(u64, u64)> {
+    let lists =
         store.run_all((0..shards).map(|shard| Chain { ledger, shard }.list_claims(None)))?;
-    Ok(claims.iter().filter_map(Claim::highest).max().map_or(0, Claim::era))
+    let claims = || lists.iter().flat_map(Claim::all);
+    Ok((claims().min().map_or(0, Claim::era), claims().max().map_or(0, Claim::era)))
 }
 
 fn latest_era(era: u64, other: Option<&Reading>) -> u64 {
-    std::cmp::max_by_key(era, other.map_or(0, |it| it.claimed_era), |it| era_rank(*it))
+    std::cmp::max_by_key(era, other.map_or(0, |it| it.eras.1), |it| era_rank(*it))
 }
 
 fn recovery(ledger: LedgerId, intent: &Intent, is_previous: bool) -> Recovery {
@@ -156,10 +163,10 @@ fn recovery(ledger: LedgerId, intent: &Intent, is_previous: bool) -> Recovery {
 
 impl Reading {
     fn begin(id: LedgerId, shelf: Shelf, shards: u16, is_previous: bool) -> Result<Self> {
-        let claimed_era = claimed_era(&shelf.store, id, shards)?;
+        let eras = claimed_eras(&shelf.store, id, shards)?;
         let intent = Intent { shards, ..Intent::default() };
         let found = shelf.store.recover(recovery(id, &intent, is_previous).only_reading())?;
-        Ok(Self { shelf, found, is_previous, claimed_era, applied: Positions::new() })
+        Ok(Self { shelf, found, is_previous, eras, applied: Positions::new() })
     }
 
     /// Reads the last record that the backup has `applied` of each shard, and all later ones, so that
@@ -209,8 +216,8 @@ impl LiveLedger {
     }
 
     /// The latest era in which any shard has claimed it.
-    pub fn claimed_era(&self) -> u64 {
-        latest_era(self.latest.claimed_era, self.previous.as_ref())
+    pub fn claimed_eras(&self) -> u64 {
+        latest_era(self.latest.eras.1, self.previous.as_ref())
     }
 
     /// Stops the old cluster's changes for good, and fixes which records the new nodes replay. They go

@@ -781,14 +781,18 @@ fn a_policy_from_a_clock_that_was_ahead_gives_way_to_the_next_and_to_one_after_a
 
 #[test]
 fn the_value_in_force_is_written_again_after_a_rollback_and_outranks_a_lost_policy() {
-    (75..79).for_each(|seed| set_policy_after_a_rollback(seed, 0, 2));
+    (75..79).for_each(|seed| set_policy_after_a_rollback(seed, 0, (2, World::roll_back_and_skip)));
 }
 
 fn set_policies_around_a_rollback(seed: u64, first_ahead_ms: i64) {
-    set_policy_after_a_rollback(seed, first_ahead_ms, 3);
+    set_policy_after_a_rollback(seed, first_ahead_ms, (3, World::roll_back));
 }
 
-fn set_policy_after_a_rollback(seed: u64, first_ahead_ms: i64, grant: u8) {
+fn set_policy_after_a_rollback(
+    seed: u64,
+    first_ahead_ms: i64,
+    (grant, roll_back): (u8, fn(&mut World, Vec<lanternpost_replica::MemoryDisk>)),
+) {
     let (mut world, devices @ [a, b, c, d], _) = ada_with(seed);
     world.skew_device_clock(b, first_ahead_ms);
     let disks = world.copy_disks();
@@ -796,7 +800,7 @@ fn set_policy_after_a_rollback(seed: u64, first_ahead_ms: i64, grant: u8) {
     world.change(&[a], Command::Rotate);
     assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
     [a, b].into_iter().for_each(|who| world.crash(who));
-    world.roll_back(disks);
+    roll_back(&mut world, disks);
     [c, d].into_iter().for_each(|who| world.restart(who));
     assert_eq!(world.change(&[c, d], set_grant(grant)), ChangeStatus::Done);
     [a, b].into_iter().for_each(|who| world.restart(who));

@@ -344,8 +344,10 @@ impl Queue {
 
     /// Tells the ledger how far the shard's time has come. A dispute's row is not written when it runs
     /// out, so a restore from an older backup would otherwise open it again.
+    ///
+    /// It needs no room, since that time stands still while the ledger is down.
     pub fn note_time(&mut self, kv: &mut Kv) {
-        if self.phase == Phase::Recording && self.has_room(&TIME, kv) {
+        if self.phase == Phase::Recording {
             let key = Bytes::copy_from_slice(Space::TimeReached.key().bytes());
             let value = Some(lanternpost_wire::to_bytes(&Served::reached(kv)).into());
             let part = Part::Rows(vec![record::Row { key, value }]);

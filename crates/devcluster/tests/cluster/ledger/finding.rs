@@ -1,14 +1,14 @@
 //! A recovery finds the live ledger, and knows an outdated one, from whichever operator's folder it is run.
 
-use lanternpost_admin::LedgerState;
+use lanternpost_admin::{LedgerState, RestoreOptions};
 use lanternpost_server::files;
 use lanternpost_server::ledger::Access;
 use lanternpost_wire::ERA_SHIFT;
 
 use super::operating::{begin_restore, command, followed};
-use super::{Ada, keep_ledger_in, wait_for};
+use super::{Ada, cut_power, keep_ledger_in, wait_for};
 use crate::commands::Shell;
-use crate::founding::{back_up, copy_operator, join};
+use crate::founding::{back_up, copy_operator, join, site};
 use crate::s3_server::S3Server;
 use crate::world::{Cluster, PATIENCE, wait_until};
 
@@ -82,6 +82,54 @@ fn a_closing_that_was_refused_does_not_take_effect_at_a_recovery() {
     cluster.follow(PATIENCE).unwrap();
     cluster.operator().trust_disks(&wait_for(&cluster, LedgerState::Whole)).unwrap();
     assert!(!cluster.operator().account("ada").unwrap().closed);
+}
+
+#[test]
+fn a_folder_that_first_meets_the_cluster_after_a_restore_uses_the_ledger_for_an_earlier_backup() {
+    let (mut cluster, shell) = (lone(), Shell::new());
+    let late = copy_operator(&cluster, &shell.path("late"));
+    keep_ledger_in_folder(&cluster, &shell);
+    Access::SharedFolder(shell.path("store")).save(&shell.path("late")).unwrap();
+    let monday = cluster.backup_dir();
+    back_up(&cluster, &monday);
+    cluster.kill(0).unwrap();
+    cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    wait_for(&cluster, LedgerState::Whole);
+    late.status().unwrap();
+    cut_power(&mut cluster);
+    assert!(!begin_restore(&cluster, &late, &monday).unwrap().begins_quarantine);
+}
+
+#[test]
+fn a_ledger_is_not_replayed_over_a_backup_of_a_cluster_that_was_restored_without_it() {
+    let (mut cluster, shell) = (lone(), Shell::new());
+    keep_ledger_in_folder(&cluster, &shell);
+    let stale = copy_operator(&cluster, &shell.path("stale"));
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let options = RestoreOptions { without_ledger: true, ..Default::default() };
+    let sites = [site("new", &cluster.nodes()[0].addr)];
+    let restoring = cluster.operator().restore_with(&shell.path("kept"), &sites, &options).unwrap();
+    let new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
+    cluster.wait_settled(PATIENCE).unwrap();
+    back_up(&cluster, &shell.path("later"));
+    drop(new);
+    assert!(begin_restore(&cluster, &stale, &shell.path("later")).unwrap().begins_quarantine);
+}
+
+#[test]
+#[should_panic = "it passes for the live one"]
+fn known_issue_a_ledger_that_was_retired_out_of_reach_is_known_by_a_folder_from_before() {
+    let ((mut cluster, _ada), shell) = (followed(1), Shell::new());
+    let (dir, away) = (cluster.backup_dir(), cluster.dir().join("away"));
+    let stale = copy_operator(&cluster, &shell.path("stale"));
+    cluster.kill_follower().unwrap();
+    std::fs::rename(&dir, &away).unwrap();
+    wait_until("it is retired", || cluster.operator().retire_backup(&dir).is_ok());
+    cluster.kill(0).unwrap();
+    let restoring = begin_restore(&cluster, &stale, &away).unwrap();
+    assert!(restoring.begins_quarantine, "it passes for the live one");
 }
 
 mod bucket {
