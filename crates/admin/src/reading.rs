@@ -74,9 +74,13 @@ fn read_folder(backup: &Backup, purpose: Purpose) -> Result<BackupSummary> {
     let ledgers = LedgerFolder::all(dir)?;
     if purpose.is_check() && !ledgers.is_empty() {
         let records = read_latest(dir, Backup::last_records)?;
+        let original = LedgerFolder::original(dir)?.map(|it| it.identity);
         for ledger in ledgers {
+            // A follower that runs on a copy goes on, while the copy of the ledger stands still.
+            let is_outrun = original.is_some_and(|it| it != ledger.identity);
+            let records = if is_outrun { &[][..] } else { &records };
             ledger.verify()?;
-            read_ledger(&ledger.open()?, backup.cut.points.len() as u16, &records)
+            read_ledger(&ledger.open()?, backup.cut.points.len() as u16, records)
                 .with_context(|| format!("can't restore from {}", ledger.path.display()))?;
         }
     }

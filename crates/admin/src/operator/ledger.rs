@@ -42,6 +42,7 @@ impl Operator {
         // Even if no node answers, since `restore` may need it.
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
         let status = self.status_for_naming()?;
+        let word = self.word_for(&status, (&place, &found), adds_backup)?;
         for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
             let (name, is_dead) = (&node.info.name, node.state == Some(NodeState::Dead));
             if node.report.is_some() || !is_dead {
@@ -52,32 +53,40 @@ impl Operator {
             }
         }
         self.record_bucket_key(&status, access)?;
-        let last = status.ledger.choice.as_ref();
-        let word = match last.filter(|_| status.ledger.live().as_ref() == Some(&place)) {
-            Some(word) if word.has_backup || !adds_backup => return Ok(()),
-            Some(word) => word.clone(),
-            None => {
-                // A restore takes a store's latest ledger, so a rehearsal must begin none beside the real one.
-                let is_own = |id| {
-                    last.is_some_and(|it| it.id == id || it.retired().is_some_and(|it| it.0 == id))
-                };
-                ensure!(
-                    found.live().is_none_or(is_own) || place == Place::SharedFolder,
-                    "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
-                     cluster uses it any more, first run `cluster retire-backup {place}`"
-                );
-                self.ensure_may_move(&status)?;
-                let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-                let least = found.ledgers().map(|it| it.saturating_add(1)).fold(now_ms, u64::max);
-                Choice::after(last, place.text(), least)
-            }
-        };
-        let word = Choice { has_backup: adds_backup || status.bucket_backup.is_some(), ..word };
+        let Some(word) = word else { return Ok(()) };
         self.order_ledger(status.best_addr()?, LedgerOrder::Learn(word.clone()))?;
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         roster.see_ledger(word);
         self.save(&roster)
+    }
+
+    /// What the nodes are to be told, if anything, so that the ledger is at `place`, where these were `found`.
+    fn word_for(
+        &self,
+        status: &ClusterStatus,
+        (place, found): (&Place, &Survey),
+        adds_backup: bool,
+    ) -> Result<Option<Choice>> {
+        let (last, has_backup) =
+            (status.ledger.choice.as_ref(), adds_backup || status.bucket_backup.is_some());
+        if let Some(word) = last.filter(|_| status.ledger.live().as_ref() == Some(place)) {
+            return Ok(
+                (has_backup && !word.has_backup).then(|| Choice { has_backup, ..word.clone() })
+            );
+        }
+        // A restore takes a store's latest ledger, so a rehearsal must begin none beside the real one.
+        let is_own =
+            |id| last.is_some_and(|it| it.id == id || it.retired().is_some_and(|it| it.0 == id));
+        ensure!(
+            found.live().is_none_or(is_own) || *place == Place::SharedFolder,
+            "nothing was changed, since {place} has a live ledger that these nodes don't use. If no \
+             cluster uses it any more, first run `cluster retire-backup {place}`"
+        );
+        self.ensure_may_move(status)?;
+        let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let least = found.ledgers().map(|it| it.saturating_add(1)).fold(now_ms, u64::max);
+        Ok(Some(Choice { has_backup, ..Choice::after(last, place.text(), least) }))
     }
 
     /// Has the follower that runs on `dir` keep the ledger.

@@ -216,7 +216,7 @@ impl LiveLedger {
     }
 
     /// The latest era in which any shard has claimed it.
-    pub fn claimed_eras(&self) -> u64 {
+    pub fn claimed_era(&self) -> u64 {
         latest_era(self.latest.eras.1, self.previous.as_ref())
     }
 

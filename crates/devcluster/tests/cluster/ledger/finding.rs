@@ -119,6 +119,16 @@ fn a_ledger_is_not_replayed_over_a_backup_of_a_cluster_that_was_restored_without
 }
 
 #[test]
+fn a_follower_that_began_on_a_copy_of_the_ledgers_folder_verifies() {
+    let ((cluster, ada), shell) = (followed(1), Shell::new());
+    let copy = shell.path("copy");
+    shell.run(&format!("cluster copy-backup {} copy", cluster.backup_dir().display()));
+    ada.remove_stolen();
+    super::operating::follow_too(&cluster, &copy);
+    shell.run("cluster verify copy");
+}
+
+#[test]
 #[should_panic = "it passes for the live one"]
 fn known_issue_a_ledger_that_was_retired_out_of_reach_is_known_by_a_folder_from_before() {
     let ((mut cluster, _ada), shell) = (followed(1), Shell::new());

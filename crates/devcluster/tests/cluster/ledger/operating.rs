@@ -54,7 +54,7 @@ fn start_follower(cluster: &Cluster, dir: &Path) -> impl Iterator<Item = BackupE
     std::iter::from_fn(move || events.recv_timeout(PATIENCE).ok())
 }
 
-fn follow_too(cluster: &Cluster, dir: &Path) {
+pub fn follow_too(cluster: &Cluster, dir: &Path) {
     assert!(start_follower(cluster, dir).any(|event| event == BackupEvent::Ready));
 }
 
