@@ -109,7 +109,7 @@ impl Operator {
     }
 
     /// A move retires the last ledger, which shards that don't serve may need.
-    fn ensure_may_move(&self, status: &ClusterStatus) -> Result<()> {
+    pub(super) fn ensure_may_move(&self, status: &ClusterStatus) -> Result<()> {
         self.ensure_latest(status)?;
         ensure!(
             status.ledger.live().is_none() || status.unavailable == 0,

@@ -140,6 +140,8 @@ impl Operator {
         if live.as_ref().is_none_or(|it| it == place) {
             return Ok(());
         }
+        // Shards that don't serve can't say what they have.
+        self.ensure_may_move(&status)?;
         let left = status.old_history_elsewhere(place)?.filter(|it| Some(it) == live.as_ref());
         ensure!(
             left.is_none(),
