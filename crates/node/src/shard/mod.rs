@@ -367,6 +367,9 @@ impl Shards {
         }
         self.feed.note_index_jump(shard, index_jump.by, cx.links);
         let expire = self.files.review(cx, shard, date_ms);
+        self.keepers.show(cx, shard, |cx| {
+            cx.host.leader(shard).is_some() && !self.reconciling.is_opening(cx, shard)
+        });
         if !cx.leads(shard) {
             return Vec::new();
         }

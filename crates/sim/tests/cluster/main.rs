@@ -37,6 +37,7 @@ mod renewal;
 mod requests;
 mod round_trips;
 mod slow_nodes;
+mod stale_clones;
 mod suspension;
 mod takeover;
 mod trusted_disks;

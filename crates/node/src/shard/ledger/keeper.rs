@@ -59,6 +59,8 @@ pub(super) struct Keeper {
     has_raised_alarm: bool,
     /// The round in which the shard was found to have all that the bucket's backup has.
     pub witnessed: Option<u64>,
+    /// Since when it has been ready to claim.
+    ready_ms: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -89,6 +91,11 @@ impl Standing {
 
     fn step(&self, step: LedgerStep) -> Command {
         Command::Ledger { shard: self.shard, step }
+    }
+
+    /// Whether it has followed this ledger before, and no one vouches for its disks.
+    fn is_reopening(&self) -> bool {
+        self.gate.closed.is_some_and(|it| !it.is_recovery && it.holding.is_some())
     }
 
     fn is_recovery(&self) -> bool {
@@ -260,6 +267,15 @@ impl Keeper {
                 Progress::WouldClaim(claim) if it.gate.claim != Some(claim) => {
                     self.claim = Some(claim);
                     return Ok(Next::log(it.gate(GateStep::Claim { round: self.round, claim })));
+                }
+                Progress::WouldClaim(_)
+                    if it.is_reopening()
+                        && !duty
+                            .lookout
+                            .doubts
+                            .allow_claim(*self.ready_ms.get_or_insert(cx.now_ms), cx.now_ms) =>
+                {
+                    return Ok(Next::Wait);
                 }
                 Progress::WouldClaim(_) | Progress::HasWon => opening.proceed(),
                 Progress::Opened(opened) => {

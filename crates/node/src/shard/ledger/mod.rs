@@ -3,6 +3,7 @@
 //! The hub knows which ledger the cluster has (`naming`). Each shard that the node leads has a
 //! `keeper`, which opens that ledger and writes the shard's records. Both run over a `line`.
 
+mod doubts;
 mod keeper;
 mod line;
 mod naming;
@@ -16,6 +17,7 @@ use lanternpost_replica::{Machine, ShardId, Token};
 use lanternpost_store::{Command, ledger::GateStep};
 pub(crate) use naming::Naming;
 
+use self::doubts::Doubts;
 use self::keeper::{Duty, Keeper};
 use super::Context;
 use crate::ledger::{LedgerResult, LedgerStage, ShardLedger};
@@ -30,6 +32,7 @@ const POLL_MS: u64 = 1_000;
 pub(super) struct Lookout {
     poll_at_ms: AtomicU64,
     alarms: AtomicU64,
+    doubts: Doubts,
 }
 
 impl Lookout {
@@ -57,6 +60,20 @@ impl Keepers {
         let is_news = cx.host.read(shard, |it, _| it.gate().choice < self.choice) != Some(false);
         let step = GateStep::Close { is_recovery: false };
         (self.choice.is_some() && is_news).then_some(Command::Gate { shard, step })
+    }
+
+    /// Shows any replica to the keepers that wait to claim, if some do. See [`Doubts::see`].
+    pub fn show(
+        &self,
+        cx: &mut Context,
+        shard: ShardId,
+        is_settled: impl Fn(&mut Context) -> bool,
+    ) {
+        if self.lookout.doubts.are_wanted(cx.now_ms)
+            && let Some(gate) = cx.host.read(shard, |it, _| it.gate().clone())
+        {
+            self.lookout.doubts.see(&gate, is_settled(cx), cx.now_ms);
+        }
     }
 
     /// Whatever a keeper has begun ends with its term.
