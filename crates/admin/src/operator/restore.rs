@@ -122,8 +122,8 @@ impl Operator {
             // The new nodes' backup would take the place of that one.
             ensure!(
                 !backup.extent().is_outrun_in(ledger.store())?,
-                "the backup in the bucket of the cluster's ledger has later messages than this one; \
-                 restore from that bucket's URL, or give those up for good with --give-up-messages"
+                "the backup in the bucket of the cluster's ledger is later than this one; \
+                 restore from that bucket's URL, or give its later messages up for good with --give-up-messages"
             );
         }
         let audit = self.audit_log_for(&backup, ledger.iter().flat_map(|it| it.stores()))?;

@@ -78,6 +78,15 @@ impl LocalCluster {
 
     /// The same, from another folder, or from a bucket to which the operator's folder has a key.
     pub fn restore_from(&mut self, backup: &Path) -> Result<Vec<usize>> {
+        self.restore_giving_up(backup, false)
+    }
+
+    /// The same, but it may give up messages that the backup lacks.
+    pub fn restore_giving_up(
+        &mut self,
+        backup: &Path,
+        give_up_messages: bool,
+    ) -> Result<Vec<usize>> {
         self.kill_follower()?;
         let first = self.nodes.len();
         let old: Vec<usize> = (0..first).filter(|&index| !self.nodes[index].removed).collect();
@@ -90,7 +99,11 @@ impl LocalCluster {
         }
         let mut founders = Vec::new();
         // Each copy of a local cluster's folder is a cluster of its own.
-        let options = lanternpost_admin::RestoreOptions { missed: Some(0), ..Default::default() };
+        let options = lanternpost_admin::RestoreOptions {
+            missed: Some(0),
+            give_up_messages,
+            ..Default::default()
+        };
         for token in self.operator.restore_with(backup, &sites, &options)?.tokens {
             let index = self.install(&token)?;
             founders.push((self.node_dir(index), token));

@@ -75,7 +75,9 @@ mod bucket {
         await_backup(&cluster, BackupState::Following);
 
         cut_power(&mut cluster);
-        let node = restore(&mut cluster, &copy);
+        // The bucket has a message that the copy lacks.
+        let node = cluster.restore_giving_up(&copy, true).unwrap()[0];
+        cluster.wait_ready(PATIENCE).unwrap();
         uploader.check(&cluster, node).unwrap();
         let verify = format!("cluster verify {}", copy.display());
         shell.run(&verify);
