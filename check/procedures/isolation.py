@@ -21,12 +21,20 @@ _libc = ctypes.CDLL(None, use_errno=True)
 T = TypeVar("T")
 
 
+def _must(failed: int) -> None:
+    if failed:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def cover(folder: str) -> None:
+    """An isolated thread, and all that it starts, finds this folder empty from now on."""
+    _must(_libc.mount(b"none", folder.encode(), b"tmpfs", 0, None))
+
+
 def isolate() -> None:
     """Gives this thread, and all that it starts, an empty loopback and an empty `/dev/shm`."""
-    if _libc.unshare(_NEW_MOUNTS | _NEW_NETWORK) or _libc.mount(
-        b"none", b"/dev/shm", b"tmpfs", 0, None
-    ):
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    _must(_libc.unshare(_NEW_MOUNTS | _NEW_NETWORK))
+    cover("/dev/shm")
     with socket.socket() as handle:
         fcntl.ioctl(handle, _SET_FLAGS, struct.pack("16sH22x", b"lo", _UP))
 

@@ -123,6 +123,8 @@ def _agree(world: World, stored: list[Line]) -> None:
 def try_cluster(world: World) -> None:
     """The live cluster has all that it owes, serves those who count, and no one else."""
     people, names = world.people, world.machines.names
+    # A trial has frozen its follower for some seconds.
+    settle(world)
     people.insist("ada", "send", "@sam", "hello")
     if world.front:
         world.front.must_be_ready()

@@ -2,7 +2,6 @@
 
 import functools
 import shutil
-import threading
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from check.procedures import folders, keys, restoring
 from check.procedures.backups import Backup
+from check.procedures.isolation import cover
 from check.procedures.machines import Machines, Run
 from check.procedures.people import Outcast
 from check.procedures.program import Program
@@ -21,7 +21,6 @@ from check.procedures.world import FOUNDERS, Operator, World
 
 _NODES = Path("/dev/shm/nodes")
 """Each trial has its own, in memory."""
-_freezing = threading.Lock()
 
 
 @dataclass
@@ -59,6 +58,9 @@ class Trial:
         for other in world.backups if self.is_alone else []:
             if other.is_bucket and other is not self.backup:
                 self.store.delete_bucket(other.place)
+        for other in world.backups:
+            if other.place != self.backup.place and Path(other.place).is_dir():
+                cover(other.place)
         self._source = self.backup
         self._steps += ["alone"] * self.is_alone
         try:
@@ -66,7 +68,7 @@ class Trial:
                 if self.operator not in world.operators:
                     self._make_new_folder(program)
                 if self._begin():
-                    self._found_and_look()
+                    self._look()
         except BrokenError as broken:
             story = (
                 f"{self.backup.name}, from {self.operator.folder.name}, {', '.join(self._steps)}"
@@ -90,19 +92,17 @@ class Trial:
         self._operate = functools.partial(program.operate, self._own)
 
     def _begin(self) -> bool:
-        """Only the original folder can be the ledger, so the restore borrows it for a moment."""
+        """Only the original folder can be the ledger, so it is lent until the founding."""
         if self.backup.is_bucket:
             return self._verify_and_restore()
         original = Path(self.backup.place)
         if not original.exists() and not self.backup.is_promised:
             return False
-        with _freezing, ExitStack() as stack:
+        with ExitStack() as stack:
             if self.backup.follower:
                 stack.enter_context(self.backup.follower.frozen())
             stack.callback(folders.put_back, original, folders.copy(original, self.folder / "was"))
-            if has_begun := self._verify_and_restore():
-                folders.copy(original, self.folder / "backup")
-            return has_begun
+            return self._verify_and_restore()
 
     def _verify_and_restore(self) -> bool:
         world, backup = self.world, self.backup
@@ -128,12 +128,15 @@ class Trial:
         self.has_ledger &= self._source is backup
         if way and self.has_ledger and restoring.NO_LEDGER in way:
             raise BrokenError("quarantined", f"the ledger was whole, but `restore` {refusals}")
-        return way is not None
-
-    def _found_and_look(self) -> None:
-        world, owed, names = self.world, self.backup.owed, self.world.machines.names
-        copied = None if self._source.is_bucket else self.folder / "backup"
+        if way is None:
+            return False
+        place, names = Path(self._source.place), world.machines.names
+        copied = None if self._source.is_bucket else folders.copy(place, self.folder / "backup")
         restoring.found(self._machines, self._operate, self._own, names, copied)
+        return True
+
+    def _look(self) -> None:
+        world, owed, names = self.world, self.backup.owed, self.world.machines.names
         cluster = self._own / "cluster.json"
         has_moved = not {*names} & {*FOUNDERS}
         witnesses = Witnesses(world.people, self.folder, cluster if has_moved else None)
