@@ -866,3 +866,14 @@ The reading found no fault that loses a message or answers wrongly. It left two 
 
 - A shared proof of a delay has no time. A lane that has stalled takes an old one as new, which can cost one wrong vote.
 - If a node's peers never miss it, the 10 s of a held push count back from the device's own request. A crowd whose lines are silent for longer, and are then reset before their pings, could so rest without a message. An unanswered ping does not lead there, since the device then signs in at once.
+
+## The judges of bars in 0.7.0
+
+No one else has read these changes yet.
+
+| Judge | Before | Now |
+|---|---|---|
+| A device's bar | A bar whose author was outvoted was excused for the whole story. | It is excused only for messages that the device was given after someone had asked for its author's removal. Seed 7000114 showed that an author can also be outvoted with no vote ever listed, so its removal before the target's counts too. |
+| What a departing member lacks | All from the offer of its departure was excused. | Only what follows the marker of a bar, or a joining that the departure has crossed. |
+
+A gap in a log is still excused once all its members have been offered a departure.

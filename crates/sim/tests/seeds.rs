@@ -176,6 +176,11 @@ fn bars_hold_while_the_ledger_stays_away() {
 }
 
 #[test]
+fn the_seed_in_which_a_barred_member_took_a_marker_for_a_restore_passes() {
+    run(Mode::Outages, 5_000_423).unwrap();
+}
+
+#[test]
 fn a_recovery_with_a_ledger_loses_no_fact_and_waits_for_no_device() {
     let reached = [
         "a bucket was restored",

@@ -507,6 +507,14 @@ pub enum Command {
         #[n(2)]
         era: u64,
     },
+    /// Goes ahead of each closing and reopening of `account`, so that the time between counts towards no wait.
+    #[n(83)]
+    ReviewWaits {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        times: Times,
+    },
     /// Forgets the requests for the resignation of the caller's account. Safe to repeat.
     #[n(44)]
     WithdrawResignation {
@@ -584,7 +592,9 @@ impl Command {
             Self::OldHistory { step: crate::HistoryStep::CopiedBy(..), .. } => {
                 crate::COPIER_VERSION
             }
-            Self::ReturnFacts { seats: Some(_), .. } => lanternpost_wire::BARS_VERSION,
+            Self::ReturnFacts { seats: Some(_), .. } | Self::ReviewWaits { .. } => {
+                lanternpost_wire::BARS_VERSION
+            }
             Self::OldHistory { .. } => crate::OLD_HISTORY_VERSION,
             Self::WithdrawResignation { .. } => {
                 lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION
@@ -632,6 +642,7 @@ impl Placed for Command {
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }
             | Self::Echo { account, .. }
+            | Self::ReviewWaits { account, .. }
             | Self::SetStance { account, .. }
             | Self::StanceTurn { account } => account.shard(shards),
             Self::Claim { claim, .. }

@@ -68,6 +68,7 @@ impl Mend {
             | Command::Cast { .. }
             | Command::ReturnBallots { .. }
             | Command::HoldFacts { .. }
+            | Command::ReviewWaits { .. }
             | Command::BeginRollCall { .. }
             | Command::CheckIn { .. }
             | Command::GiveUpLink(_)

@@ -3,6 +3,7 @@
 mod applying;
 mod at_once;
 mod copying;
+mod finishing;
 mod gate;
 mod groups;
 mod member_bars;
@@ -165,6 +166,9 @@ impl Machine for Shard {
         self.note_opening(rules, kv);
         if let Ok((_, Some(change))) = &result {
             self.queue.note_growth(change, kv);
+            if rules.keeps_bars() && !self.is_closed() && !self.ledger().is_replaying {
+                self.spread_restrictions(change, kv);
+            }
         }
         if rules.records_time() && self.watch.is_news_since(watch) {
             self.queue.note_time(kv);
@@ -401,6 +405,7 @@ impl Shard {
             | Command::Vote { times, .. }
             | Command::Cast { times, .. }
             | Command::ReturnBallots { times, .. }
+            | Command::ReviewWaits { times, .. }
             | Command::Tick { times, .. }
                 if self.index_jump.outdates(times, index) =>
             {
@@ -552,6 +557,11 @@ impl Shard {
                 )?;
                 self.watch_dispute(&caller.account, times, rules, kv);
                 result
+            }
+            Command::ReviewWaits { account, times } => {
+                let change = accounts.review_waits(&account, own(times), kv);
+                self.watch_dispute(&account, times, rules, kv);
+                (Answer::Done, change)
             }
             Command::HoldFacts { caller, times } => {
                 done(accounts.hold_facts(&caller, own(times), kv)?)
@@ -855,7 +865,11 @@ impl Shard {
                     Renewal::load(kv).with_holders(some).map_or(Outcome::InDoubt, Outcome::Shards)
                 }
             },
-            Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
+            Query::Progress { account } => {
+                let mut progress = accounts.progress(account, kv)?;
+                progress.untold += u32::from(self.has_unwritten_rotation(account, kv));
+                Outcome::Progress(progress)
+            }
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             // A chain end names its device's last fact, and the removal is confirmed only after that.
             Query::MissingChainEnds { caller, .. }
@@ -871,9 +885,12 @@ impl Shard {
             {
                 Outcome::Unwritten(Default::default())
             }
-            Query::MissingChainEnds { caller, .. } => {
-                Outcome::ChainEnds(chats.missing_chain_ends(caller, kv))
-            }
+            Query::MissingChainEnds { caller, .. } => match chats.missing_chain_ends(caller, kv) {
+                none if none.is_empty() && self.has_unwritten_ends(&caller.account, kv) => {
+                    Outcome::Unwritten(Default::default())
+                }
+                missing => Outcome::ChainEnds(missing),
+            },
             Query::ChangesSince { account, cursor, backlog, .. } => {
                 return Ok(chats.moved(account, *cursor, backlog.as_ref(), kv));
             }

@@ -1,5 +1,7 @@
 //! Listing accounts, and changing what one may do.
 
+use std::time::{Duration, Instant};
+
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail};
@@ -15,6 +17,9 @@ use super::{ORDER_TIMEOUT, Operator};
 
 /// How many inquiries a node works on at once for an operator.
 const AT_ONCE: usize = 16;
+/// How long the shards have to hear of a suspension or its end, and how often that is checked.
+const TELLING_TIMEOUT: Duration = Duration::from_secs(10);
+const TELLING_PAUSE: Duration = Duration::from_millis(20);
 
 /// An account, as an operator sees it.
 #[derive(Clone, Debug, Serialize)]
@@ -91,6 +96,25 @@ impl Desk {
 
     pub fn ask(&mut self, inquiry: Inquiry) -> Result<Result<Outcome, Denial>> {
         self.ask_all([inquiry])?.pop().context("the node gave no answer")
+    }
+
+    /// Waits until every shard with a conversation of `account` has heard of its last change.
+    fn await_telling(&mut self, account: AccountId) -> Result<()> {
+        let deadline = Instant::now() + TELLING_TIMEOUT;
+        loop {
+            let Outcome::Progress(progress) = self.ask(Inquiry::Progress(account))?? else {
+                bail!("the node's answer does not fit the question");
+            };
+            if progress.untold == 0 {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                bail!(
+                    "the order is saved, but does not hold yet in the account's conversations on {} of the shards, which are out of reach; it will once they are back. See `cluster status`",
+                    progress.untold
+                );
+            }
+            std::thread::sleep(TELLING_PAUSE);
+        }
     }
 
     /// Who has each claim.
@@ -213,6 +237,11 @@ impl Operator {
                 );
             }
             if !matches!(outcome??, Outcome::Overtaken) {
+                if matches!(restriction, Restriction::Suspend | Restriction::Resume)
+                    && self.status()?.active_version >= Some(lanternpost_wire::BARS_VERSION)
+                {
+                    desk.await_telling(account)?;
+                }
                 return desk.with_id(account);
             }
         }

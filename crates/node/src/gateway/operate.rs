@@ -41,6 +41,8 @@ pub enum Inquiry {
     FilesCopied(ShardId, Copier),
     /// A step of a shard's old history. Answered `Done`, or `Overtaken` if it does not fit.
     OldHistory(ShardId, HistoryStep),
+    /// From version 7, how many shards have yet to hear of an account's last change. Answered `Progress`.
+    Progress(AccountId),
 }
 
 /// Takes the result of an [`Inquiry`].
@@ -63,6 +65,7 @@ impl Inquiry {
                 Step::Do(Command::File(FileCommand::Copied { shard, copier }))
             }
             Inquiry::OldHistory(shard, step) => Step::Do(Command::OldHistory { shard, step }),
+            Inquiry::Progress(account) => Step::current(Query::Progress { account }),
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {
                 Step::Do(Command::Restrict { account, restriction, seen })
@@ -71,7 +74,19 @@ impl Inquiry {
                 let shards = cx.cluster.map()?.placement.len() as u16;
                 let commands = Closure::commands(&all, shards, cx.cluster.era());
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
-                return Some(finally(close(commands, shards), Box::new(reply)));
+                let commands = Vec::from_iter(commands);
+                let has_reviews = cx.cluster.active_version() >= lanternpost_wire::BARS_VERSION;
+                let review = |it: &Closure| {
+                    Ok(Step::Do(Command::ReviewWaits {
+                        account: it.account,
+                        times: cx.cluster.times()?,
+                    }))
+                };
+                let reviews: Result<_, Failure> =
+                    all.iter().filter(|_| has_reviews).map(review).collect();
+                let planned = reviews
+                    .and_then(|it| plan::all(it, move |_| close(commands.into_iter(), shards)));
+                return Some(finally(planned, Box::new(reply)));
             }
             Inquiry::LastFacts(account) => {
                 let shards = cx.cluster.map()?.placement.len() as u16;

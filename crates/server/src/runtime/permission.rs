@@ -272,6 +272,7 @@ async fn describe_inquiry(shared: &Shared, inquiry: &Inquiry) -> Option<String> 
         | Inquiry::List(..)
         | Inquiry::Profile(_)
         | Inquiry::LastFacts(_)
+        | Inquiry::Progress(_)
         | Inquiry::FileLog(..)
         | Inquiry::AnyFileLog(..)
         | Inquiry::FilesBackedUp(..)

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_client::{ChatEvent, Event};
 use lanternpost_group::{Change, Fact};
-use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_identity::{AccountId, DeviceId, DeviceState, Journal};
 use lanternpost_wire::{
-    Answer, Barred, Body, ChatId, Failure, FromNode, MessageId, Request, Stored,
+    Answer, Barred, Body, ChatId, Failure, FromNode, MessageId, Notice, Request, Stored,
 };
 
 use super::audit::{Truth, key_record, while_member};
@@ -24,6 +24,12 @@ pub(super) struct Bars {
     promises: Vec<Promise>,
     /// The devices that the cluster has listed as barred by the votes of two or more.
     outvoted: BTreeSet<DeviceId>,
+    /// How many frames have passed.
+    frames: u64,
+    /// The frame in which each device's removal was first asked for.
+    asked: BTreeMap<DeviceId, u64>,
+    /// The frame in which a device was first given each entry.
+    given: BTreeMap<(Who, MessageId), u64>,
 }
 
 /// The cluster's word that some are barred.
@@ -38,6 +44,13 @@ struct Promise {
 
 impl Bars {
     pub fn watch(&mut self, who: Who, frame: &Frame<'_>) {
+        self.frames += 1;
+        for device in targets(frame) {
+            self.asked.entry(device).or_insert(self.frames);
+        }
+        for stored in entries(frame) {
+            self.given.entry((who, stored.entry.id)).or_insert(self.frames);
+        }
         match frame {
             Frame::Up(call) => match &call.request {
                 Request::Append(append) if matches!(append.entry.body, Body::Message { .. }) => {
@@ -103,13 +116,67 @@ impl Bars {
         record.is_some_and(|it| it.roster.iter().all(|seat| is_parting(seat.account)))
     }
 
-    /// The places that a bar may have kept from `account`: from the offer of a change that puts it out
-    /// until it is out.
+    /// Whether `who` was given a message before anyone had asked for the removal of `asker`.
+    fn was_given_early(&self, who: Who, id: MessageId, asker: Option<DeviceId>) -> bool {
+        let asked = asker.and_then(|it| self.asked.get(&it)).copied().unwrap_or(u64::MAX);
+        self.given.get(&(who, id)).is_some_and(|at| *at < asked)
+    }
+
+    /// The places that a bar may have kept from `account`: from the first bar after the offer of a change
+    /// that puts it out, until it is out.
     pub fn excused(&self, account: AccountId, log: &BTreeMap<u64, Stored>) -> BTreeSet<u64> {
         let Some(chat) = log.values().next().map(|it| it.entry.chat) else { return [].into() };
         let offers = self.partings.iter().filter(|it| (it.0, it.1) == (account, chat));
-        offers.flat_map(|(.., head)| until_out(account, log, *head)).map(|it| it.seq).collect()
+        let barred = offers.flat_map(|&(.., head)| {
+            let marked = until_out(account, log, head)
+                .into_iter()
+                .skip_while(|it| !it.entry.is_bar_marker());
+            // One whose addition that offer has crossed is barred as it joins.
+            let joining = log.range(head + 1..).map(|(_, it)| it).find(|it| brings_facts(it));
+            let is_seated = while_member(log, account).any(|it| it.seq == head);
+            let joined = joining.filter(|_| !is_seated).map(|it| until_out(account, log, it.seq));
+            marked.chain(joined.into_iter().flatten())
+        });
+        barred.map(|it| it.seq).collect()
     }
+}
+
+/// The devices whose removal a frame asks for.
+fn targets(frame: &Frame<'_>) -> Vec<DeviceId> {
+    let Frame::Up(call) = frame else { return Vec::new() };
+    match &call.request {
+        Request::Cast(cast) => cast.act.targets().to_vec(),
+        Request::Submit(facts) => facts
+            .iter()
+            .filter_map(|(it, _)| it.change())
+            .flat_map(|it| it.removed())
+            .copied()
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// The entries that a frame gives a device.
+fn entries<'a>(frame: &'a Frame<'_>) -> Vec<&'a Stored> {
+    match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(stored)), _) => vec![stored],
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
+            page.entries.iter().collect()
+        }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(news)), .. }, _) => {
+            news.backlog.iter().collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// A device's bars end with it.
+fn is_removed_before(journal: &Journal, one: DeviceId, other: DeviceId) -> bool {
+    let place = |device| match journal.device(device)?.state {
+        DeviceState::Removed { fact, .. } => journal.ids().position(|it| it == fact),
+        _ => None,
+    };
+    place(one).zip(place(other)).is_some_and(|(one, other)| one < other)
 }
 
 fn brings_facts(stored: &Stored) -> bool {
@@ -140,12 +207,16 @@ impl Run {
                 (&truth.journals[actor.person], <[BTreeSet<MessageId>; 2]>::default());
             for promise in &bars.promises {
                 let is_later = |id: &&MessageId| bars.is_after(promise, id);
-                if promise.barred.devices.contains(&device)
-                    && journal.is_out(device)
-                    && !self.was_outvoted(promise.to)
-                {
+                if promise.barred.devices.contains(&device) && journal.is_out(device) {
+                    // A bar that has ended no longer keeps earlier messages back.
+                    let asker = self.actors.get(&promise.to).and_then(|it| it.id);
+                    let has_lasted = !self.was_outvoted(promise.to)
+                        && !asker.is_some_and(|it| is_removed_before(journal, it, device));
+                    let is_closed =
+                        |id: &&MessageId| has_lasted || bars.was_given_early(who, **id, asker);
                     let others = wire.entries.iter().filter(|it| it.entry.device != device);
-                    closed[0].extend(others.map(|it| &it.entry.id).filter(is_later));
+                    closed[0]
+                        .extend(others.map(|it| &it.entry.id).filter(is_later).filter(is_closed));
                 }
                 if let Some((chat, head)) = promise.group
                     && let Some(log) = truth.logs.get(&chat)

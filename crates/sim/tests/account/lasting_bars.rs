@@ -3,6 +3,7 @@
 use lanternpost_client::{ChangeStatus, ChatCommand, ChatId, Command, Error, Person, SendStatus};
 use lanternpost_sim::{BUCKET, Setup, Who, World};
 use lanternpost_store::Restriction;
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 
 use crate::ledger::{BARRED, club, cut_ledger, cut_power, expel, has_read};
 use crate::outvoting::restrict;
@@ -182,6 +183,30 @@ fn a_lost_bar_does_not_return_once_it_has_ended() {
     world.say(cyd, "club", "all is well");
     for who in [bob, tablet, found] {
         assert!(has_read(&mut world, who, "all is well"), "{who:?}");
+    }
+}
+
+#[test]
+fn the_time_in_which_an_account_is_closed_does_not_count_for_a_thief() {
+    for has_ledger in [false, true] {
+        let (mut world, [phone, laptop, thief], _) = crate::ada_with(37);
+        if has_ledger {
+            world.use_bucket_ledger();
+        }
+        let (account, both) =
+            (world.keys(thief).0, [phone, laptop].map(|it| crate::id(&mut world, it)));
+        world.call(thief, Command::Remove(both.into())).unwrap();
+        [phone, laptop, thief].into_iter().for_each(|who| world.crash(who));
+        assert!(world.set_closed(account, "ada", true));
+        world.skip(2 * REMOVAL_WAIT_MS);
+        assert!(world.set_closed(account, "ada", false));
+        world.skip(REMOVAL_WAIT_MS - 600_000);
+        world.restart(thief);
+        world.sync(thief);
+        assert_eq!(world.status(thief).members.len(), 3);
+        world.skip(1_200_000);
+        world.sync(thief);
+        assert_eq!(world.status(thief).members.len(), 1, "the wait never ends");
     }
 }
 

@@ -1,14 +1,15 @@
 //! Whatever bars someone works while the ledger is down.
 
 use lanternpost_client::{
-    ChatCommand, Command, DeviceId, Error, Event, Linking, Person, Reply, SendStatus, Warning,
+    ChangeStatus, ChatCommand, Command, DeviceId, Error, Event, Linking, Person, Reply, SendStatus,
+    Warning,
 };
 use lanternpost_node::Inquiry;
 use lanternpost_sim::{BUCKET, Who, World};
 use lanternpost_store::{Outcome, Query, Restriction};
 use lanternpost_wire::{Answer, Cast, Request};
 
-use crate::ledger::{BARRED, club, cut_ledger, expel, has_read};
+use crate::ledger::{BARRED, club, cut_ledger, cut_power, expel, has_read};
 use crate::{assert_agree, id, removal};
 
 /// How the thief shuts the owner's two devices out.
@@ -163,6 +164,44 @@ fn a_barred_member_is_pushed_no_marker_and_so_suspects_no_restore() {
     assert_eq!(crate::count_events(&world, bob, is_warning), 0);
     let [hers, his] = [ada, bob].map(|who| world.history(who, "club").pop().map(|it| it.seq));
     assert_eq!(hers, his);
+}
+
+#[test]
+fn texts_go_on_without_the_ledger_after_a_device_has_removed_itself() {
+    for has_noticed in [false, true] {
+        let (mut world, [phone, laptop], [bob, cyd], _) = club(27);
+        [phone, cyd].into_iter().for_each(|who| world.crash(who));
+        world.say(laptop, "club", "from the laptop");
+        let leave = removal(&mut world, laptop);
+        world.call(laptop, leave).unwrap();
+        world.set_ledger_up(BUCKET, false);
+        world.run_for(if has_noticed { 8_000 } else { 0 });
+        [phone, cyd].into_iter().for_each(|who| world.restart(who));
+        world.say(phone, "club", "from the phone");
+        world.run_for(10_000);
+        for who in [phone, cyd] {
+            assert!(has_read(&mut world, who, "from the laptop"), "{has_noticed}");
+        }
+        assert!(has_read(&mut world, bob, "from the phone"));
+        assert!(world.status(phone).removing, "it is confirmed although the ledger lacks its end");
+
+        // Whatever follows must build on what the ledger has.
+        let backup = world.backup_so_far();
+        world.crash(phone);
+        cut_power(&mut world);
+        world.trust_disks(&[]);
+        world.set_ledger_up(BUCKET, true);
+        world.await_whole_ledger();
+        world.restart(phone);
+        assert_eq!(world.change(&[phone], Command::Rotate), ChangeStatus::Done);
+        let before = assert_agree(&mut world, &[phone]);
+        [phone, bob, cyd].into_iter().for_each(|who| world.crash(who));
+        world.stop_following();
+        assert!(world.restore_with(&backup, Some(BUCKET)));
+        world.await_whole_ledger();
+        world.restart(phone);
+        assert_eq!(assert_agree(&mut world, &[phone]).root, before.root);
+    }
 }
 
 pub(crate) fn restrict(world: &mut World, who: Who, restriction: Restriction) {

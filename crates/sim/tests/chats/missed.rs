@@ -557,11 +557,16 @@ fn an_updated_home_is_current_only_once_it_has_read_a_group_again_even_if_it_is_
 #[test]
 fn a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger() {
     use lanternpost_client::Command;
-    for (has_left, is_author_gone) in [(false, false), (false, true), (true, false)] {
+    for (has_left, is_author_gone, is_admin_away) in
+        [(false, false, false), (false, true, false), (true, false, true), (true, true, true)]
+    {
         let (mut world, [ada, bob, cyd], chat) = club(61);
         world.use_bucket_ledger();
         world.say(bob, "club", "at 5");
         world.sync(cyd);
+        if is_admin_away {
+            world.stop(ada);
+        }
         world.set_ledger_up(lanternpost_sim::BUCKET, false);
         world.run_for(6_000);
         let (who, departure) = match has_left {
@@ -576,9 +581,19 @@ fn a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger() {
         world.run_for(20_000);
         assert_eq!(held(&mut world, cyd, chat), ["at 5".into()]);
 
+        if is_admin_away {
+            world.restart(ada);
+            world.sync(ada);
+        }
         world.chat(ada, add(chat, "cyd"));
+        world.run_for(if is_admin_away { 0 } else { 20_000 });
         world.sync(cyd);
-        assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]);
+        match is_admin_away {
+            true => assert_eq!(kinds(&mut world, cyd, chat), [UNREAD_EDIT]),
+            false => {
+                assert_eq!(held(&mut world, cyd, chat), [&["at 5".into()], &changes[..]].concat())
+            }
+        }
         if !is_author_gone {
             world.restart(bob);
             world.run_for(20_000);

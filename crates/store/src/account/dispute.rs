@@ -117,9 +117,14 @@ impl Dispute {
     /// A recovery has lost nothing, but no one can tell how much of each wait had passed.
     pub fn restart_waits(&mut self, restored_ms: u64) {
         self.restored_ms = restored_ms;
-        self.bars().for_each(|bar| bar.since_ms = restored_ms);
+        self.wait_from(restored_ms);
+    }
+
+    /// Starts every wait again.
+    pub fn wait_from(&mut self, now_ms: u64) {
+        self.bars().for_each(|bar| bar.since_ms = now_ms);
         if self.until_ms > 0 {
-            self.until_ms = restored_ms + REMOVAL_WAIT_MS;
+            self.until_ms = now_ms + REMOVAL_WAIT_MS;
         }
     }
 

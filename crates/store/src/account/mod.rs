@@ -7,6 +7,7 @@ mod given_up;
 mod installing;
 mod journals;
 mod limits;
+mod orders;
 mod outbox;
 mod preview;
 mod proposals;
@@ -421,7 +422,8 @@ fn replaces_shares(fact: &Fact, journal: &Journal) -> bool {
 pub(crate) fn bars(id: &AccountId, device_set: &DeviceSet, kv: &Kv) -> Vec<Bar> {
     let (bars, index) = (BarsInForce::load(id, kv), device_set.index);
     let bar = |&device| Some(Bar { account: *id, device, by: bars.by(device)?, index });
-    device_set.devices.iter().filter_map(bar).collect()
+    let suspension = crate::Quota::load(id, kv).is_suspended.then(|| Bar::suspension(*id, index));
+    device_set.devices.iter().filter_map(bar).chain(suspension).collect()
 }
 
 /// When the account's dispute is to end, if one is open on the present count.

@@ -86,6 +86,11 @@ impl Chats {
         self.bars.check(&who.account, asker, proposed.index)?;
         let has_had_turn = matches!(proposed.stage, Stage::Written { .. });
         let is_chain_end = matches!(entry.body, Body::ChainEnd { .. });
+        let is_suspended = Rules::of(proposed.version).keeps_bars()
+            && self.bars.is_suspended(&who.account, proposed.index);
+        if is_suspended && !has_had_turn && !is_chain_end {
+            return Err(Denial::Limit(lanternpost_wire::Limit::Suspended));
+        }
         if proposed.expelled.contains(&who.account) && !has_had_turn && !is_chain_end {
             return Err(Denial::NotInChat);
         }

@@ -35,6 +35,15 @@ impl Asker {
 }
 
 impl Bar {
+    /// Says that the whole account is suspended. It names no device, and so covers no session.
+    pub(crate) fn suspension(account: AccountId, index: u64) -> Self {
+        Self { account, device: DeviceId(account.0), by: DeviceId(account.0), index }
+    }
+
+    fn is_suspension(&self) -> bool {
+        self.device.0 == self.account.0
+    }
+
     /// A later membership index shows that the bar has been lifted, so no one waits for that news to spread.
     pub fn covers(&self, asker: Asker) -> bool {
         asker.device == self.device && asker.membership_index <= self.index
@@ -83,12 +92,17 @@ impl Bars {
         if is_barred { Err(Denial::Barred) } else { Ok(()) }
     }
 
+    pub(super) fn is_suspended(&self, account: &AccountId, index: u64) -> bool {
+        self.of(account, index).any(Bar::is_suspension)
+    }
+
     /// Those of any of `accounts`.
     pub(super) fn among(&self, accounts: &[AccountId], index: u64) -> Vec<Bar> {
         if self.all.is_empty() {
             return Vec::new();
         }
-        accounts.iter().flat_map(|account| self.of(account, index)).copied().collect()
+        let all = accounts.iter().flat_map(|account| self.of(account, index));
+        all.filter(|it| !it.is_suspension()).copied().collect()
     }
 
     /// Only bars since the last restore count. Every sign-in since then has seen the earlier ones, but

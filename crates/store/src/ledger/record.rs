@@ -135,7 +135,11 @@ pub(crate) fn decode_checked(record: &[u8]) -> Result<Vec<Part>, BadRecord> {
         None => false,
     };
     let parts = decode(record)?;
-    let is_bad = |part: &Part| matches!(part, Part::Rows(rows) if !rows.iter().all(is_sound));
+    let is_bad = |part: &Part| match part {
+        Part::Rows(rows) => !rows.iter().all(is_sound),
+        Part::Withdrawal(row) => row.key.first() != Some(&(Space::Resignations as u8)),
+        _ => false,
+    };
     if parts.iter().any(is_bad) { Err(BadRecord) } else { Ok(parts) }
 }
 

@@ -71,6 +71,10 @@ impl Shard {
                 let groups = self.queue.changes(kv).filter_map(|it| Some(it.group()?.0));
                 let groups = BTreeSet::from_iter(groups.filter(|_| is_down));
                 changes.extend(self.bar_and_tell(groups, rules, kv));
+                let settling = self.queue.changes(kv).filter(|it| is_down && it.settles.is_some());
+                for account in Vec::from_iter(settling.filter_map(|it| account_of(&it))) {
+                    changes.extend(self.settle_at_once(account, kv));
+                }
             }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
                 self.take_up(claim, rules, kv);
@@ -175,6 +179,7 @@ impl Shard {
     fn hand_to_recovery(&mut self, change: Prepared, kv: &mut Kv) -> Option<Prepared> {
         let mut later = self.queue.changes_of(&change.subject, kv);
         later.retain(|(_, it)| matches!(it.sequel, Sequel::Account { .. }));
+        later.retain(|_| matches!(change.sequel, Sequel::Account { .. }));
         let (Part::Rows(rows), true) =
             (&change.part, later.iter().any(|(_, it)| it.crosses.is_some()))
         else {
@@ -192,6 +197,7 @@ impl Shard {
     /// Makes a change to an account or a claim. It leaves conversations alone, so it can be rehearsed.
     pub(super) fn install(&mut self, change: Prepared, kv: &mut Kv) -> Vec<Change> {
         match (account_of(&change), change.part, change.sequel) {
+            (.., Sequel::Applied) => Vec::new(),
             (Some(account), _, Sequel::Restriction(restriction)) => {
                 vec![self.restrict(account, restriction, kv)]
             }

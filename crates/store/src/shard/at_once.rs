@@ -38,6 +38,17 @@ impl Shard {
         Ok((self.hold(&account.0, None, work.into_reply(), !is_repeat, kv), change))
     }
 
+    /// A gateway may be cut off from an account's shard, so its conversations' shards heed a suspension too.
+    pub(super) fn spread_restrictions(&mut self, change: &Change, kv: &mut Kv) {
+        match change {
+            Change::Several(all) => all.iter().for_each(|it| self.spread_restrictions(it, kv)),
+            Change::Restricted(account, _) => {
+                self.accounts.republish(account, self.account_index(), kv)
+            }
+            _ => {}
+        }
+    }
+
     /// Suspends the account again, if an earlier change has just ended a suspension that is still prepared.
     pub(super) fn keep_suspended(&self, account: AccountId, kv: &mut Kv) -> Option<Change> {
         (self.is_to_be_suspended(&account, kv) && !Quota::load(&account, kv).is_suspended)

@@ -45,8 +45,11 @@ impl Shard {
             Command::ReturnFacts { seats: Some(_), .. } => return Ok(self.return_bar(command, kv)),
             _ => return Ok((self.prepare_return(command, kv), None)),
         };
-        let (chat, objection) = (append.entry.chat, self.objection(append, kv));
+        let (chat, rules) = (append.entry.chat, Rules::of(version));
         let is_chain_end = matches!(append.entry.body, Body::ChainEnd { .. });
+        let is_at_once =
+            is_chain_end && rules.keeps_bars() && self.may_end_at_once(&append.entry.account, kv);
+        let objection = self.objection(append, is_at_once, kv);
         let mut part = GroupPart { chat, ..Default::default() };
         match append.entry.body {
             Body::ChainEnd { last_fact: None, .. } => {}
@@ -57,13 +60,16 @@ impl Shard {
             return self.import(version, command, (bytes, part), kv);
         }
         let who = Caller { account: append.entry.account, device: append.entry.device };
+        if is_at_once && objection.is_none() {
+            part.endings.extend(self.chats.ending(&append.entry, date.at_ms, kv));
+            return self.end_at_once((who.account, part), (version, command, bytes), kv);
+        }
         let mut going = match self.judge_entry(version, command.clone(), (bytes, objection), kv) {
             Continue(going) => going,
             Break(reply) if is_chain_end => return Ok((Work::Ready(reply), None)),
             Break(reply) => return Ok((self.answer_unprepared(chat, who, reply, kv), None)),
         };
         let mut barred = self.queue.expelled(&chat, kv);
-        let rules = Rules::of(version);
         if rules.keeps_bars() {
             going.extend(self.joiners_out(&part, kv));
             barred.extend(self.barred_joiners(chat, kv));
@@ -85,12 +91,18 @@ impl Shard {
     }
 
     /// Why an entry has to wait although it fits.
-    fn objection(&self, Append { entry, .. }: &Append, kv: &Kv) -> Option<StaleReason> {
+    fn objection(
+        &self,
+        Append { entry, .. }: &Append,
+        is_at_once: bool,
+        kv: &Kv,
+    ) -> Option<StaleReason> {
         match entry.body {
             // No one waits for its answer, but messages may wait behind it.
             Body::ChainEnd { device, .. } => {
                 let mut authors = self.queue.authors(&entry.account, kv);
-                let is_early = self.queue.is_down || authors.any(|(it, _)| it.device == device);
+                let is_early =
+                    self.queue.is_down && !is_at_once || authors.any(|(it, _)| it.device == device);
                 is_early.then_some(StaleReason::ChainEnd)
             }
             _ if self.queue.is_down => None,
@@ -267,7 +279,7 @@ impl Shard {
         changes.extend(marker);
         changes.extend(self.lift_bars(chat, kv));
         if !barred_joiners.is_empty() && Rules::of(version).keeps_bars() {
-            self.bar_going(chat, kv);
+            self.bar_joiners(chat, &barred_joiners, kv);
         }
         joiners.into_iter().for_each(|it| self.prepare_unseating(chat, it, date.era, kv));
         reply

@@ -140,6 +140,13 @@ impl Shard {
         self.set_expelled(chat, &going, kv);
     }
 
+    /// Bars those of `joiners` who have just been seated.
+    pub(super) fn bar_joiners(&mut self, chat: ChatId, joiners: &[AccountId], kv: &mut Kv) {
+        let (barred, mut going) = (self.queue.expelled(&chat, kv), self.going(chat, kv));
+        going.retain(|it| barred.contains(it) || joiners.contains(it));
+        self.set_expelled(chat, &going, kv);
+    }
+
     /// Ends the bars that no prepared change stands behind any more, and has their devices look again.
     pub(super) fn lift_bars(&mut self, chat: ChatId, kv: &mut Kv) -> Vec<Change> {
         self.lift_bars_but(chat, Self::going, kv)

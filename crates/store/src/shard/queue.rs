@@ -55,6 +55,9 @@ pub(super) struct Prepared {
     /// only together with it.
     #[n(6)]
     pub crosses: Option<()>,
+    /// Set if it is a rotation without which its account can't send.
+    #[n(7)]
+    pub settles: Option<()>,
 }
 
 /// A device's request for the removal of some others.
@@ -98,6 +101,9 @@ pub(super) enum Sequel {
     /// It changes a group.
     #[n(4)]
     Group(#[n(0)] Box<GroupSequel>),
+    /// It has been applied already, and is only to be written.
+    #[n(5)]
+    Applied,
 }
 
 /// How facts are to enter their group's log.
@@ -122,7 +128,7 @@ pub(super) struct GroupSequel {
 impl Prepared {
     /// One that bars no device.
     pub fn new(subject: &[u8], part: Part, sequel: Sequel) -> Self {
-        let (bars, preview, vote, crosses) = Default::default();
+        let (bars, preview, vote, crosses, settles) = Default::default();
         Self {
             subject: Bytes::copy_from_slice(subject),
             part,
@@ -131,6 +137,7 @@ impl Prepared {
             preview,
             vote,
             crosses,
+            settles,
         }
     }
 
@@ -284,7 +291,12 @@ impl Queue {
     }
 
     pub fn has_room(&self, subject: &[u8], kv: &Kv) -> bool {
-        self.bytes < MAX_PREPARED_BYTES && self.counts_of(subject, kv).len() < MAX_CHANGES_EACH
+        self.has_room_for(subject, MAX_CHANGES_EACH, kv)
+    }
+
+    /// The same, for a subject that may have `most` changes.
+    pub fn has_room_for(&self, subject: &[u8], most: usize, kv: &Kv) -> bool {
+        self.bytes < MAX_PREPARED_BYTES && self.counts_of(subject, kv).len() < most
     }
 
     /// The prepared votes of one of an account's devices.

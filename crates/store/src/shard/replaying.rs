@@ -17,6 +17,7 @@ use crate::account::Before;
 use crate::keys::{Space, decode};
 use crate::ledger::OpeningDate;
 use crate::ledger::record::{self, GroupPart, Part, Row};
+use crate::rules::Rules;
 use crate::{Change, Origin, Times, chat};
 
 /// How many accounts one command settles.
@@ -38,6 +39,9 @@ impl Shard {
                 Part::Rows(rows) => self.replay_rows(rows, kv),
                 Part::Span(span) => self.replay_rows(copying::clearing(&span, kv), kv),
                 Part::Restrictions(account, all) if part != copying::restrictions(account, kv) => {
+                    if Rules::of(version).keeps_bars() {
+                        self.republish_later(account, kv);
+                    }
                     let steps =
                         Vec::from_iter(all.steps().map(|it| self.restrict(account, it, kv)));
                     changes.extend(steps.into_iter().next_back());
@@ -66,6 +70,15 @@ impl Shard {
         if kv.get(key.bytes()).is_none() {
             let before = self.accounts.before(&account, kv);
             key.put(kv, &Tagged(Before { has_other_facts: true, ..before }));
+        }
+    }
+
+    /// As [`settle_later`](Self::settle_later), as if the account had published no device set yet.
+    fn republish_later(&mut self, account: AccountId, kv: &mut Kv) {
+        self.settle_later(account, kv);
+        let key = Space::Replayed.of(account);
+        if let Some(Tagged::<Before>(before)) = key.get(kv) {
+            key.put(kv, &Tagged(Before { epoch: None, ..before }));
         }
     }
 

@@ -30,15 +30,17 @@ struct SetAside {
 
 /// Keeps those of the `dropped` changes whose subjects have a bar.
 pub(super) fn keep(mut dropped: Vec<Prepared>, kv: &mut Kv) {
-    let barring = dropped.iter().filter(|it| bars_someone(it, kv));
+    let barring = dropped.iter().filter(|it| must_last(it, kv));
     for subject in BTreeSet::from_iter(barring.map(|it| it.subject.clone())) {
         let changes = dropped.extract_if(.., |it| it.subject == subject).collect();
         Space::SetAside.of(subject).put(kv, &Tagged(SetAside { changes, written: 0 }));
     }
 }
 
-fn bars_someone(change: &Prepared, kv: &Kv) -> bool {
+fn must_last(change: &Prepared, kv: &Kv) -> bool {
     match &change.sequel {
+        // The disks have it, so the ledger must come to have it too.
+        Sequel::Applied => true,
         Sequel::Restriction(restriction) => *restriction == Restriction::Suspend,
         // The facts for a closed account are made again in any case.
         Sequel::Group(it) => it.going.iter().any(|it| closure::closing(it, kv).is_none()),

@@ -239,9 +239,10 @@ fn a_removal_is_not_confirmed_before_the_devices_prepared_facts_are_applied() {
     assert_eq!(cut.last_fact.as_slice(), held(w, &own).state().heads());
     let body = Body::ChainEnd { device: cut.device, tip: cut.tip, last_fact: cut.last_fact };
     w.cut_ledger();
-    assert_eq!(stale(own.write(w, body.clone())), StaleReason::ChainEnd);
-    w.mend_ledger();
     saved(own.write(w, body));
+    let missing = Query::MissingChainEnds { shard: chat.shard(SHARDS), caller: own.caller };
+    assert_eq!(w.query(missing), unwritten(&[], &[]));
+    w.mend_ledger();
     assert_eq!(own.missing_chain_ends(w), []);
 }
 
@@ -277,4 +278,17 @@ fn a_shard_whose_ledger_is_retired_applies_what_it_had_prepared_and_goes_on() {
     assert_eq!(members(w, &a), [id(&a)]);
     saved(rekey(w, &mut a, 2));
     set_closed(w, id(&b), 1, true);
+}
+
+#[test]
+fn a_conversation_s_shard_heeds_a_suspension_whatever_a_gateway_believes() {
+    let (w, [a, ..]) = &mut club(10);
+    let order = |w: &mut World, account, restriction| {
+        w.apply(Command::Restrict { account, restriction, seen: u64::MAX }).unwrap();
+        w.tell();
+    };
+    order(w, id(a), lanternpost_store::Restriction::Suspend);
+    assert_eq!(a.say(w), Err(Denial::Limit(lanternpost_wire::Limit::Suspended)));
+    order(w, id(a), lanternpost_store::Restriction::Resume);
+    saved(a.say(w));
 }

@@ -8,6 +8,8 @@ use super::MemberState;
 use super::exchange::MAX_RETRY_MS;
 use crate::chat::calls;
 use crate::chat::common::tables::Table;
+use crate::chat::keys::cipher::Channel;
+use crate::chat::repair::missed;
 use crate::storage::Db;
 use crate::{Ctx, Lost};
 
@@ -26,6 +28,12 @@ pub(super) fn load(db: &Db, chat: ChatId) -> Vec<HeldBar> {
 impl MemberState {
     /// Takes the bars that are `listed` at the end of the store's list of facts.
     pub(super) fn take_bars(&mut self, db: &mut Db, listed: Vec<HeldBar>) {
+        // They keep their seats, so nothing else says that they miss edits and deletions (D12).
+        let facts = listed.iter().flat_map(|it| &it.facts);
+        for fact in facts.filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok()) {
+            let channel = Channel { chat: self.chat, generation: self.roster.generation };
+            missed::note_bars(db, channel, fact.losers());
+        }
         let mut lost = load(db, self.chat);
         lost.retain(|bar| {
             let facts = bar.facts.iter().filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok());

@@ -2,7 +2,7 @@
 //!
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
 //! Every member keeps such an entry until it has seen that done. A member that is barred keeps its seat,
-//! so only those who write an amendment meanwhile know of that absence.
+//! so only those who connect meanwhile know of that absence.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
