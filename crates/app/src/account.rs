@@ -84,6 +84,10 @@ impl App {
             status.account_current = asked.account_current && asked.root == status.root;
             status.current = asked.current && status.account_current;
         }
+        if status.account_current && !status.removed {
+            self.look_for_resignations().await;
+        }
+        let resigning = if status.removed { Vec::new() } else { self.resignations().await? };
         let protection = self.home.protection()?;
         let line = Status {
             account: status.account,
@@ -101,7 +105,7 @@ impl App {
             removed_by: signers(&status.removed_by),
             barred_by: status.barred_by,
             removing: status.removing,
-            resigning: if status.removed { Vec::new() } else { self.resignations().await? },
+            resigning,
             closed: status.closed,
             suspended: status.suspended,
             encrypted: protection != Protection::None,
@@ -196,9 +200,8 @@ impl App {
         if declines {
             let note = |last: &mut Option<ProposalId>| Ok(last.replace(id));
             Row::update(&self.device, DECLINING, note).await?;
-        } else {
-            undoings.forget_spared().await;
         }
+        undoings.forget_spared().await;
         let hurried = self.device.with_timeout(self.device.timeout() / 4);
         let listed = match declines {
             true => Vec::new(),

@@ -12,6 +12,7 @@ use lanternpost_platform::{Instant, sleep};
 
 use crate::account::{bare, progress};
 use crate::device::{ask, ask_chat};
+use crate::held::despite_held;
 use crate::names::{Purpose, plain};
 use crate::resignations::Resignations;
 use crate::unicode::fold;
@@ -69,7 +70,10 @@ impl App {
                 return self.group_log(&chat, (!all).then_some(after), out).await;
             }
             GroupCommand::Stay { chat } => {
-                let chat = self.chat_info(&chat).await?.chat;
+                let chat = match self.reach(&chat, Purpose::Read).await? {
+                    ChatRef::Id(chat) => chat,
+                    _ => return Err(Error::Invalid("that is a person, and no group".into())),
+                };
                 return Resignations { app: self, out }.call_off(chat).await;
             }
             GroupCommand::Leave { chat } => {
@@ -122,12 +126,8 @@ impl App {
         let fresh = key.unwrap_or_else(|| rand::random::<u128>().to_string());
         let kept = self.keep_retry_key(&terms, Some(fresh.clone())).await?;
         let mut nonce = nonce_of(kept.as_ref().unwrap_or(&fresh));
-        let earlier = ChatCommand::Info(ChatId::group(&me, &nonce).into());
-        // Whoever has left that group, or seen it renamed, means a new one.
-        if ask_chat!(self.device, earlier => Info)
-            .await
-            .is_ok_and(|it| it.left || !it.former_titles.is_empty())
-        {
+        // Once that group has changed, it is no longer the one that is asked for.
+        if kept.as_ref() != Some(&fresh) && self.has_changed(ChatId::group(&me, &nonce)).await? {
             self.keep_retry_key(&terms, None).await?;
             self.keep_retry_key(&terms, Some(fresh.clone())).await?;
             nonce = nonce_of(&fresh);
@@ -135,9 +135,22 @@ impl App {
         let create = ChatCommand::CreateGroupOnce { title, people, nonce };
         let made = self.device.change(Ask::Chat(create)).await?;
         let line = Line::Group { chat: ChatId::group(&me, &nonce), status: None };
-        let outcome = out.finish([line.backed_up(made.backed_up)]).await?;
+        out.deliver(vec![(line.backed_up(made.backed_up), None)]).await?;
         self.keep_retry_key(&terms, None).await.ok();
-        Ok(outcome)
+        Ok(Outcome::Done)
+    }
+
+    /// Whether a group has been left or renamed, or has other members than it began with.
+    async fn has_changed(&self, chat: ChatId) -> Result<bool, Error> {
+        despite_held(self.device.call(Ask::Sync).await.map(drop))?;
+        let Ok(info) = ask_chat!(self.device, ChatCommand::Info(chat.into()) => Info).await else {
+            return Ok(false);
+        };
+        let log = ask_chat!(self.device, ChatCommand::GroupLog(chat.into()) => GroupLog).await?;
+        let is_later = |it: &GroupEvent| log.first().is_some_and(|first| it.seq > first.seq);
+        Ok(info.left
+            || !info.former_titles.is_empty()
+            || log.iter().any(|it| is_later(it) && it.member_change().is_some()))
     }
 
     /// Removing someone who is out succeeds, so that it can be repeated. But it may be a slip that

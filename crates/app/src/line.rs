@@ -298,10 +298,14 @@ pub struct Status {
     pub protection: Protection,
 }
 
-/// An admin's leaving or stepping down that this device has asked for, and will finish after its wait.
+/// An admin's leaving or stepping down that one of the account's devices has asked for, and that waits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Resigning {
     pub chat: ChatId,
+    /// The device that asked.
+    pub device: DeviceId,
+    /// Whether this device finishes it by itself after the wait.
+    pub finishes_here: bool,
     /// Otherwise the account only steps down.
     pub leaves: bool,
     pub wait_ms: u64,

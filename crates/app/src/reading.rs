@@ -272,6 +272,7 @@ impl App {
         let index = self.current_index(out).await?;
         if self.syncs {
             self.learn_names().await?;
+            self.look_for_resignations().await;
         }
         let chats = self.summaries(&index, None, false).await?;
         let chats = chats.into_iter().filter(|chat| chat.request || !requests);

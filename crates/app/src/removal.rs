@@ -3,6 +3,7 @@
 mod acts;
 mod approved;
 mod orders;
+mod reversal;
 mod undoing;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,9 @@ use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
 use lanternpost_platform::{Instant, system_time, timeout, unix_time};
 
-use self::acts::{Acts, Obstacles};
-use self::orders::{Orders, Stage};
+use self::acts::Acts;
+use self::orders::Order;
+pub(crate) use self::orders::Stage;
 pub(crate) use self::undoing::Undoings;
 use crate::device::ask;
 use crate::held::despite_held;
@@ -28,6 +30,8 @@ const LABELS_WAIT: Duration = Duration::from_secs(3);
 /// How far back a removal that undoes nothing lists what the device did.
 const RECENT_MS: u64 = 7 * 24 * 3_600_000;
 const ROW: &[u8] = b"removing";
+const UNDO_LATER: &str = "what the device did is not undone yet; once its removal is confirmed, `sync` here does that, as does this command on any of your devices";
+const UNDO_ELSEWHERE: &str = "this device is out of the account, so it can undo nothing; once the other is removed, run this command with --undo-hours on a device that is still in";
 
 /// The removals that this home began by label and has not yet called confirmed: each device's
 /// label, and when it was last typed. No other former device answers to its label, or "confirmed"
@@ -56,17 +60,15 @@ impl App {
             found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
         let undoings = Undoings { app: self, out };
-        match undo_hours {
-            Some(hours) => undoings.order(&ids, hours).await?,
-            None => undoings.forget_spared().await,
-        }
+        let earlier = undoings.order(&ids, undo_hours).await?;
         let asked = self.ask_for_change(Ask::Remove(ids.clone())).await;
         let (line, outcome) = match (asked, undo_hours) {
             (Err(error), Some(_)) => {
-                let may_happen = Outcome::from(&error) == Outcome::Unconfirmed;
-                undoings
-                    .set_stage(&ids, if may_happen { Stage::Asked } else { Stage::Over })
-                    .await?;
+                match Outcome::from(&error) {
+                    Outcome::Unconfirmed => undoings.edit(&ids, |it| it.stage = Stage::Asked).await,
+                    _ => undoings.put_back(&ids, earlier).await,
+                }?;
+                undoings.dated().await?;
                 return Err(error);
             }
             (asked, _) => asked?,
@@ -80,7 +82,11 @@ impl App {
             undone = Box::pin(finish).await.map(|()| outcome);
         } else {
             if undo_hours.is_some() {
-                undoings.set_stage(&ids, Stage::Asked).await?;
+                let asked = |it: &mut Order| {
+                    it.stage = Stage::Asked;
+                    it.was_pending |= outcome == Outcome::Pending;
+                };
+                undoings.edit(&ids, asked).await?;
                 // A device that is barred or out can't, and its next sync tries again.
                 timeout(LABELS_WAIT, Box::pin(undoings.report(&ids))).await.ok();
             }
@@ -89,9 +95,11 @@ impl App {
         self.conclude_change(line, outcome, out).await?;
         if undo_hours.is_some() && undone != Ok(Outcome::Done) {
             if undone.is_err() {
-                undoings.set_stage(&ids, Stage::Asked).await?;
+                undoings.edit(&ids, |it| it.stage = Stage::Asked).await?;
             }
-            let message = "what the device did is not undone yet; once its removal is confirmed, `sync` here does that, as does this command on any of your devices".into();
+            let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;
+            let is_out = status.removed && status.barred_by.is_none();
+            let message = if is_out { UNDO_ELSEWHERE } else { UNDO_LATER }.into();
             out.emit(Event::Warning { message }).await?;
         } else if outcome == Outcome::Done {
             self.change_begun(|begun| begun.retain(|id, _| !ids.contains(id))).await?;
@@ -104,9 +112,9 @@ impl App {
     pub(crate) async fn list_acts(&self, removed: &[DeviceId], out: &Out) {
         let listing = async {
             let me = self.me().await?.device;
-            let ordered = BTreeMap::from_iter(Orders::read(&self.device).await?.open());
-            let recent_ms = now_ms().saturating_sub(RECENT_MS);
-            let since_ms = |id| ordered.get(id).map_or(recent_ms, |it| it.since_ms());
+            let ordered = BTreeMap::from_iter(Undoings { app: self, out }.dated().await?.open());
+            let recent_ms = self.cluster_ms().await?.unwrap_or(0).saturating_sub(RECENT_MS);
+            let since_ms = |id| ordered.get(id).and_then(|it| it.since_ms()).unwrap_or(recent_ms);
             let others = removed.iter().filter(|it| **it != me).map(|it| (*it, since_ms(it)));
             let are_reported = removed.iter().all(|it| ordered.contains_key(it));
             let acts = Acts { app: self, stolen: others.collect(), are_reported };
@@ -114,9 +122,14 @@ impl App {
                 return Ok(());
             }
             let synced = self.device.with_timeout(LABELS_WAIT).call(Ask::Sync).await;
-            acts.list(&Obstacles::new(), despite_held(synced.map(drop)).is_ok(), out).await
+            acts.list(None, despite_held(synced.map(drop)).is_ok(), out).await
         };
         Box::pin(listing).await.ok();
+    }
+
+    /// The clock that dates all that a thief has done. `None` until the device has signed in.
+    async fn cluster_ms(&self) -> Result<Option<u64>, Error> {
+        ask!(self.device, Ask::ClusterTime, Reply::Count(ms) => (ms > 0).then_some(ms)).await
     }
 
     async fn begun(&self) -> Result<(Row, Begun), Error> {

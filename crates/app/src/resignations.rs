@@ -1,16 +1,19 @@
 //! An admin's leaving or stepping down, which one device can't do at once (G9).
 //!
-//! The cluster only notes the request. This home keeps it, and repeats it when its wait is over.
+//! The cluster notes the request, and lists it to all the account's devices. The home that asked keeps
+//! a note too, and repeats the request when its wait is over. That repeat can only finish it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lanternpost_client::{
-    ChatCommand, ChatId, Command as Ask, Error, GroupAct, GroupEvent, Person,
+    ChatCommand, ChatId, Command as Ask, DeviceId, Error, GroupAct, GroupEvent, Person, Reply,
 };
-use lanternpost_platform::unix_time;
+use lanternpost_platform::{timeout, unix_time};
+use lanternpost_wire::{Cause, MAX_RESIGNATION_GROUPS, WaitingResignation};
 use serde::{Deserialize, Serialize};
 
-use crate::device::ask_chat;
+use crate::device::{ask, ask_chat};
 use crate::held::despite_held;
 use crate::index::Row;
 use crate::pending::in_hours;
@@ -18,6 +21,12 @@ use crate::people::after_acting;
 use crate::{App, Event, Line, Out, Outcome, Progress, Resigning};
 
 const ROW: &[u8] = b"vault/resignations";
+/// What the cluster has last listed. A page hears when a row of the vault changes.
+const LISTED_ROW: &[u8] = b"vault/listed resignations";
+/// A list of chats waits no longer for the cluster's list, and then shows the last one.
+const LIST_WAIT: Duration = Duration::from_secs(1);
+/// A due time that has moved by less has only met another delay, and is not saved again.
+const DRIFT_MS: u64 = 600_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Resignations<'a> {
@@ -35,28 +44,106 @@ struct Resignation {
     goings: usize,
 }
 
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Listed {
+    all: BTreeMap<ChatId, Request>,
+    /// This home's notes that the cluster has not listed. Each is repeated at once, to learn why.
+    ended: Waiting,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Request {
+    device: DeviceId,
+    leaves: bool,
+    due_ms: u64,
+}
+
 impl Resigning {
-    fn new(chat: ChatId, leaves: bool, wait_ms: u64) -> Self {
+    fn own(chat: ChatId, device: DeviceId, leaves: bool, wait_ms: u64) -> Self {
         let advice = format!(
             "You are still {}, since one device can't give up your post at once: it might be a thief's. This device finishes that when it syncs, {} from now. To finish it now, repeat the command on another of your devices, if both were linked over three days ago. Or use your recovery shares here (`lanternpost shares use`), which removes all your other devices, and then repeat it here. You can also call it off on any device (`lanternpost group stay`).",
             if leaves { "in the group" } else { "an admin" },
             in_hours(wait_ms.max(1)),
         );
-        Self { chat, leaves, wait_ms, advice }
+        Self { chat, device, finishes_here: true, leaves, wait_ms, advice }
+    }
+
+    fn listed(chat: ChatId, Request { device, leaves, due_ms }: Request) -> Self {
+        let wait_ms = due_ms.saturating_sub(now_ms());
+        let advice = format!(
+            "Your device {device:.8} has asked to {}, which it can finish {}. If you don't want that, call it off (`lanternpost group stay`). If you did not ask for it, a thief may have that device, so remove it.",
+            if leaves { "leave this group" } else { "step down as an admin" },
+            if wait_ms == 0 { "now".into() } else { format!("in {}", in_hours(wait_ms)) },
+        );
+        Self { chat, device, finishes_here: false, leaves, wait_ms, advice }
     }
 }
 
 impl App {
-    /// The resignations that this home is still to finish.
+    /// The account's waiting resignations, as last heard.
     pub(crate) async fn resignations(&self) -> Result<Vec<Resigning>, Error> {
-        let mut all = Vec::new();
+        let listed = Row::read::<Listed>(&self.device, LISTED_ROW).await?.1;
+        let others = listed.all.iter().map(|(chat, it)| (*chat, Resigning::listed(*chat, *it)));
+        let mut all = BTreeMap::from_iter(others);
         for (chat, it) in Row::read::<Waiting>(&self.device, ROW).await?.1 {
             // A device that is being rebuilt may not have the group yet, and will still finish this.
-            if self.goings(chat, it.leaves).await.unwrap_or(0) <= it.goings {
-                all.push(Resigning::new(chat, it.leaves, it.due_ms.saturating_sub(now_ms())));
+            if listed.ended.get(&chat) != Some(&it)
+                && self.goings(chat, it.leaves).await.unwrap_or(0) <= it.goings
+            {
+                let wait_ms = it.due_ms.saturating_sub(now_ms());
+                all.insert(chat, Resigning::own(chat, self.me().await?.device, it.leaves, wait_ms));
             }
         }
-        Ok(all)
+        Ok(all.into_values().collect())
+    }
+
+    /// Asks the cluster which resignations stand, if it answers soon.
+    pub(crate) async fn look_for_resignations(&self) {
+        if self.device.device_status().borrow().state.has_synced() {
+            timeout(LIST_WAIT, Box::pin(self.list_resignations())).await.ok();
+        }
+    }
+
+    async fn list_resignations(&self) -> Result<(), Error> {
+        let (me, mut notes) = (self.me().await?, Row::read::<Waiting>(&self.device, ROW).await?.1);
+        let (mut row, before) = Row::read::<Listed>(&self.device, LISTED_ROW).await?;
+        let groups = self.chat_infos().await?.into_iter().filter(|it| it.group && !it.left);
+        let led =
+            groups.filter(|it| it.members.iter().any(|it| it.admin && it.account == me.account));
+        let known = notes.keys().chain(before.all.keys()).copied();
+        let chats = Vec::from_iter(BTreeSet::from_iter(led.map(|it| it.chat).chain(known)));
+        let Some(mut standing) = self.standing_resignations(&chats).await? else { return Ok(()) };
+        notes.retain(|chat, _| {
+            !standing.iter().any(|it| (it.chat, it.device) == (*chat, me.device))
+        });
+        // Of a group's requests, the one that is due first is shown.
+        standing.sort_by_key(|it| std::cmp::Reverse(it.wait_ms));
+        let request = |WaitingResignation { chat, device, leaves, wait_ms }| {
+            let (due_ms, old_ms) = (now_ms() + wait_ms, before.all.get(&chat).map(|it| it.due_ms));
+            let due_ms = old_ms.filter(|it| it.abs_diff(due_ms) < DRIFT_MS).unwrap_or(due_ms);
+            (chat, Request { device, leaves: leaves != Some(false), due_ms })
+        };
+        let after = Listed { all: standing.into_iter().map(request).collect(), ended: notes };
+        if after != before {
+            row.replace(&self.device, &after, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// `None` from a cluster that is too old to list them.
+    async fn standing_resignations(
+        &self,
+        chats: &[ChatId],
+    ) -> Result<Option<Vec<WaitingResignation>>, Error> {
+        let mut all = Vec::new();
+        for some in chats.chunks(MAX_RESIGNATION_GROUPS) {
+            let list = Ask::Resignations(some.into());
+            let Some(more) = ask!(self.device, list, Reply::Resignations(it) => it).await? else {
+                return Ok(None);
+            };
+            all.extend(more);
+        }
+        Ok(Some(all))
     }
 
     async fn goings(&self, chat: ChatId, leaves: bool) -> Result<usize, Error> {
@@ -100,7 +187,7 @@ impl Resignations<'_> {
         let chat = ask_chat!(device, ChatCommand::Info(chat) => Info).await?.chat;
         let goings = self.app.goings(chat, leaves).await?;
         self.set(chat, Some(Resignation { leaves, due_ms: now_ms() + wait_ms, goings })).await?;
-        let advice = Resigning::new(chat, leaves, wait_ms).advice;
+        let advice = Resigning::own(chat, me.device, leaves, wait_ms).advice;
         self.out.emit(Line::Resigning { chat, status: Progress::Pending, wait_ms, advice }).await?;
         Ok(Outcome::Pending)
     }
@@ -109,8 +196,15 @@ impl Resignations<'_> {
     pub(crate) async fn call_off(self, chat: ChatId) -> Result<Outcome, Error> {
         let device = &self.app.device;
         let own = Row::read::<Waiting>(device, ROW).await?.1.remove(&chat);
+        // Until the cluster has withdrawn it, it is shown, though this home no longer finishes it.
+        let me = self.app.me().await?.device;
+        if let Some(Resignation { leaves, due_ms, .. }) = own {
+            self.list(chat, Some(Request { device: me, leaves, due_ms })).await?;
+        }
         self.set(chat, None).await?;
+        let standing = timeout(LIST_WAIT, self.app.standing_resignations(&[chat])).await;
         device.call(Ask::WithdrawResignation(chat)).await.map_err(after_acting)?;
+        self.list(chat, None).await?;
         despite_held(device.call(Ask::Sync).await.map(drop)).map_err(after_acting)?;
         let has_gone = match own {
             Some(it) => self.app.goings(chat, it.leaves).await? > it.goings,
@@ -120,6 +214,10 @@ impl Resignations<'_> {
             return Err(Error::Refused(
                 "it is too late, since you are already out of that group or post; ask an admin to bring you back".into(),
             ));
+        }
+        if matches!(standing, Ok(Ok(Some(all))) if all.is_empty()) {
+            let message = "no leaving or stepping down was waiting in that group".into();
+            self.out.emit(Event::Warning { message }).await?;
         }
         self.out.finish([Line::Group { chat, status: None }]).await
     }
@@ -135,30 +233,74 @@ impl Resignations<'_> {
     /// To be called on a device that has caught up. It fails only if another try may do better.
     pub(crate) async fn finish_due(self) -> Result<(), Error> {
         let (_, all) = Row::read::<Waiting>(&self.app.device, ROW).await?;
-        for (chat, it) in all.into_iter().filter(|(_, it)| it.due_ms <= now_ms()) {
-            if self.app.goings(chat, it.leaves).await? > it.goings {
-                self.set(chat, None).await?;
-                continue;
+        if all.is_empty() {
+            return Ok(());
+        }
+        self.app.look_for_resignations().await;
+        let ended = Row::read::<Listed>(&self.app.device, LISTED_ROW).await?.1.ended;
+        for (chat, it) in all {
+            if it.due_ms <= now_ms() || ended.get(&chat) == Some(&it) {
+                self.repeat(chat, it).await?;
             }
-            let people = vec![Person::Account(self.app.me().await?.account)];
-            let (command, act) = match it.leaves {
-                true => (ChatCommand::LeaveGroup(chat.into()), "leaving"),
-                false => (ChatCommand::DemoteAdmins { chat: chat.into(), people }, "stepping down"),
-            };
-            let (next, fate) = match self.app.device.call(Ask::Chat(command)).await {
-                Ok(_) => (None, "has now taken effect".into()),
-                Err(Error::ResignsLater { wait_ms }) => (
-                    Some(Resignation { due_ms: now_ms() + wait_ms, ..it }),
-                    format!("waits for {} more", in_hours(wait_ms)),
-                ),
-                Err(error) if error.may_end() => return Err(error),
-                Err(error) => (None, format!("is called off: {error}")),
-            };
-            self.set(chat, next).await?;
-            let message = format!("your {act} in group {chat} {fate}");
-            self.out.emit(Event::Warning { message }).await?;
         }
         Ok(())
+    }
+
+    async fn repeat(self, chat: ChatId, it: Resignation) -> Result<(), Error> {
+        if self.app.goings(chat, it.leaves).await? > it.goings {
+            return self.advance(chat, it, None).await;
+        }
+        let people = vec![Person::Account(self.app.me().await?.account)];
+        let (change, act) = match it.leaves {
+            true => (ChatCommand::LeaveGroup(chat.into()), "leaving"),
+            false => (ChatCommand::DemoteAdmins { chat: chat.into(), people }, "stepping down"),
+        };
+        let command = ChatCommand::Automatic { change: Box::new(change), cause: Cause::Repeat };
+        let (next, fate) = match self.app.device.call(Ask::Chat(command)).await {
+            Ok(_) => (None, "has now taken effect".into()),
+            Err(Error::ResignsLater { wait_ms }) => (
+                Some(Resignation { due_ms: now_ms() + wait_ms, ..it }),
+                format!("waits for {} more", in_hours(wait_ms)),
+            ),
+            Err(error) if error.may_end() => return Err(error),
+            Err(error) => (None, format!("is called off: {error}")),
+        };
+        let group = match ask_chat!(self.app.device, ChatCommand::Info(chat.into()) => Info).await {
+            Ok(info) => GroupEvent::quote(&info.title),
+            Err(_) => format!("group {chat}"),
+        };
+        let message = format!("your {act} in {group} {fate}");
+        self.out.deliver(vec![(Event::Warning { message }.into(), None)]).await?;
+        if next.is_none() {
+            self.list(chat, None).await?;
+        }
+        self.advance(chat, it, next).await
+    }
+
+    async fn list(self, chat: ChatId, next: Option<Request>) -> Result<(), Error> {
+        let list = |listed: &mut Listed| {
+            listed.all.remove(&chat);
+            listed.all.extend(next.map(|it| (chat, it)));
+            Ok(())
+        };
+        Row::update(&self.app.device, LISTED_ROW, list).await
+    }
+
+    /// Replaces or deletes a note, unless a command has changed it since it was `seen`.
+    async fn advance(
+        self,
+        chat: ChatId,
+        seen: Resignation,
+        next: Option<Resignation>,
+    ) -> Result<(), Error> {
+        let advance = |all: &mut Waiting| {
+            if all.get(&chat) == Some(&seen) {
+                all.remove(&chat);
+                all.extend(next.map(|it| (chat, it)));
+            }
+            Ok(())
+        };
+        Row::update(&self.app.device, ROW, advance).await
     }
 
     /// Returns whether there was one before.
@@ -196,7 +338,9 @@ mod tests {
                 let left = GroupEvent { seq: 1, at_ms: 1, by, act, standing };
                 Ok(Reply::Chat(ChatReply::GroupLog(Vec::from_iter(has_left.then_some(left)))))
             }
-            Ask::Chat(ChatCommand::LeaveGroup(_)) => {
+            Ask::Chat(ChatCommand::Automatic { change, cause: Cause::Repeat })
+                if matches!(*change, ChatCommand::LeaveGroup(_)) =>
+            {
                 count.fetch_add(1, Relaxed);
                 answer.clone().map(|()| Reply::Chat(ChatReply::Chat(chat)))
             }

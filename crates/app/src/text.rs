@@ -394,6 +394,10 @@ impl Display for crate::Resigning {
         match self.wait_ms {
             0 => f.write_str(" at the next sync"),
             wait_ms => write!(f, " in {}", crate::pending::in_hours(wait_ms)),
+        }?;
+        match self.finishes_here {
+            true => Ok(()),
+            false => write!(f, ", asked by device {:.8}", self.device),
         }
     }
 }

@@ -136,6 +136,10 @@ pub enum Command {
     WithdrawResignation(ChatId),
     /// The notice of every device's link, oldest first, by the facts held.
     Links,
+    /// The requests for the account's resignation from these groups, whichever device made them.
+    Resignations(Vec<ChatId>),
+    /// The cluster's Unix time in milliseconds, or 0 until the device has signed in. Answered `Count`.
+    ClusterTime,
     /// The last place up to this one, and since the restore before it, at which the store has an entry.
     /// It is the place itself if the account may not read there. Answered `Count`.
     LastKept(ChatId, u64),
@@ -171,6 +175,8 @@ pub enum Reply {
     WithoutBackup(Box<Self>),
     MissingPieces(Vec<u32>),
     Departures(BTreeMap<DeviceId, u64>),
+    /// `None` from a cluster that is too old to list them.
+    Resignations(Option<Vec<lanternpost_wire::WaitingResignation>>),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.

@@ -55,6 +55,9 @@ impl Wait {
     fn of(command: &Command) -> Option<Self> {
         match command {
             Command::Confirmed(_) => Some(Self::Group),
+            Command::Chat(ChatCommand::Automatic { change, .. }) => {
+                Self::of(&Command::Chat(ChatCommand::clone(change)))
+            }
             Command::Approve { .. }
             | Command::ConfirmRemovals
             | Command::Decline(_)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lanternpost_crypto::{BatchVerifier, CryptoRng, Hash, OperatorKey, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact as AccountFact};
 use lanternpost_wire::limits::{MAX_GROUP_ACCOUNTS, MAX_GROUP_FACT_BYTES};
-use lanternpost_wire::{ChatId, Closing, Members, Origin, cbor};
+use lanternpost_wire::{Cause, ChatId, Closing, Members, Origin, cbor};
 use minicbor::{Decode, Encode};
 
 use crate::{Change, FactId, Invalid};
@@ -114,6 +114,8 @@ struct Body {
     change: Change,
     #[n(5)]
     signer: Option<Signer>,
+    #[n(6)]
+    cause: Option<Cause>,
 }
 
 impl Fact {
@@ -134,14 +136,22 @@ impl Fact {
 
     /// The fact that takes a closed account out of a group, which the store makes.
     pub fn close(chat: ChatId, parents: Vec<FactId>, era: u64, at_ms: u64, by: Closing) -> Self {
-        let body = Body { chat, parents, era, at_ms, change: Change::Close(by), signer: None };
-        Self::new(body, None)
+        let change = Change::Close(by);
+        Self::new(Body { chat, parents, era, at_ms, change, signer: None, cause: None }, None)
     }
 
     /// Signs `draft` with its device's key.
     pub fn sign(draft: Draft, key: &SigningKey) -> Self {
+        Self::sign_for(None, draft, key)
+    }
+
+    /// The same, for a change that the device may be making by itself.
+    pub fn sign_for(cause: Option<Cause>, draft: Draft, key: &SigningKey) -> Self {
         let Draft { chat, parents, era, at_ms, signer, change } = draft;
-        Self::new(Body { chat, parents, era, at_ms, change, signer: Some(signer) }, Some(key))
+        Self::new(
+            Body { chat, parents, era, at_ms, change, signer: Some(signer), cause },
+            Some(key),
+        )
     }
 
     /// Parses facts from anyone, and checks their signatures in one batch.
@@ -221,6 +231,11 @@ impl Fact {
         &self.0.body.change
     }
 
+    /// Why its device made it by itself, by that device's word.
+    pub fn cause(&self) -> Option<Cause> {
+        self.0.body.cause
+    }
+
     /// The era that it names.
     pub fn era(&self) -> u64 {
         self.0.body.era
@@ -248,7 +263,10 @@ impl Fact {
     }
 
     fn root(chat: ChatId, change: Change) -> Self {
-        Self::new(Body { chat, parents: Vec::new(), era: 0, at_ms: 0, change, signer: None }, None)
+        Self::new(
+            Body { chat, parents: Vec::new(), era: 0, at_ms: 0, change, signer: None, cause: None },
+            None,
+        )
     }
 
     fn new(body: Body, key: Option<&SigningKey>) -> Self {

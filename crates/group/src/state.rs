@@ -78,6 +78,14 @@ impl State {
         self.posts.iter().map(|post| post.account).chain(self.heir()).collect()
     }
 
+    /// Who would be the senior admin if `account` left. `None` unless that is its own post now.
+    pub fn successor_of(&self, account: &AccountId) -> Option<AccountId> {
+        let mut without = (self.admins().first() == Some(account)).then(|| self.clone())?;
+        take(&mut without.posts, account);
+        take(&mut without.seats, account);
+        without.admins().first().copied()
+    }
+
     /// Whether `account` is a member.
     pub fn is_member(&self, account: &AccountId) -> bool {
         find(&self.seats, account).is_some()

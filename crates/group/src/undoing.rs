@@ -1,13 +1,16 @@
 //! Reversing what a stolen device did to a group, with ordinary facts.
 //!
-//! The log is read again without the thief's facts, and without the acts of admins whom it appointed.
-//! The changes that lead from the present state to that one are then an admin's to sign, so they give
-//! no one a power, and once they are made there are none left to make.
+//! The facts are read again without the thief's, without the acts of admins whom it appointed, and
+//! without those of the account's earlier undoings. The changes that lead from the present state to that
+//! one are then an admin's to sign, so they give no one a power. They don't move the goal either, so an
+//! undoing can be interrupted, repeated or widened. But whoever an undoing has removed stays out, since
+//! undoings that disagree leave that seat in doubt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
+use lanternpost_wire::Cause;
 
 use crate::{Change, Effect, Event, Fact, Group, Kind, State};
 
@@ -27,52 +30,97 @@ struct Rightful {
     /// Most senior first.
     admins: Vec<AccountId>,
     title: Option<Hash>,
+    /// Those whom only a skipped fact has appointed.
+    planted: BTreeSet<AccountId>,
+    /// What the thief has done, and someone with the right has done too.
+    upheld: Vec<(AccountId, Kind)>,
 }
 
 impl Group {
-    /// What the facts that `is_stolen` picks have done, and how to reverse it.
-    pub fn undoing(&self, is_stolen: impl Fn(&Fact) -> bool) -> Undoing {
-        let (mut rightful, mut planted, mut acts) = (Rightful::default(), BTreeSet::new(), vec![]);
-        for event in self.log().into_iter().filter(|it| it.effect != Effect::Void) {
-            let fact = self.get(&event.fact).expect("the log is of facts that are held");
-            let is_thiefs = event.by.is_some()
-                && (is_stolen(fact) || fact.acting_admin().is_some_and(|it| planted.contains(&it)));
-            match event.kind {
-                Kind::Appointed if is_thiefs && !rightful.admins.contains(&event.account) => {
-                    planted.insert(event.account);
-                }
-                Kind::Removed | Kind::Left | Kind::Closed | Kind::Demoted => {
-                    planted.remove(&event.account);
-                }
-                _ => {}
+    /// What the facts of `owner` that `is_stolen` picks have done, and how to reverse it.
+    pub fn undoing(&self, owner: AccountId, is_stolen: impl Fn(&Fact) -> bool) -> Undoing {
+        let mut logged = HashMap::<_, Vec<_>>::new();
+        self.log().into_iter().for_each(|it| logged.entry(it.fact).or_default().push(it));
+        let (mut rightful, mut acts, mut skipped) = (Rightful::default(), Vec::new(), Vec::new());
+        for at in self.graph.ordered(&self.graph.indices(&self.graph.heads).unwrap_or_default()) {
+            let fact = &self.graph.nodes[at].fact;
+            let events = logged.remove(&fact.id()).unwrap_or_default();
+            let is_thiefs = is_stolen(fact)
+                || fact.acting_admin().is_some_and(|it| rightful.planted.contains(&it));
+            // Another account's undoing counts, as does its thief, of whom this one knows nothing.
+            let is_undoing = fact.cause() == Some(Cause::Undoing) && fact.author() == Some(owner);
+            if is_thiefs || is_undoing && !fact.change().is_departure() {
+                rightful.skip(&events);
+                skipped.push(fact.change());
+            } else {
+                rightful.take(fact, &events, is_undoing);
             }
-            if is_thiefs { acts.push(event) } else { rightful.take(&event, fact) }
+            for event in events.into_iter().filter(|it| it.effect != Effect::Void) {
+                match event.kind {
+                    Kind::Succeeded => rightful.succeed(event.account),
+                    _ => acts.extend(is_thiefs.then_some(event)),
+                }
+            }
         }
-        let changes = rightful.changes_from(self.state(), &acts);
-        let stands = |it: Event| (it, changes.iter().any(|change| reverses(change, &it)));
+        let changes = rightful.changes_from(self.state(), &skipped);
+        let stands = |it: Event| {
+            let is_due = changes.iter().any(|change| reverses(change, &it));
+            (it, is_due || rightful.upheld.contains(&(it.account, it.kind)))
+        };
         Undoing { acts: acts.into_iter().map(stands).collect(), changes }
     }
 }
 
 impl Rightful {
-    fn take(&mut self, event: &Event, fact: &Fact) {
-        let account = event.account;
-        match (event.kind, fact.change()) {
-            (Kind::Imported, Change::Import { admin, .. }) if *admin != account => {
-                self.seat(account)
+    /// A fact counts even if it has no event, since the thief may only have come first.
+    fn take(&mut self, fact: &Fact, events: &[Event], is_undoing: bool) {
+        let effect = |account| events.iter().find(|it| it.account == account).map(|it| it.effect);
+        let (kind, accounts) = match fact.change() {
+            Change::Create { creator, .. } => return self.appoint(*creator),
+            Change::Import { members, admin, .. } => {
+                members.iter().for_each(|it| self.seat(*it));
+                return self.appoint(*admin);
             }
-            (Kind::Created | Kind::Imported | Kind::Appointed, _) => self.appoint(account),
-            (Kind::Added, _) => self.seat(account),
-            (Kind::Succeeded, _) if self.admins.is_empty() && self.members.contains(&account) => {
-                self.appoint(account);
+            Change::Rename(_) if events.iter().any(|it| it.effect == Effect::Void) => return,
+            Change::Rename(title) => return self.title = Some(*title),
+            // One that a restore has repeated is spent.
+            Change::Close(_) if events.is_empty() => return,
+            Change::Add(accounts) => (Kind::Added, &accounts[..]),
+            Change::Appoint(_) => (Kind::Appointed, fact.change().targets()),
+            Change::Demote(_) => (Kind::Demoted, fact.losers()),
+            Change::Remove(_) | Change::Leave | Change::Close(_) => (Kind::Removed, fact.losers()),
+        };
+        for &account in accounts.iter().filter(|it| effect(**it) != Some(Effect::Void)) {
+            let before = (self.members.len(), self.admins.len());
+            match kind {
+                Kind::Added => self.seat(account),
+                Kind::Appointed => self.appoint(account),
+                _ => {
+                    self.members.retain(|it| *it != account || kind == Kind::Demoted);
+                    self.admins.retain(|it| *it != account);
+                }
             }
-            (Kind::Demoted, _) => self.admins.retain(|it| *it != account),
-            (Kind::Removed | Kind::Left | Kind::Closed, _) => {
-                self.members.retain(|it| *it != account);
-                self.admins.retain(|it| *it != account);
+            if before == (self.members.len(), self.admins.len()) {
+                continue;
             }
-            (Kind::Renamed, Change::Rename(title)) => self.title = Some(*title),
-            (Kind::Succeeded | Kind::Renamed, _) => {}
+            let is_ended = |it: Kind| it != Kind::Added || kind == Kind::Removed;
+            self.upheld.retain(|it| it.0 != account || !is_ended(it.1));
+            self.upheld
+                .extend((is_undoing || effect(account).is_none()).then_some((account, kind)));
+            let is_seated = kind == Kind::Appointed && self.members.len() > before.0;
+            self.upheld.extend(is_seated.then_some((account, Kind::Added)));
+        }
+    }
+
+    fn skip(&mut self, events: &[Event]) {
+        let appointed = events.iter().filter(|it| it.kind == Kind::Appointed);
+        self.planted.extend(appointed.map(|it| it.account).filter(|it| !self.admins.contains(it)));
+    }
+
+    fn succeed(&mut self, heir: AccountId) {
+        self.planted.remove(&heir);
+        if self.admins.is_empty() && self.members.contains(&heir) {
+            self.appoint(heir);
         }
     }
 
@@ -84,13 +132,14 @@ impl Rightful {
 
     fn appoint(&mut self, account: AccountId) {
         self.seat(account);
+        self.planted.remove(&account);
         if !self.admins.contains(&account) {
             self.admins.push(account);
         }
     }
 
-    fn changes_from(&self, now: &State, acts: &[Event]) -> Vec<Change> {
-        if acts.is_empty() {
+    fn changes_from(&self, now: &State, skipped: &[&Change]) -> Vec<Change> {
+        if skipped.is_empty() {
             return Vec::new();
         }
         let gone = Vec::from_iter(now.members().filter(|it| !self.members.contains(it)));
@@ -105,7 +154,7 @@ impl Rightful {
             !is_in_place
         });
         let is_renamed =
-            acts.iter().any(|it| it.kind == Kind::Renamed) && now.title() != self.title;
+            skipped.iter().any(|it| matches!(it, Change::Rename(_))) && now.title() != self.title;
         let mut changes = Vec::from_iter((!gone.is_empty()).then_some(Change::Remove(gone)));
         changes.extend(admins.into_iter().map(Change::Demote));
         changes.extend((!back.is_empty()).then_some(Change::Add(back)));

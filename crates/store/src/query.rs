@@ -277,6 +277,18 @@ pub enum Query {
         #[n(3)]
         index: u64,
     },
+    /// Answered `Resignations`.
+    #[n(173)]
+    Resignations {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        times: Times,
+    },
     /// Answered `Amendments`.
     #[n(172)]
     Amendments {
@@ -397,6 +409,7 @@ impl Query {
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
             | Self::GroupFacts { account, asker, .. }
+            | Self::Resignations { account, asker, .. }
             | Self::Amendments { account, asker, .. }
             | Self::OwnFile { account, asker, .. }
             | Self::SentFile { account, asker, .. }
@@ -423,6 +436,7 @@ impl Placed for Query {
             Self::IsAnswered { chat, .. }
             | Self::AddedBy { chat, .. }
             | Self::GroupFacts { chat, .. }
+            | Self::Resignations { chat, .. }
             | Self::Amendments { chat, .. }
             | Self::LacksFacts { chat, .. } => chat.shard(shards),
             Self::OwnFile { chat, .. } | Self::SentFile { chat, .. } => chat.shard(shards),

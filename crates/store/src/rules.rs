@@ -97,6 +97,11 @@ impl Rules {
         self >= Self::V6
     }
 
+    /// Whether a device's own repeat only ever finishes a request to resign, and a new heir ends one.
+    pub fn ends_resignations(self) -> bool {
+        self >= Self::V7
+    }
+
     /// Whether a chain end is also kept beside its log, with the last links of its chain.
     pub fn keeps_endings(self) -> bool {
         self >= Self::V6

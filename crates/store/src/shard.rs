@@ -902,6 +902,10 @@ impl Shard {
                 let bars = self.held_bars(*chat, kv);
                 return self.chats.group_facts(account, chat, (*after, bars), kv).map(Work::Job);
             }
+            Query::Resignations { account, chat, times, .. } => {
+                let at = (*times, self.applied);
+                Outcome::Answer(Answer::Resignations(chats.resignations(account, *chat, at, kv)))
+            }
             Query::Amendments { account, chat, after, .. } => {
                 Outcome::Answer(chats.amendments(account, chat, *after, kv)?)
             }

@@ -210,6 +210,9 @@ pub enum Answer {
     /// Edits and deletions that the caller has missed.
     #[n(41)]
     Amendments(#[n(0)] crate::AmendmentNotices),
+    /// Requests for the account's resignation that still stand.
+    #[n(45)]
+    Resignations(#[n(0)] Vec<crate::WaitingResignation>),
     /// The pieces of a file that are yet to be put, by index.
     #[n(70)]
     MissingPieces(#[n(0)] Vec<u32>),

@@ -273,6 +273,9 @@ pub enum Request {
     /// repeat. Answered `Done`.
     #[n(44)]
     WithdrawResignation(#[n(0)] ChatId),
+    /// The requests for the account's resignation from these groups. Answered `Resignations`.
+    #[n(45)]
+    Resignations(#[n(0)] Vec<ChatId>),
     /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
     /// Safe to repeat. Answered `Done`.
     #[n(42)]

@@ -132,6 +132,8 @@ impl Repeat {
             | Command::CountRemoved
             | Command::Departures
             | Command::Links
+            | Command::ClusterTime
+            | Command::Resignations(_)
             | Command::LastKept(..)
             | Command::Acquaintances { .. }
             | Command::PushKey
@@ -142,6 +144,7 @@ impl Repeat {
     fn of_chat(command: &ChatCommand) -> Self {
         use ChatCommand as Chat;
         match command {
+            Chat::Automatic { change, .. } => Self::of_chat(change),
             Chat::CreateGroup { .. }
             | Chat::Send { key: None, .. }
             | Chat::TakeSettled

@@ -3,12 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use lanternpost_client::{
-    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, GroupEvent, GroupUndoing, Person,
-};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent, GroupUndoing};
 use lanternpost_identity::DeviceId;
 
 use super::approved::Approved;
+use super::reversal::Reversal;
 use crate::device::ask_chat;
 use crate::index::{Statement, Thefts, replay};
 use crate::note::{Flag, Setting, Subject};
@@ -16,6 +15,7 @@ use crate::{Act, App, ContactStatus, Event, Out};
 
 /// The most acts that are listed of one device. Those that still stand in groups come first.
 const MAX_LISTED: usize = 200;
+const UPHELD: &str = "a later change by an admin has the same effect";
 
 /// Why a group is not as it was.
 pub(super) type Obstacles = BTreeMap<ChatId, String>;
@@ -30,40 +30,37 @@ pub(super) struct Acts<'a> {
 
 impl Acts<'_> {
     /// Reverses all `thefts` in the groups that these devices have changed. One thief's removal of
-    /// another's accomplice is then not taken back. It fails only if another try may do better.
-    pub(super) async fn reverse_in_groups(&self, thefts: &Thefts) -> Result<Obstacles, Error> {
+    /// another's accomplice is then not taken back. Unless `are_all` is known, it only removes
+    /// accomplices. It fails only if another try may do better.
+    pub(super) async fn reverse_in_groups(
+        &self,
+        thefts: &Thefts,
+        are_all: bool,
+    ) -> Result<Obstacles, Error> {
         let (mut obstacles, mut failure) = (Obstacles::new(), Ok(()));
-        let approved = Approved::by(self.app, &self.stolen).await?;
+        let approved = Approved::in_or_out(self.app, &self.stolen).await?;
         let reported =
             approved.iter().filter_map(|it| Some((it.device, thefts.since_ms(&it.device)?)));
         let stolen = Vec::from_iter(self.stolen.iter().copied().chain(reported));
+        let suspects = Vec::from_iter(approved.iter().map(|it| (it.device, it.through.1)));
         for group in self.app.chat_infos().await?.iter().filter(|it| it.group) {
             if self.in_group(group.chat, stolen.clone()).await?.acts.is_empty() {
                 continue;
             }
-            let mut steps = self.in_group(group.chat, thefts.all().collect()).await?.steps;
-            steps.reverse();
-            while let Some(step) = steps.pop() {
-                match self.app.device.call(Ask::Chat(step.clone())).await {
-                    Ok(_) => {}
-                    Err(error) if error.may_end() => {
-                        failure = Err(error);
-                        break;
-                    }
-                    Err(error) => match singly(step) {
-                        parts if parts.len() > 1 && !group.left => steps.extend(parts),
-                        _ => _ = obstacles.entry(group.chat).or_insert(error.to_string()),
-                    },
-                }
+            let (app, thefts) = (self.app, thefts.all().collect());
+            match (Reversal { app, group, thefts, suspects: &suspects }).run(are_all).await {
+                Ok(obstacle) => obstacles.extend(obstacle.map(|it| (group.chat, it))),
+                Err(error) => failure = Err(error),
             }
         }
         failure.map(|()| obstacles)
     }
 
     /// Emits one event for each device that has done anything, and for each that they approved and that is out.
+    /// There are `obstacles` once the groups have been mended.
     pub(super) async fn list(
         &self,
-        obstacles: &Obstacles,
+        obstacles: Option<&Obstacles>,
         complete: bool,
         out: &Out,
     ) -> Result<(), Error> {
@@ -76,13 +73,17 @@ impl Acts<'_> {
             let mut acts = self.settings_of((device, since_ms), &chats).await?;
             for group in chats.iter().filter(|it| it.group) {
                 let done = self.in_group(group.chat, vec![(device, since_ms)]).await?.acts;
-                acts.extend(done.into_iter().map(|(event, stands)| Act {
-                    at_ms: event.at_ms,
-                    chat: Some(group.chat),
-                    text: format!("in {}, {event}", title(group)),
-                    is_of_group: true,
-                    undone: !stands,
-                    obstacle: obstacles.get(&group.chat).filter(|_| stands).cloned(),
+                acts.extend(done.into_iter().map(|(event, stands)| {
+                    Act {
+                        at_ms: event.at_ms,
+                        chat: Some(group.chat),
+                        text: format!("in {}, {event}", title(group)),
+                        is_of_group: true,
+                        undone: !stands,
+                        obstacle: obstacles
+                            .filter(|_| stands && is_reported)
+                            .map(|all| all.get(&group.chat).map_or(UPHELD, String::as_str).into()),
+                    }
                 }));
             }
             acts.sort_by_key(|it| (it.undone, !it.is_of_group, Reverse(it.at_ms)));
@@ -145,20 +146,6 @@ impl Acts<'_> {
         let others =
             latest.values().filter_map(|it| Some(act(it, describe(&it.1.setting, &titles)?)));
         Ok(others.chain(marks).collect())
-    }
-}
-
-/// The same step for one person at a time, since one who can't be added or removed fails them all.
-fn singly(step: ChatCommand) -> Vec<ChatCommand> {
-    let each = |people: Vec<Person>| people.into_iter().rev().map(|it| vec![it]);
-    match step {
-        ChatCommand::AddToGroup { chat, people } => each(people)
-            .map(|people| ChatCommand::AddToGroup { chat: chat.clone(), people })
-            .collect(),
-        ChatCommand::RemoveFromGroup { chat, people } => each(people)
-            .map(|people| ChatCommand::RemoveFromGroup { chat: chat.clone(), people })
-            .collect(),
-        step => vec![step],
     }
 }
 

@@ -20,11 +20,19 @@ pub(super) struct Approved {
 
 impl Approved {
     pub(super) async fn by(app: &App, stolen: &[(DeviceId, u64)]) -> Result<Vec<Self>, Error> {
-        let links = ask!(app.device, Ask::Links, Reply::Notices(all) => all).await?;
         let out = ask!(app.device, Ask::Departures, Reply::Departures(all) => all).await?;
-        let mut all = trace(&links, stolen, app.me().await?.device);
+        let mut all = Self::in_or_out(app, stolen).await?;
         all.retain(|it| out.contains_key(&it.device));
         Ok(all)
+    }
+
+    /// The same with those that are still in.
+    pub(super) async fn in_or_out(
+        app: &App,
+        stolen: &[(DeviceId, u64)],
+    ) -> Result<Vec<Self>, Error> {
+        let links = ask!(app.device, Ask::Links, Reply::Notices(all) => all).await?;
+        Ok(trace(&links, stolen, app.me().await?.device))
     }
 }
 

@@ -29,39 +29,83 @@ pub(crate) struct Undoings<'a> {
 /// What has come of the removal of a device.
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
+    /// It is a member, and no removal of it is known to wait.
     Spared,
     Pending,
     Out,
 }
 
 impl Undoings<'_> {
-    /// Comes before the removal is asked for, so that the order outlasts the command.
-    pub(super) async fn order(self, devices: &[DeviceId], hours: u32) -> Result<(), Error> {
-        let (device, first_ms) = (&self.app.device, now_ms());
+    /// Comes before the removal is asked for, so that the order outlasts the command. Without `hours` it
+    /// only ends what an earlier removal of these devices has left. Returns the orders as they were.
+    pub(super) async fn order(
+        self,
+        devices: &[DeviceId],
+        hours: Option<u32>,
+    ) -> Result<Orders, Error> {
+        self.forget_spared().await;
+        let (device, now_ms) = (&self.app.device, now_ms());
         let departures = ask!(device, Ask::Departures, Reply::Departures(all) => all).await;
         let is_member = |id| !departures.as_ref().is_ok_and(|all| all.contains_key(id));
-        let until_ms = first_ms + 3 * device.timeout().as_millis() as u64;
-        let order = Order { first_ms, hours, stage: Stage::Asking { until_ms } };
-        Orders::change(device, |all| {
-            devices.iter().for_each(|it| all.place(*it, is_member(it), order))
-        })
-        .await
+        let stage = Stage::Asking { until_ms: now_ms + 3 * device.timeout().as_millis() as u64 };
+        let earlier = Orders::read(device).await?;
+        let place = |all: &mut Orders| {
+            for id in devices {
+                match hours {
+                    Some(hours) => all.place(*id, is_member(id), Order::new(now_ms, hours, stage)),
+                    None if is_member(id) => all.0.retain(|other, it| {
+                        other != id
+                            || it.was_pending && it.stage != Stage::Over
+                            || it.is_resumed_at(now_ms)
+                    }),
+                    None => {}
+                }
+            }
+        };
+        Orders::change(device, place).await.map(|()| earlier)
     }
 
-    pub(super) async fn set_stage(self, devices: &[DeviceId], stage: Stage) -> Result<(), Error> {
-        let set = |all: &mut Orders| {
-            all.0.iter_mut().filter(|it| devices.contains(it.0)).for_each(|it| it.1.stage = stage);
+    /// Follows a request for the removal that has had no effect.
+    pub(super) async fn put_back(self, devices: &[DeviceId], earlier: Orders) -> Result<(), Error> {
+        let put_back = |all: &mut Orders| {
+            all.0.retain(|id, _| !devices.contains(id));
+            all.0.extend(earlier.0.iter().filter(|it| devices.contains(it.0)));
         };
-        Orders::change(&self.app.device, set).await
+        Orders::change(&self.app.device, put_back).await
+    }
+
+    pub(super) async fn edit(
+        self,
+        devices: &[DeviceId],
+        edit: impl Fn(&mut Order),
+    ) -> Result<(), Error> {
+        let edit = |all: &mut Orders| {
+            all.0.iter_mut().filter(|it| devices.contains(it.0)).for_each(|it| edit(it.1));
+        };
+        Orders::change(&self.app.device, edit).await
+    }
+
+    /// The orders, with the cluster's dates if the device has heard its time.
+    pub(super) async fn dated(self) -> Result<Orders, Error> {
+        let orders = Orders::read(&self.app.device).await?;
+        if orders.0.values().all(|it| it.dated_ms.is_some()) {
+            return Ok(orders);
+        }
+        if let Some(cluster_ms) = self.app.cluster_ms().await? {
+            let own_ms = now_ms();
+            Orders::change(&self.app.device, |all| all.date(own_ms, cluster_ms)).await?;
+        }
+        Orders::read(&self.app.device).await
     }
 
     /// Tells the account's devices of the thefts of `devices`, which have been ordered here.
     pub(super) async fn report(self, devices: &[DeviceId]) -> Result<(), Error> {
         self.app.read_settings().await?;
-        for (device, order) in Orders::read(&self.app.device).await?.0 {
+        for (device, order) in self.dated().await?.0 {
             if devices.contains(&device) {
-                self.tell(device, Some(order.since_ms())).await?;
-                self.advance(device, order, Stage::Reported).await?;
+                self.tell(device, Some(order.since_ms().ok_or(Error::NotCurrent)?)).await?;
+                self.advance(device, order, Some(Order { stage: Stage::Reported, ..order }))
+                    .await?;
             }
         }
         Ok(())
@@ -79,7 +123,7 @@ impl Undoings<'_> {
         let stolen = devices.iter().filter_map(|it| Some((*it, settings.thefts.since_ms(it)?)));
         let acts = Acts { app, stolen: stolen.collect(), are_reported: true };
         // An accomplice goes at once, whatever holds the settings back.
-        let obstacles = acts.reverse_in_groups(&settings.thefts).await?;
+        let obstacles = acts.reverse_in_groups(&settings.thefts, is_current).await?;
         if !is_current {
             return Err(app.why_settings_lag().await?);
         }
@@ -93,8 +137,8 @@ impl Undoings<'_> {
         }
         app.tell_stances().await?;
         app.tell_mutes().await?;
-        acts.list(&obstacles, true, self.out).await?;
-        self.set_stage(devices, Stage::Over).await
+        acts.list(Some(&obstacles), true, self.out).await?;
+        self.edit(devices, |it| it.stage = Stage::Over).await
     }
 
     /// Reports the devices that the thief of `devices` linked, and that are out. False if it had no news.
@@ -161,23 +205,28 @@ impl Undoings<'_> {
 
     /// Calls off the orders whose removal has ended in nothing, and returns those that can go on.
     async fn review(self) -> Result<Vec<(DeviceId, Order, Fate)>, Error> {
-        let (orders, mut live) = (Orders::read(&self.app.device).await?, Vec::new());
+        let (orders, mut live) = (self.dated().await?, Vec::new());
         let is_asking =
             |it: &Order| matches!(it.stage, Stage::Asking { until_ms } if now_ms() < until_ms);
-        let open = Vec::from_iter(orders.open().filter(|(_, it)| !is_asking(it)));
-        if open.is_empty() {
+        if orders.open().next().is_none() {
             return Ok(live);
         }
         let Some(fates) = self.fates().await? else { return Ok(live) };
-        for (id, order) in open {
-            match fates.get(&id).copied().unwrap_or(Fate::Out) {
-                Fate::Spared => {
-                    self.app.read_settings().await?;
-                    self.tell(id, None).await?;
-                    self.warn(id, CALLED_OFF).await?;
-                    self.advance(id, order, Stage::Over).await?;
-                }
-                fate => live.push((id, order, fate)),
+        for (id, order) in orders.open() {
+            let fate = fates.get(&id).copied().unwrap_or(Fate::Out);
+            if fate == Fate::Pending {
+                self.advance(id, order, Some(Order { was_pending: true, ..order })).await?;
+            }
+            if fate != Fate::Spared {
+                live.extend((!is_asking(&order)).then_some((id, order, fate)));
+                continue;
+            }
+            // A request that had no answer may be waiting for the ledger, where no list shows it.
+            if !is_asking(&order) && (order.was_pending || order.has_lapsed(now_ms())) {
+                self.app.read_settings().await?;
+                self.tell(id, None).await?;
+                self.warn(id, CALLED_OFF).await?;
+                self.advance(id, order, None).await?;
             }
         }
         Ok(live)
@@ -206,8 +255,8 @@ impl Undoings<'_> {
         self.app.tell_self(note.skippable()).await
     }
 
-    async fn advance(self, id: DeviceId, seen: Order, stage: Stage) -> Result<(), Error> {
-        Orders::change(&self.app.device, |all| all.advance(id, seen, stage)).await
+    async fn advance(self, id: DeviceId, seen: Order, next: Option<Order>) -> Result<(), Error> {
+        Orders::change(&self.app.device, |all| all.advance(id, seen, next)).await
     }
 
     async fn warn(self, id: DeviceId, fate: &str) -> Result<(), Error> {

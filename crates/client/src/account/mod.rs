@@ -454,6 +454,10 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         }
         Command::Departures => done(Reply::Departures(describe::departures(env.journal()?))),
         Command::Links => done(Reply::Notices(describe::links(env.cx, env.journal()?))),
+        Command::ClusterTime if env.cx.session_state.signed_in.date_ms == 0 => {
+            done(Reply::Count(0))
+        }
+        Command::ClusterTime => done(Reply::Count(env.cx.cluster_ms())),
         Command::Shares => shares::describe(env),
         Command::SharesShown(shown) => shares::forget(env, &shown),
         Command::Unseal(sealed) => people::unseal(&sealed),
@@ -498,6 +502,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::LastKept(chat, place) => people::last_kept(chat, place),
         Command::Accept(chat) => people::accept(chat),
         Command::WithdrawResignation(chat) => people::withdraw_resignation(chat),
+        Command::Resignations(chats) => people::resignations(chats),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)
         | Command::RenewCluster(_)

@@ -52,6 +52,19 @@ pub(super) fn withdraw_resignation(chat: ChatId) -> Flow {
     })
 }
 
+pub(super) fn resignations(chats: Vec<ChatId>) -> Flow {
+    let ask = |env: &mut Env<'_>| {
+        if env.cx.session.versions.agreed() < lanternpost_wire::CAUSES_VERSION {
+            return done(Reply::Resignations(None));
+        }
+        call(Request::Resignations(chats), |_, answer| match answer {
+            Answer::Resignations(all) => done(Reply::Resignations(Some(all))),
+            _ => Err(unexpected()),
+        })
+    };
+    when(|env| env.own.is_signed_in(), ask)
+}
+
 pub(super) fn push_key() -> Flow {
     call(Request::PushKey, |_, answer| match answer {
         Answer::PushKey(key) => done(Reply::Bytes(key)),

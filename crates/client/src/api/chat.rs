@@ -161,6 +161,11 @@ pub enum ChatCommand {
         title: String,
     },
     GroupLog(ChatRef),
+    /// A change to a group that the application makes by itself, and whose facts say why.
+    Automatic {
+        change: Box<Self>,
+        cause: lanternpost_wire::Cause,
+    },
     /// What these devices of the account have done to a group, each since a time in Unix milliseconds.
     GroupUndoing {
         chat: ChatId,

@@ -337,7 +337,7 @@ impl Chats {
             self.relist();
         }
         let serial = self.scheduler.shared.next_serial();
-        let (names, open) = (self.names(), OpenCommand { id, serial, deadline_ms, command });
+        let (names, open) = (self.names(), OpenCommand::new(id, serial, deadline_ms, command));
         self.commands.attempt(cx, &mut self.scheduler, names, open);
     }
 

@@ -6,5 +6,6 @@ mod blocks;
 mod deletions;
 mod listing;
 mod read_marks;
+mod resignations;
 mod stage;
 mod undoing;

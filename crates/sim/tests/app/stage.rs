@@ -25,6 +25,7 @@ struct Home {
 pub struct Stage {
     pub world: World,
     homes: Vec<Home>,
+    is_lost: fn(&Command) -> bool,
 }
 
 /// A command of an app's, with the lines that it has printed so far.
@@ -67,7 +68,12 @@ pub fn start(app: &App, command: Value) -> Running {
 
 impl Stage {
     pub fn new(world: World) -> Self {
-        Self { world, homes: Vec::new() }
+        Self { world, homes: Vec::new(), is_lost: |_| false }
+    }
+
+    /// From now on, these commands of apps end as unconfirmed, and reach no device.
+    pub fn lose(&mut self, is_lost: fn(&Command) -> bool) {
+        self.is_lost = is_lost;
     }
 
     /// Restarts the device under an app.
@@ -99,7 +105,7 @@ impl Stage {
             if done(&mut self.world) {
                 return true;
             }
-            self.homes.iter_mut().for_each(|home| home.exchange(&mut self.world));
+            self.homes.iter_mut().for_each(|home| home.exchange(&mut self.world, self.is_lost));
             self.world.run_for(1);
             // The paused clock moves on only once every task waits.
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -133,7 +139,7 @@ impl Stage {
 }
 
 impl Home {
-    fn exchange(&mut self, world: &mut World) {
+    fn exchange(&mut self, world: &mut World, is_lost: fn(&Command) -> bool) {
         let events = world.events(self.who);
         events[self.reported..].iter().for_each(&self.report);
         self.reported = events.len();
@@ -144,6 +150,10 @@ impl Home {
             }
         }
         while let Ok((command, limit, caller)) = self.calls.try_recv() {
+            if is_lost(&command) {
+                caller.send(Err(Error::Unconfirmed)).ok();
+                continue;
+            }
             let usual_ms = std::mem::replace(&mut world.timeout_ms, limit.as_millis() as u64);
             self.open.push((world.start(self.who, command), caller));
             world.timeout_ms = usual_ms;

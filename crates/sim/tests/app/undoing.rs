@@ -1,8 +1,8 @@
-//! A theft is undone although its removal has waited for the ledger.
+//! A theft is undone, and no more than that, whatever has come of its removal.
 
-use lanternpost_client::{ChatCommand, Command, Person};
-use lanternpost_sim::{BUCKET, World};
-use serde_json::json;
+use lanternpost_client::{ChatCommand, ChatId, Command, Person};
+use lanternpost_sim::{BUCKET, Who, World};
+use serde_json::{Value, json};
 
 use crate::read_marks::unread;
 use crate::stage::{Stage, start};
@@ -57,4 +57,95 @@ async fn what_the_owner_has_read_after_the_thief_stays_read() {
     stage.run(&owner, json!({"device": {"remove": {"devices": [stolen], "undo_hours": 1}}})).await;
     stage.run_for(2_000).await;
     assert_eq!(unread(&mut stage, &owner).await, 1);
+}
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn change(world: &mut World, who: Who, chat: ChatId, (adds, name): (bool, &str)) {
+    let (chat, people) = (chat.into(), vec![Person::Name(name.into())]);
+    world.sync(who);
+    world.chat(
+        who,
+        match adds {
+            true => ChatCommand::AddToGroup { chat, people },
+            false => ChatCommand::RemoveFromGroup { chat, people },
+        },
+    );
+}
+
+fn removal(devices: &[&String], hours: u32) -> Value {
+    json!({"device": {"remove": {"devices": devices, "undo_hours": hours}}})
+}
+
+async fn reads_on(stage: &mut Stage, writer: Who, reader: Who) -> bool {
+    let text = format!("secret {}", stage.world.now_ms());
+    stage.say(writer, "club", &text).await;
+    stage.world.sync(reader);
+    stage.world.shown(reader).contains(&text)
+}
+
+#[tokio::test(start_paused = true)]
+async fn someone_whom_the_thiefs_other_device_added_is_never_brought_back() {
+    let mut world = World::new(3, 3);
+    let [phone, bob, mal] = ["ada", "bob", "mal"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob"]);
+    let planted = world.link(&[tablet]);
+    change(&mut world, planted, chat, (true, "mal"));
+    change(&mut world, tablet, chat, (false, "mal"));
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    let lines = stage.run(&app, removal(&[&stolen], 1)).await;
+    assert!(lines[0]["acts"][0]["obstacle"].as_str().is_some_and(|it| it.contains("approved")));
+    assert!(!reads_on(&mut stage, bob, mal).await);
+}
+
+/// The app's clock is the machine's, so it is years from the simulated cluster's, and stands still.
+#[tokio::test(start_paused = true)]
+async fn the_hours_go_by_the_clusters_clock_and_not_from_a_removal_that_was_declined() {
+    let mut world = World::new(4, 3);
+    let [phone, bob, cyd, mal] = ["ada", "bob", "cyd", "mal"].map(|name| world.sign_up(name).0);
+    let [tablet, laptop] = [(); 2].map(|()| world.link(&[phone]));
+    let chat = world.create_group(phone, "club", &["bob", "cyd"]);
+    let [stolen, other] = [tablet, laptop].map(|it| world.status(it).device.to_string());
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    let asking = start(&app, removal(&[&stolen, &other], 2));
+    assert!(stage.run_until(60_000, |_| asking.count("status", "pending") == 1).await);
+    let id = asking.lines().iter().find_map(|it| it.get("proposal").cloned()).unwrap();
+    stage.run(&app, json!({"proposal": {"decline": {"id": id}}})).await;
+
+    change(&mut stage.world, tablet, chat, (false, "cyd"));
+    stage.world.skip(72 * HOUR_MS);
+    stage.run_for(5_000).await;
+    change(&mut stage.world, tablet, chat, (true, "mal"));
+    let app = stage.open(phone);
+    stage.run(&app, removal(&[&stolen], 2)).await;
+    for out in [cyd, mal] {
+        assert!(!reads_on(&mut stage, bob, out).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_that_had_no_answer_keeps_its_undoing() {
+    let mut world = World::new(5, 3);
+    let [phone, bob, mal] = ["ada", "bob", "mal"].map(|name| world.sign_up(name).0);
+    let [tablet, laptop] = [(); 2].map(|()| world.link(&[phone]));
+    let chat = world.create_group(phone, "club", &["bob"]);
+    change(&mut world, tablet, chat, (true, "mal"));
+    let stolen = world.status(tablet).device;
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    stage.run(&app, json!({"sync": {}})).await;
+    stage.lose(|it| matches!(it, Command::Remove(_)));
+    start(&app, removal(&[&stolen.to_string()], 1));
+    stage.run_for(5_000).await;
+    let said = format!("{:?}", stage.run(&app, json!({"sync": {}})).await);
+    assert!(!said.contains("called off"), "{said}");
+
+    stage.world.sync(laptop);
+    stage.world.call(laptop, Command::Remove(vec![stolen])).unwrap();
+    stage.run(&app, json!({"sync": {}})).await;
+    assert!(!reads_on(&mut stage, bob, mal).await);
 }

@@ -190,7 +190,7 @@ impl Chats {
         if let Some(step) = step.as_mut().filter(|_| has_facts && rules.holds_resignations()) {
             let is_barred = |it| self.bars.check(&who.account, it, proposed.index).is_err();
             let author = (who.account, asker, proposed.new.resigner);
-            step.judge(member_list, author, is_barred, proposed.at_ms, kv)?;
+            step.judge(member_list, author, is_barred, (proposed.at_ms, rules), kv)?;
         }
         let changed =
             step.as_deref().zip(member_list).filter(|_| has_facts && rules.holds_newcomers());

@@ -90,6 +90,16 @@ impl Commands {
 }
 
 impl OpenCommand {
+    pub fn new(id: crate::CommandId, serial: u64, deadline_ms: u64, command: ChatCommand) -> Self {
+        let (command, cause) = match command {
+            ChatCommand::Automatic { change, cause } if chat_of(&change).is_some() => {
+                (*change, Some(cause))
+            }
+            command => (command, None),
+        };
+        Self { id, serial, deadline_ms, command, cause }
+    }
+
     /// A device that is removed or shut out can look nothing up.
     fn may_wait(&self, cx: &Ctx) -> bool {
         self.deadline_ms > cx.now_ms && !cx.removed() && cx.shut_out().is_none()

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_TEXT_BYTES};
-use lanternpost_wire::{ChatId, Members, MessageId, Origin};
+use lanternpost_wire::{Cause, ChatId, Members, MessageId, Origin};
 
 use super::describe::{group_log, info, member_changes};
 use super::keys::former_id;
@@ -26,6 +26,7 @@ pub struct OpenCommand {
     pub serial: u64,
     pub deadline_ms: u64,
     pub command: ChatCommand,
+    pub cause: Option<Cause>,
 }
 
 /// What a command works on.
@@ -102,6 +103,9 @@ impl Runner<'_> {
             | ChatCommand::RenameGroup { .. } => {
                 let (target, group_request) = self.names.group_request(cx, &open.command)?;
                 return self.queue(cx, open, &target, None, Task::Change(group_request));
+            }
+            ChatCommand::Automatic { .. } => {
+                return Err(Error::invalid("that changes no group").into());
             }
             ChatCommand::Vouch { chat, people } => {
                 let target = self.names.group(cx, chat, Intent::Write)?;
@@ -362,6 +366,9 @@ impl Runner<'_> {
             }
             let id = id.unwrap_or_else(|| sender.shared.next_id(cx));
             sender.enqueue(cx, id, task, Some(open.id), open.deadline_ms);
+            if let Some(job) = sender.outbox.jobs.back_mut().filter(|it| it.id == id) {
+                job.cause = open.cause;
+            }
         });
         Err(Halt::Queued)
     }

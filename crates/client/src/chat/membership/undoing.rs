@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_group::{Change, Event, Fact, Title};
 use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_wire::Cause;
 
 use super::MemberState;
 use crate::chat::common::tables::Table;
@@ -20,10 +21,11 @@ impl MemberState {
             let at_ms = || held.date_ms(&fact.id());
             stolen.iter().any(|&(device, since_ms)| by == Some(device) && at_ms() >= since_ms)
         };
-        if !held.group.facts().any(is_stolen) {
+        let is_undoing = |it: &Fact| it.cause() == Some(Cause::Undoing) && it.author() == Some(me);
+        if !held.group.facts().any(|it| is_stolen(it) || is_undoing(it)) {
             return GroupUndoing::default();
         }
-        let undoing = held.group.undoing(is_stolen);
+        let undoing = held.group.undoing(me, is_stolen);
         let dated =
             |(it, stands): (Event, _)| (Event { at_ms: held.date_ms(&it.fact), ..it }, stands);
         let acts = Vec::from_iter(undoing.acts.into_iter().map(dated));
@@ -31,7 +33,8 @@ impl MemberState {
             acts.into_iter().filter_map(|(it, stands)| Some((self.describe(cx, it)?, stands)));
         let acts = acts.collect();
         let steps = undoing.changes.into_iter().filter_map(|it| self.step(&cx.db, it, me));
-        GroupUndoing { acts, steps: steps.collect() }
+        let marked = |it| ChatCommand::Automatic { change: Box::new(it), cause: Cause::Undoing };
+        GroupUndoing { acts, steps: steps.map(marked).collect() }
     }
 
     /// `None` for a change to the account's own place, which is not its to mend, and for an unknown title.

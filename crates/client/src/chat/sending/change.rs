@@ -1,7 +1,7 @@
 //! Turning a user's request into signed facts, and the entry that brings them into the log (S5).
 
 use lanternpost_group::{Draft, Fact, Signer, State};
-use lanternpost_wire::{Body, Denial};
+use lanternpost_wire::{Body, CAUSES_VERSION, Denial};
 
 use super::Sender;
 use super::compose::{Parts, Question, Stop};
@@ -23,12 +23,15 @@ impl Sender<'_> {
         }
         let (mut state, root) = self.starting_point(cx, group_request)?;
         facts.extend(root);
+        let cause = self.outbox.jobs[index]
+            .cause
+            .filter(|_| cx.session.versions.agreed() >= CAUSES_VERSION);
         for change in group_request.changes(signer.account) {
             let (chat, parents) = (self.chat, state.heads().to_vec());
             let era = cx.session_state.cluster_era;
             let at_ms = self.outbox.jobs[index].signed_ms.unwrap_or(cx.now_ms);
-            let fact =
-                Fact::sign(Draft { chat, parents, era, at_ms, signer, change }, &cx.me().signing);
+            let draft = Draft { chat, parents, era, at_ms, signer, change };
+            let fact = Fact::sign_for(cause, draft, &cx.me().signing);
             state.push(&fact).map_err(|invalid| self.deny_if_current(cx, invalid.into()))?;
             facts.push(fact);
         }
@@ -106,6 +109,7 @@ impl Sender<'_> {
         self.outbox.push_front(Job {
             commands: job.commands,
             heads: job.heads,
+            cause: job.cause,
             maybe: true,
             ..rest
         });

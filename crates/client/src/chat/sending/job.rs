@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_group::{Change, Fact, FactId, Title};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Append, FileId, MessageId, Tip};
+use lanternpost_wire::{Append, Cause, FileId, MessageId, Tip};
 
 use crate::api::content::{DISCLOSURE, NAMESAKE};
 use crate::chat::history::last_sent::Coverage;
@@ -119,6 +119,8 @@ pub struct Job {
     pub serial: u64,
     pub id: MessageId,
     pub task: Task,
+    /// Set for a change that the application makes by itself.
+    pub cause: Option<Cause>,
     pub commands: Vec<CommandId>,
     pub deadline_ms: u64,
     /// After this, no copy leaves while the store seems to be down.
@@ -169,6 +171,7 @@ impl Job {
             serial,
             id,
             task,
+            cause: None,
             commands: command.into_iter().collect(),
             deadline_ms,
             last_call_ms: deadline_ms - half_ms.min(ANSWER_MS),

@@ -126,6 +126,10 @@ impl Cost {
             | Request::WatchSignals(_)
             | Request::CancelAttempts { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
+            Request::Resignations(chats) => (
+                Kind::Register,
+                chats.len().clamp(1, lanternpost_wire::MAX_RESIGNATION_GROUPS) as u16,
+            ),
             Request::ReturnFacts { facts, cuts, .. } => {
                 let credentials = facts.iter().map(|it| it.credentials.len()).sum();
                 (Kind::Register, facts.len().max(credentials).max(cuts.len()).max(1) as u16)

@@ -124,10 +124,13 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
                 || changes.any(|change| !change.removed().is_empty());
             (if is_vital { Class::Vital } else { Class::Limited }, Usage::default())
         }
-        Request::CancelAttempts { .. } => (Class::Vital, stores(0)),
+        // What calls an act off is no more limited than the act.
+        Request::CancelAttempts { .. } | Request::WithdrawResignation(_) => {
+            (Class::Vital, stores(0))
+        }
         // A device has one subscription, which each of its syncs renews.
         Request::Subscribe(Some(_)) => (Class::Limited, Usage { bytes: 0, ..stores(0) }),
-        Request::SetMuted { .. } | Request::WithdrawResignation(_) => (Class::Limited, stores(0)),
+        Request::SetMuted { .. } => (Class::Limited, stores(0)),
         // Each makes rows whose keys are longer than the call.
         Request::SetStance { .. } | Request::StanceTurn | Request::Accept(_) => {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })

@@ -255,6 +255,14 @@ impl Gateway {
                 }
                 Step::Do(Command::WithdrawResignation { chat, caller: who, membership_index })
             }
+            Request::Resignations(_)
+                if cx.cluster.active_version() < lanternpost_wire::CAUSES_VERSION =>
+            {
+                return Err(Denial::Unsupported.into());
+            }
+            Request::Resignations(chats) => {
+                return Ok(Start::Plan(plan::group::resignations((account, asker), chats, times?)));
+            }
             Request::Amendments { chat, after } => {
                 Step::current(Query::Amendments { account, asker, chat, after })
             }

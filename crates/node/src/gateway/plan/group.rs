@@ -7,9 +7,13 @@ use lanternpost_crypto::Secret;
 use lanternpost_group::{Change, Fact, FactId, Signer};
 use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Caller, Command, NEEDS_SECOND_DEVICE, Outcome, Query, Resigner, Times};
+use lanternpost_store::{
+    Asker, Caller, Command, NEEDS_SECOND_DEVICE, Outcome, Query, Resigner, Times,
+};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldBar, HeldFact, Role};
+use lanternpost_wire::{
+    Answer, ChatId, Denial, Entry, Failure, HeldBar, HeldFact, MAX_RESIGNATION_GROUPS, Role,
+};
 
 use super::chat::fetch_device_sets;
 use super::{Plan, Planned, Step, StepResult, all, answer, each, unexpected};
@@ -57,6 +61,24 @@ pub(crate) fn resign(
             fetch_device_sets(shard, vec![caller.account], Step::Do(change))
         }
         result => answer(result?),
+    })
+}
+
+/// Lists the requests for an account's resignation from any of `chats`.
+pub(crate) fn resignations(
+    (account, asker): (AccountId, Asker),
+    chats: Vec<ChatId>,
+    times: Times,
+) -> Planned {
+    Denial::check_limit("the number of groups", chats.len(), MAX_RESIGNATION_GROUPS)?;
+    let ask = |chat| Step::current(Query::Resignations { account, asker, chat, times });
+    all(chats.into_iter().map(ask).collect(), |outcomes| {
+        let mut waiting = Vec::new();
+        for outcome in outcomes {
+            let Outcome::Answer(Answer::Resignations(more)) = outcome else { return unexpected() };
+            waiting.extend(more);
+        }
+        Ok(Plan::Answer(Answer::Resignations(waiting)))
     })
 }
 

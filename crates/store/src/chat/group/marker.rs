@@ -141,6 +141,7 @@ impl Chats {
         }
         if Rules::of(version).holds_resignations() {
             step.note_acts(occasion.at_ms);
+            step.end_requests(Rules::of(version), kv);
         }
         let newcomers = Rules::of(version)
             .holds_newcomers()

@@ -2,20 +2,25 @@
 //!
 //! An admin can reverse whatever its stolen device has done, for as long as it keeps its post. So the
 //! loss of that post is what waits. Nothing here gives anyone a power, and nothing happens by itself:
-//! a resignation is refused until it is repeated with enough behind it.
+//! a resignation is refused until it is repeated with enough behind it. A repeat that a device makes
+//! by itself says so, and can only finish that device's request.
+
+use std::collections::BTreeSet;
 
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{ChatId, Denial, Version};
+use lanternpost_wire::{Cause, ChatId, Denial, Version, WaitingResignation};
 use minicbor::{Decode, Encode};
 
-use super::Step;
+use super::{Step, Summary};
+use crate::chat::Chats;
 use crate::chat::device_set::held;
 use crate::chat::state::MemberList;
 use crate::keys::Space;
-use crate::{Asker, Caller, Resigner, Say};
+use crate::rules::Rules;
+use crate::{Asker, Caller, Resigner, Say, Times};
 
 /// From this version on, resignations wait.
 pub const RESIGNATIONS_VERSION: Version = 6;
@@ -23,6 +28,7 @@ pub const RESIGNATIONS_VERSION: Version = 6;
 const LAPSE_MS: u64 = 10 * REMOVAL_WAIT_MS;
 const WITHDRAWN: &str =
     "another of your devices has called this off; to ask anew, repeat the command";
+const ENDED: &str = "the request no longer stands, as after `group stay`, a new heir or 30 days";
 
 /// The devices of one account that have asked for its resignation from one group.
 #[derive(Default, Encode, Decode)]
@@ -47,6 +53,48 @@ struct Request {
     say: Say,
     #[n(3)]
     asked_ms: u64,
+    /// As [`WaitingResignation::leaves`].
+    #[n(4)]
+    leaves: Option<bool>,
+}
+
+impl Requests {
+    /// Drops those that have lapsed, and those of devices that are out or barred.
+    fn keep_standing(
+        &mut self,
+        account: &AccountId,
+        times: Times,
+        is_barred: impl Fn(Asker) -> bool,
+        kv: &Kv,
+    ) {
+        let devices = held(account, kv);
+        self.all.retain(|it| {
+            times.waited_ms(it.asked_ms) < LAPSE_MS
+                && !devices.as_ref().is_some_and(|set| set.bars(&it.device, it.membership_index))
+                && !is_barred(Asker::new(it.device, it.membership_index))
+        });
+    }
+}
+
+impl Chats {
+    /// The requests of `account` that a repeat could finish, when the shard is at `index`.
+    pub(crate) fn resignations(
+        &self,
+        account: &AccountId,
+        chat: ChatId,
+        (times, index): (Times, u64),
+        kv: &Kv,
+    ) -> Vec<WaitingResignation> {
+        let key = Space::Resignations.of(chat).and(account);
+        let Some(Tagged::<Requests>(mut requests)) = key.get(kv) else { return Vec::new() };
+        let is_barred = |it| self.bars.check(account, it, index).is_err();
+        requests.keep_standing(account, times, is_barred, kv);
+        let describe = |Request { device, leaves, asked_ms, .. }| {
+            let wait_ms = REMOVAL_WAIT_MS.saturating_sub(times.waited_ms(asked_ms));
+            WaitingResignation { chat, device, leaves, wait_ms }
+        };
+        requests.all.into_iter().map(describe).collect()
+    }
 }
 
 /// Any device may do this, since it takes nothing from the account.
@@ -73,55 +121,107 @@ impl Step {
         self.after.acted_ms = Some(acted_ms).filter(|it| !it.is_empty());
     }
 
+    /// Forgets the requests that its facts have fulfilled, and those for an heir whom they displace. So
+    /// none lies in wait for a return, or for the old order of succession.
+    pub(super) fn end_requests(&self, rules: Rules, kv: &mut Kv) {
+        if !rules.ends_resignations() {
+            return;
+        }
+        let state = &self.after.state;
+        let seniors = self
+            .admins_before
+            .first()
+            .copied()
+            .into_iter()
+            .chain(state.admins().into_iter().take(1));
+        let losers = Vec::from_iter(self.facts.iter().flat_map(|it| it.losers()).copied());
+        for account in BTreeSet::from_iter(seniors.chain(losers.iter().copied())) {
+            let key = Space::Resignations.of(self.chat).and(account);
+            let Some(Tagged::<Requests>(mut requests)) = key.get(kv) else { continue };
+            let heir = state.successor_of(&account);
+            // A handing over names its heir before it appoints that one.
+            let is_displaced = heir != requests.heir
+                && heir != Summary::load(&self.chat, kv).state.successor_of(&account);
+            let count = requests.all.len();
+            requests.all.retain(|it| {
+                let is_met = losers.contains(&account) && it.leaves == Some(false);
+                state.is_member(&account) && !is_met && !is_displaced
+            });
+            if requests.all.is_empty() && requests.withdrawn.is_none() {
+                key.delete(kv);
+            } else if requests.all.len() < count {
+                key.put(kv, &Tagged(requests));
+            }
+        }
+    }
+
     /// Dates new facts, and refuses them if they are a resignation that has to wait. It then remembers
     /// the request. `is_barred` tells of the devices that have asked before.
     pub(in crate::chat) fn judge(
         &mut self,
         before: Option<&MemberList>,
-        (account, asker, resigner): (AccountId, Asker, Option<Resigner>),
+        author: (AccountId, Asker, Option<Resigner>),
         is_barred: impl Fn(Asker) -> bool,
-        at_ms: u64,
+        (at_ms, rules): (u64, Rules),
         kv: &mut Kv,
     ) -> Result<(), Denial> {
         self.admitted_ms = Some(at_ms);
         self.note_acts(at_ms);
+        self.hold(before, author, is_barred, rules, kv)?;
+        self.end_requests(rules, kv);
+        Ok(())
+    }
+
+    fn hold(
+        &self,
+        before: Option<&MemberList>,
+        (account, asker, resigner): (AccountId, Asker, Option<Resigner>),
+        is_barred: impl Fn(Asker) -> bool,
+        rules: Rules,
+        kv: &mut Kv,
+    ) -> Result<(), Denial> {
+        let Some(fact) = self.facts.iter().find(|it| it.losers().contains(&account)) else {
+            return Ok(());
+        };
         let imported = before.into_iter().flat_map(|it| &it.members.list).filter(|it| it.admin);
         let mut admins = self.admins_before.iter().copied().chain(imported.map(|it| it.account));
-        let Some(rank) = admins.position(|it| it == account) else { return Ok(()) };
-        let heir = self.after.state.admins().first().copied().filter(|_| rank == 0);
+        let rank = admins.position(|it| it == account);
+        let heir = self.after.state.admins().first().copied().filter(|_| rank == Some(0));
         let has_acted = self.after.acted_ms.as_ref().is_some_and(|it| it.contains_key(&account));
-        let resigns = self.facts.iter().any(|it| it.losers().contains(&account));
-        if !resigns || heir.is_none() && !has_acted {
+        let must_wait = heir.is_some() || rank.is_some() && has_acted;
+        let is_repeat = rules.ends_resignations() && fact.cause() == Some(Cause::Repeat);
+        if !must_wait && !is_repeat {
             return Ok(());
         }
 
         let Resigner { say, times } =
             resigner.ok_or(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS })?;
-        let (key, devices) = (Space::Resignations.of(self.chat).and(account), held(&account, kv));
+        let key = Space::Resignations.of(self.chat).and(account);
         let Tagged::<Requests>(mut earlier) = key.get(kv).unwrap_or_default();
-        // A device repeats its request by itself, and would otherwise begin a new wait.
+        // A device of 0.6.0 does not mark its repeat, which would otherwise begin a new wait.
         if let Some(all) = earlier.withdrawn.as_mut().filter(|it| it.contains(&asker.device)) {
             all.retain(|it| *it != asker.device);
             key.put(kv, &Tagged(earlier));
             return Err(Denial::Group(WITHDRAWN.into()));
         }
+        earlier.keep_standing(&account, times, is_barred, kv);
         let mut all = if earlier.heir == heir { earlier.all } else { Vec::new() };
-        all.retain(|it| {
-            times.waited_ms(it.asked_ms) < LAPSE_MS
-                && !devices.as_ref().is_some_and(|set| set.bars(&it.device, it.membership_index))
-                && !is_barred(Asker::new(it.device, it.membership_index))
-        });
+        let leaves = rules.ends_resignations().then(|| !self.after.state.is_member(&account));
+        let is_meant = |it: &Request| it.device == asker.device && it.leaves.or(leaves) == leaves;
+        if is_repeat && !all.iter().any(is_meant) {
+            return Err(Denial::Group(ENDED.into()));
+        }
         let waited_ms = all.iter().map(|it| times.waited_ms(it.asked_ms)).max().unwrap_or(0);
         let is_seconded = say == Say::Settled
             && all.iter().any(|it| it.say == Say::Settled && it.device != asker.device);
-        if say == Say::Final || is_seconded || waited_ms >= REMOVAL_WAIT_MS {
+        if !must_wait || say == Say::Final || is_seconded || waited_ms >= REMOVAL_WAIT_MS {
             key.delete(kv);
             return Ok(());
         }
-        let Asker { device, membership_index, .. } = asker;
+        let (Asker { device, membership_index, .. }, asked_ms) = (asker, times.now_ms);
         match all.iter_mut().find(|it| it.device == device) {
-            Some(own) => own.say = say,
-            None => all.push(Request { device, membership_index, say, asked_ms: times.now_ms }),
+            Some(own) => (own.say, own.leaves) = (say, leaves),
+            None => all.push(Request { device, membership_index, say, asked_ms, leaves }),
         }
         key.put(kv, &Tagged(Requests { heir, all, withdrawn: earlier.withdrawn }));
         Err(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS - waited_ms })
