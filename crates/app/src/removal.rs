@@ -94,7 +94,10 @@ impl App {
         }
         self.conclude_change(line, outcome, out).await?;
         if undo_hours.is_some() && undone != Ok(Outcome::Done) {
-            if undone.is_err() {
+            if let Err(error) = undone {
+                // The removal stands, so the command has not been refused.
+                undone = Ok(Outcome::Unconfirmed);
+                out.emit(Event::Warning { message: error.to_string() }).await?;
                 undoings.edit(&ids, |it| it.stage = Stage::Asked).await?;
             }
             let status = ask!(self.device, Ask::LocalStatus, Reply::Status(it) => it).await?;

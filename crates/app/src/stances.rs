@@ -44,6 +44,9 @@ struct Told {
     /// Each with the version of its setting: one that was changed and changed back must be told again.
     stances: BTreeMap<AccountId, (Stance, Version)>,
     accepted: BTreeSet<ChatId>,
+    /// Those that only a thief has accepted.
+    #[serde(skip)]
+    voided: BTreeSet<ChatId>,
 }
 
 /// How far this device has gone through the stances that a removed one may have taken.
@@ -64,6 +67,7 @@ impl Told {
             era,
             stances: stances.collect(),
             accepted: settings.accepted.keys().copied().collect(),
+            voided: voided_acceptances(settings).collect(),
         }
     }
 
@@ -74,8 +78,14 @@ impl Told {
         let stances =
             changed.map(|(&account, &(stance, _))| Command::SetStance { account, stance, turn });
         let accepted = self.accepted.difference(&told.accepted).copied().map(Command::Accept);
-        stances.chain(accepted).collect()
+        let voided = self.voided.intersection(&told.accepted).copied().map(Command::Unaccept);
+        stances.chain(accepted).chain(voided).collect()
     }
+}
+
+pub(crate) fn voided_acceptances(settings: &Settings) -> impl Iterator<Item = ChatId> {
+    let all = settings.unfiltered().accepted.keys().copied();
+    all.filter(|it| !settings.accepted.contains_key(it))
 }
 
 fn stance(standing: ContactStatus) -> Stance {

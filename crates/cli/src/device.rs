@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::args::{Options, Ui};
-use crate::{input, output, suspend};
+use crate::{input, output, questions, suspend};
 
 pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
     let home = options.home()?;
@@ -42,7 +42,15 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
         if !options.json {
             preview_removal(runtime, app, &command);
         }
-        execute(runtime, app, command, options.json)
+        let mut suspects = Vec::new();
+        let mut outcome = execute(runtime, app, command, options.json, &mut suspects)?;
+        for device in suspects.into_iter().filter(|_| questions::is_attended(options.json)) {
+            if let Some(undoing) = questions::undoing(device)? {
+                let undone = execute(runtime, app, undoing, options.json, &mut Vec::new())?;
+                outcome = if outcome == Outcome::Done { undone } else { outcome };
+            }
+        }
+        Ok(outcome)
     })?;
     if joins && !options.json && Protection::of(&home)? == Some(Protection::None) {
         output::note(format!(
@@ -160,7 +168,11 @@ fn with_app(
     suspend::defer()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-    let (home, keys) = (options.home()?, credentials(options)?);
+    let (home, mut keys) = (options.home()?, credentials(options)?);
+    if questions::is_attended(options.json) {
+        let none = command_line(&["protect", "none"], &[("--home", &options.home)])?;
+        keys.prepare(&home, || questions::first_passphrase(&none))?;
+    }
     let app = runtime.block_on(App::open_with(&home, keys, options.timeout, shows_messages))?;
     let app = if options.no_sync { app.without_sync() } else { app };
     suspend::step_aside_first(runtime.handle().clone(), app.clone());
@@ -177,7 +189,14 @@ fn credentials(options: &Options) -> Result<Credentials, Error> {
     Ok(Credentials { prompt, ..Credentials::from_env()? })
 }
 
-fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result<Outcome> {
+/// Adds to `suspects` each removed device whose acts stand, although it may have been stolen.
+fn execute(
+    runtime: &Runtime,
+    app: &App,
+    command: Command,
+    json: bool,
+    suspects: &mut Vec<String>,
+) -> Result<Outcome> {
     let (app, (out, lines)) = (app.clone(), Out::channel());
     let stopper = out.stopper();
     let if_stopped =
@@ -204,7 +223,8 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
             command => app.run(command, out).await,
         }
     });
-    let printed = output::print(lines, json, || stopper.is_cancelled());
+    let look = |line: &_| suspects.extend(questions::suspect(line));
+    let printed = output::print(lines, json, || stopper.is_cancelled(), look);
     let outcome = runtime.block_on(running)?;
     match printed {
         Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe && !must_be_read => {

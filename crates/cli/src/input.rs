@@ -214,6 +214,9 @@ fn typed_shares(typed: impl BufRead, wanted: SharesWanted, may_prompt: bool) -> 
 
 pub(crate) fn new_passphrase() -> io::Result<String> {
     let passphrase = rpassword::prompt_password("New passphrase: ")?;
+    if passphrase.trim().is_empty() {
+        return Err(io::Error::other("the passphrase is blank; nothing was changed"));
+    }
     if passphrase != rpassword::prompt_password("The same again: ")? {
         return Err(io::Error::other("the two passphrases differ; nothing was changed"));
     }

@@ -6,6 +6,7 @@ mod device;
 mod input;
 mod output;
 mod paste;
+mod questions;
 pub mod stage;
 mod suspend;
 mod web;

@@ -29,11 +29,16 @@ struct Stdout<F> {
     is_stopped: F,
 }
 
-/// Prints lines as they come, until there are no more.
-pub(crate) fn print(mut lines: Lines, json: bool, is_stopped: impl Fn() -> bool) -> io::Result<()> {
+/// Prints lines as they come, until there are no more. `look` sees each of them first.
+pub(crate) fn print(
+    mut lines: Lines,
+    json: bool,
+    is_stopped: impl Fn() -> bool,
+    look: impl FnMut(&Line),
+) -> io::Result<()> {
     let is_file = stdout_file()?.is_some();
     let mut stdout = Stdout { unwritten: Vec::new(), is_file, is_stopped };
-    let printed = print_to(&mut stdout, &mut lines, json);
+    let printed = print_to(&mut stdout, &mut lines, json, look);
     // A line that lacks only its end has been shown.
     if stdout.unwritten.len() > 1 && !lines.give_back() {
         note("warning: a message could not be printed, and is now only in `history`");
@@ -45,6 +50,7 @@ fn print_to(
     stdout: &mut Stdout<impl Fn() -> bool>,
     lines: &mut Lines,
     json: bool,
+    mut look: impl FnMut(&Line),
 ) -> io::Result<()> {
     let mut progress_shown = false;
     loop {
@@ -53,6 +59,7 @@ fn print_to(
         if std::mem::take(&mut progress_shown) {
             write!(io::stderr(), "{CLEAR_LINE}")?;
         }
+        line.iter().for_each(&mut look);
         let has_shares = matches!(line, Some(Line::Shares { .. }));
         match line {
             None => return stdout.flush(),

@@ -140,6 +140,8 @@ pub enum Command {
     Resignations(Vec<ChatId>),
     /// The cluster's Unix time in milliseconds, or 0 until the device has signed in. Answered `Count`.
     ClusterTime,
+    /// Takes back an `Accept`.
+    Unaccept(ChatId),
     /// The last place up to this one, and since the restore before it, at which the store has an entry.
     /// It is the place itself if the account may not read there. Answered `Count`.
     LastKept(ChatId, u64),

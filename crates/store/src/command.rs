@@ -596,6 +596,9 @@ impl Command {
                 lanternpost_wire::BARS_VERSION
             }
             Self::OldHistory { .. } => crate::OLD_HISTORY_VERSION,
+            Self::Consent { consent: Consent::Unaccept, .. } => {
+                lanternpost_wire::Request::UNACCEPT_VERSION
+            }
             Self::WithdrawResignation { .. } => {
                 lanternpost_wire::Request::WITHDRAW_RESIGNATION_VERSION
             }
@@ -679,6 +682,9 @@ pub enum Consent {
     /// added this one, and no one has answered.
     #[n(1)]
     Stance(#[n(0)] Taken),
+    /// It takes back its acceptance. The conversation still counts as answered for its other members.
+    #[n(2)]
+    Unaccept,
 }
 
 /// The facts of a change to a group, whose signatures the gateway has checked.

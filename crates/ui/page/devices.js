@@ -1,6 +1,6 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { tellOfActs } from "./acts.js";
+import { deviceName, forgetReminder, hoursField, remind, removedNode, tellOfActs } from "./acts.js";
 import { all, DiskFailed, hasFailed, inBrowser, listProposals, one, usable } from "./api.js";
 import {
   ask,
@@ -11,7 +11,6 @@ import {
   dialog,
   field,
   fill,
-  folded,
   form,
   h,
   input,
@@ -66,13 +65,13 @@ const FROM_OUTSIDE =
   "No device in good standing asks for this. If a thief has that one, do not sign.";
 const COMPARE =
   "The new device will read all your history. Sign only if it is your own, and shows this check code:";
+const UNDO_ELSEWHERE =
+  "This device is out, so it can undo nothing. If that one was stolen, say when under “Removed devices” on a device that is still in.";
 const SETTLED = "This no longer waits. If it was made, it is under “Latest changes”.";
 
 /** @type {Action | undefined} It outlasts the pane, since its answer may come after the user has left. */
 let latest;
 const progress = h("p", { className: "progress", role: "status" });
-/** @type {Map<string, HTMLElement>} The notice of each device whose settings are yet to be undone. */
-const reminders = new Map();
 /** @type {Map<HTMLDialogElement, string[]>} The dialogs that ask about removals, with their devices. */
 const questions = new Map();
 
@@ -114,21 +113,7 @@ async function conclude(action, areOut) {
   // Repeating it also undoes the settings, if that was asked for.
   reportAnswer(action, await (action.repeat?.() ?? one({ device: "confirm" })));
   if (action.error) takeBack(action.error);
-  if (action.status === "confirmed") for (const id of action.removes) reminders.get(id)?.remove();
-}
-
-/**
- * A device's label, with the start of its id if another has that label too.
- * @param {string} id
- * @param {Map<string, string>} labels
- */
-export function deviceName(id, labels) {
-  const label = labels.get(id)?.trim();
-  if (!label) return id.slice(0, 8);
-  const isShared = [...labels].some(
-    ([other, it]) => other !== id && folded(it.trim()) === folded(label),
-  );
-  return isShared ? `${label} (${id.slice(0, 8)})` : label;
+  if (action.status === "confirmed") for (const id of action.removes) forgetReminder(id);
 }
 
 function showLink() {
@@ -149,7 +134,9 @@ export function devicesPane() {
   );
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
   const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
-  const entrusted = h("ul", "list");
+  const [entrusted, former] = [h("ul", "list"), h("ul", "list")];
+  const removed = section("Removed devices", former);
+  removed.classList.add("for-members");
   const [code, previews] = [input(), previewsButton()];
   /** @type {Map<string, string>} */
   const labels = new Map([["recovery", "the recovery shares"]]);
@@ -213,30 +200,26 @@ export function devicesPane() {
    * @param {number} [hours]
    */
   const removeAndUndo = async (it, hours) => {
-    const [label, askedAt] = [called(it.device), Date.now()];
-    const since = () => hours && hours + Math.round((Date.now() - askedAt) / 3_600_000);
-    const remind = (/** @type {import("./dom.js").Child[]} */ ...words) => {
-      reminders.get(it.device)?.remove();
-      reminders.set(it.device, notice(...words));
-    };
-    const command = () => ({ device: { remove: { devices: [it.device], undo_hours: since() } } });
-    const status = await change(`Remove ${label}`, command, [it.device]).catch((error) => {
-      const words = `The settings that ${label} made are not undone yet. Once it is removed, press this: `;
+    const [{ device }, label] = [it, called(it.device)];
+    const command = () => ({ device: { remove: { devices: [device], undo_hours: hours } } });
+    const status = await change(`Remove ${label}`, command, [device]).catch((error) => {
+      const again = button("Try again", () => remove(it, hours));
       if (hours)
-        remind(
-          words,
-          button("Undo its settings", () => removeAndUndo(it, since())),
-        );
+        remind(device, false, `The settings that ${label} made are not undone yet. `, again);
       throw error;
     });
     if (!hours) return;
     if (status === "pending" || status === "removing") {
-      remind(`This device will undo the settings that ${label} made, once it is removed.`);
-    } else reminders.get(it.device)?.remove();
+      const words = `This device will undo the settings that ${label} made, once it is removed.`;
+      remind(device, true, words);
+    } else forgetReminder(device);
   };
 
-  /** @param {Device} it */
-  const remove = async (it) => {
+  /**
+   * @param {Device} it
+   * @param {number} [given] The hours of an earlier try.
+   */
+  const remove = async (it, given) => {
     const { device, this: own } = it;
     const label = called(device);
     /** @type {Promise<import("./types").RemovalPreview>} */
@@ -246,8 +229,7 @@ export function devicesPane() {
     const patience = new Promise((resolve) => setTimeout(resolve, 2000));
     const preview = await Promise.race([previewing.catch(() => undefined), patience]);
     const approved = preview?.approved.map((it) => it.label).join(", ");
-    const hours = input({ type: "number", min: "1", max: "100000", required: false });
-    const undoes = "Its blocks, other settings and changes to groups of that time are undone.";
+    const [hours, when] = hoursField(false, given);
     const question = ask(
       `Remove ${label}?`,
       "Remove",
@@ -259,7 +241,7 @@ export function devicesPane() {
           "danger",
           "This is the device you are using. You will need another, or your shares.",
         ),
-      !own && field("If it was stolen, how many hours ago?", hours, undoes),
+      !own && (model.me.removed ? h("p", "", UNDO_ELSEWHERE) : when),
       !preview && h("p", "", "Afterwards, check that you know all your devices."),
       !!approved && h("p", "", "Check that you know the devices that it approved: ", approved),
     );
@@ -402,6 +384,15 @@ export function devicesPane() {
       })),
       deviceNode,
     );
+    const gone = [...new Set(named.map(([id]) => id))]
+      .filter((id) => devices.every((it) => it.device !== id))
+      .reverse();
+    reconcile(
+      former,
+      gone.map((device) => ({ device, name: called(device) })),
+      removedNode,
+    );
+    removed.hidden = gone.length === 0;
     reconcile(log, notices.reverse().slice(0, 20), noticeNode);
     list.ariaBusy = log.ariaBusy = null;
     return devices;
@@ -484,6 +475,7 @@ export function devicesPane() {
     "Devices",
     toSign,
     section("Your devices", stale, unfinished, progress, list),
+    removed,
     adding,
     section(
       "Keys and recovery",
@@ -503,7 +495,7 @@ export function devicesPane() {
     ...(inBrowser && !ownLink() ? [section("Connection", frontChoice())] : []),
     section("Latest changes", log),
   );
-  toSign.hidden = entrusted.hidden = true;
+  toSign.hidden = entrusted.hidden = removed.hidden = true;
   list.ariaBusy = log.ariaBusy = "true";
   refresh();
   refreshEntrusted();

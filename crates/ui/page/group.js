@@ -19,10 +19,12 @@ import {
 import { doubtUntil } from "./doubts.js";
 import { chatNamed, isShutOut, model, modelEvents, names } from "./model.js";
 import { called, profileOf } from "./profiles.js";
-import { tellAgain } from "./resignations.js";
+import { checkResignations, tellAgain } from "./resignations.js";
 
 /** More would make the dialog slow to draw. The search finds the rest. */
 const MOST_ROWS = 100;
+const MAY_WAIT = "Giving up an admin's post may take three days, in case a thief has the device.";
+const SECONDS = "Another of your devices has asked for this too, so it may happen at once.";
 const SUCCESSION =
   "You are its only admin, so whoever has been in it longest takes over. To choose, make someone an admin first.";
 
@@ -34,6 +36,12 @@ export async function changeGroup(group) {
   if (backed_up === false) notice(NOT_BACKED_UP);
   if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
   return chat;
+}
+
+/** @param {string} chat */
+function waitIn(chat) {
+  const request = chatNamed(chat)?.resigning;
+  return request && request.device !== model.me.device ? SECONDS : MAY_WAIT;
 }
 
 /** @type {(question: string, label: string, what: string, group: unknown, isDone?: () => boolean) => () => void} */
@@ -64,6 +72,7 @@ function appoint(chat, name) {
     act,
     h("p", "", "They can then add and remove members, appoint admins and rename the group."),
     h("label", "choice", handsOver, "Hand over: I stop being an admin"),
+    h("small", "", MAY_WAIT),
   );
 }
 
@@ -77,7 +86,10 @@ function memberNode({ chat, name, admin, mayChange, displayName }) {
   const [label, question, stays] = other
     ? ["Dismiss as admin", `Dismiss @${name} as an admin?`, "They stay in the group."]
     : ["Step down", "Step down as an admin?", "You stay in the group."];
-  const demote = confirmed(question, label, stays, { admin: { remove: them } });
+  const demote = () => {
+    const what = other ? stays : `${stays} ${waitIn(chat)}`;
+    confirmed(question, label, what, { admin: { remove: them } })();
+  };
   return h(
     "li",
     "",
@@ -104,7 +116,9 @@ export function groupDetails(group) {
     const { members } = now();
     const isOnlyAdmin =
       members.length > 1 && members.every((it) => it.admin === (it.name === model.me.name));
-    const what = isOnlyAdmin ? `${kept} ${SUCCESSION}` : kept;
+    const isAdmin = members.some((it) => it.admin && it.name === model.me.name);
+    const wait = isAdmin && members.length > 1 && waitIn(chat);
+    const what = [kept, isOnlyAdmin && SUCCESSION, wait].filter(Boolean).join(" ");
     confirmed("Leave this group?", "Leave", what, { leave: { chat } }, () => now().left)();
   };
   const [renaming, leaving] = [
@@ -163,4 +177,5 @@ export function groupDetails(group) {
   modelEvents.addEventListener("chats", draw);
   node.addEventListener("close", () => modelEvents.removeEventListener("chats", draw));
   draw();
+  checkResignations();
 }

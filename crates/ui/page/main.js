@@ -1,10 +1,10 @@
 // Starts the page, follows the device, and shows the pane that the address names.
 
-import { tellOfActs } from "./acts.js";
+import { deviceLabels, deviceName, tellOfActs } from "./acts.js";
 import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
-import { deviceName, devicesPane } from "./devices.js";
+import { devicesPane } from "./devices.js";
 import { button, coalesce, describe, fill, h, inSight, insist, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { followFront } from "./front.js";
@@ -57,9 +57,7 @@ function emptyPane() {
 }
 
 async function nameRemovers() {
-  /** @type {import("./types").Notice[]} */
-  const log = await all({ device: "log" });
-  const labels = new Map(log.flatMap((notice) => Object.entries(notice.labels)));
+  const labels = await deviceLabels();
   const { barred_by, removed_by } = model.me;
   return (barred_by ? [barred_by] : removed_by)
     .map((signer) => deviceName(signer, labels))

@@ -19,11 +19,13 @@ export interface Status {
   protection: string;
 }
 
-/** A leaving or stepping down that the device will finish after its wait. */
+/** A leaving or stepping down that one of the account's devices has asked for, and that waits. */
 export interface Resigning {
   chat: string;
+  device: string;
+  finishes_here: boolean;
   leaves: boolean;
-  advice: string;
+  wait_ms: number;
 }
 
 /** Why a conversation's saved messages can't be shown yet. */
@@ -136,6 +138,7 @@ export interface Change {
 /** What a removed device did lately. */
 export interface Acts {
   event: "acts";
+  device: string;
   acts: { at_ms: number; text: string; undone: boolean; obstacle: string | null }[];
   more?: number;
   complete: boolean;

@@ -276,6 +276,9 @@ pub enum Request {
     /// The requests for the account's resignation from these groups. Answered `Resignations`.
     #[n(45)]
     Resignations(#[n(0)] Vec<ChatId>),
+    /// Takes back the account's `Accept` of a group, as when that was a thief's. Answered `Done`.
+    #[n(46)]
+    Unaccept(#[n(0)] ChatId),
     /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
     /// Safe to repeat. Answered `Done`.
     #[n(42)]
@@ -400,6 +403,9 @@ pub enum Request {
 impl Request {
     /// The version that brought [`Self::WithdrawResignation`].
     pub const WITHDRAW_RESIGNATION_VERSION: crate::Version = 6;
+
+    /// The version that brought [`Self::Unaccept`].
+    pub const UNACCEPT_VERSION: crate::Version = 7;
 
     /// The proof with which it signs a connection in.
     pub fn sign_in(&self) -> Option<&SignIn> {

@@ -104,12 +104,7 @@ impl Credentials {
             Some(file) => file,
             None => {
                 let key = Secret::generate(&mut rand::rng());
-                let protection = match (&self.key, &self.passphrase) {
-                    (Some(_), _) => Protection::Key,
-                    (None, Some(_)) => Protection::Passphrase,
-                    (None, None) => Protection::Keyring,
-                };
-                let file = match KeyFile::wrap(&key, protection, self) {
+                let file = match KeyFile::wrap(&key, self.best_protection(), self) {
                     Err(Unwrapped::NoKeyring(_)) => KeyFile::wrap(&key, Protection::None, self),
                     wrapped => wrapped,
                 }?;
@@ -120,6 +115,36 @@ impl Credentials {
         };
         self.check_needed(home)?;
         file.open(self)
+    }
+
+    /// Gives a new home its key, with a person at hand. If there is no secret and no keyring, `choose`
+    /// asks for a passphrase, which these credentials then hold.
+    pub fn prepare(
+        &mut self,
+        home: &Path,
+        choose: impl FnOnce() -> std::io::Result<String>,
+    ) -> Result<(), Error> {
+        if KeyFile::read(home)?.is_some() {
+            return Ok(());
+        }
+        let key = Secret::generate(&mut rand::rng());
+        let file = match KeyFile::wrap(&key, self.best_protection(), self) {
+            Err(Unwrapped::NoKeyring(_)) => {
+                let chosen = choose().map_err(|cause| Error::Invalid(cause.to_string()))?;
+                self.passphrase = Some(chosen.into());
+                KeyFile::wrap(&key, Protection::Passphrase, self)
+            }
+            wrapped => wrapped,
+        }?;
+        file.create(home).map_err(disk_error(home))
+    }
+
+    fn best_protection(&self) -> Protection {
+        match (&self.key, &self.passphrase) {
+            (Some(_), _) => Protection::Key,
+            (None, Some(_)) => Protection::Passphrase,
+            (None, None) => Protection::Keyring,
+        }
     }
 
     /// Whoever gives a secret takes the home to be shut without it.

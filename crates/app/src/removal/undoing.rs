@@ -17,6 +17,7 @@ use crate::device::ask;
 use crate::held::despite_held;
 use crate::index::Settings;
 use crate::note::{Flag, Setting, Tail};
+use crate::stances::voided_acceptances;
 use crate::{App, Event, Out};
 
 /// The undoings of one home.
@@ -134,6 +135,10 @@ impl Undoings<'_> {
         }
         for setting in restated {
             app.tell_self(app.versioned(setting).await?.with_tail(&Tail::Restated)).await?;
+        }
+        // This device may never have told the cluster of them, and so would not take them back.
+        for chat in voided_acceptances(&settings) {
+            app.device.call(Ask::Unaccept(chat)).await?;
         }
         app.tell_stances().await?;
         app.tell_mutes().await?;

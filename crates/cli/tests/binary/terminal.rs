@@ -70,14 +70,40 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
         ("Share 2: ", &shares[1].replacen(' ', " qq", 1)),
         ("Type this share again.", &shares[1]),
         ("Type done", "Done"),
+        ("New passphrase: ", "first horse"),
+        ("The same again: ", "first horse"),
     ];
     let cluster = stage.cluster.cluster_file();
     converse(&["recover", "--cluster", &cluster.to_string_lossy()], &turns, "Recovered @alice")?;
-    let twice = [("New passphrase: ", "correct horse"), ("The same again: ", "correct horse")];
-    converse(&["protect", "passphrase"], &twice, "now encrypted")?;
+    let turns = [
+        ("Passphrase: ", "first horse"),
+        ("New passphrase: ", "correct horse"),
+        ("The same again: ", "correct horse"),
+    ];
+    converse(&["protect", "passphrase"], &turns, "now encrypted")?;
     converse(&["status"], &[("Passphrase: ", "wrong horse")], "does not open")?;
     converse(&["status"], &[("Passphrase: ", "correct horse")], "under the passphrase")?;
     converse(&["status", "--json"], &[], "LANTERNPOST_PASSPHRASE")
+}
+
+#[test]
+fn a_removal_at_a_terminal_asks_when_the_theft_was() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    for (label, typed) in [("retired", ""), ("stolen", "2")] {
+        let other = stage.link("alice", label, &[&alice])?;
+        alice.run(&["unblock", "bob"])?;
+        other.run(&["block", "bob"])?.done()?;
+        let mut command = alice.command();
+        command.args(["device", "remove", label]);
+        let mut session = spawn_command(command, PATIENCE_MS)?;
+        assert!(session.exp_string("how many hours ago")?.contains("is confirmed"));
+        session.send_line("noon")?;
+        session.exp_string("Give a whole number")?;
+        session.send_line(typed)?;
+        let printed = session.exp_eof()?;
+        assert_eq!(printed.contains("undone  blocked @bob"), !typed.is_empty(), "{printed}");
+    }
+    Ok(())
 }
 
 #[test]
@@ -89,6 +115,7 @@ fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
 
 fn paste_shares_between(start: &str, end: &str, is_json: bool) -> Result<()> {
     let World { stage, shares, .. } = world()?;
+    stage.home("new").run(&["protect", "none"])?.done()?;
     let (recover, mut shell) = (stage.home("new").command(), std::process::Command::new("sh"));
     shell.args(["-c", r#""$@"; echo ended; read next; echo "next: $next.""#, "sh"]);
     shell.arg(recover.get_program()).args(recover.get_args());

@@ -502,6 +502,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::LastKept(chat, place) => people::last_kept(chat, place),
         Command::Accept(chat) => people::accept(chat),
         Command::WithdrawResignation(chat) => people::withdraw_resignation(chat),
+        Command::Unaccept(chat) => people::unaccept(chat),
         Command::Resignations(chats) => people::resignations(chats),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)

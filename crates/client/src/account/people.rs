@@ -107,6 +107,16 @@ pub(super) fn accept(chat: ChatId) -> Flow {
     })
 }
 
+pub(super) fn unaccept(chat: ChatId) -> Flow {
+    synced(move |env| {
+        env.cx.db.delete(Table::Accepted.key().bytes(&chat.0));
+        match env.cx.session.versions.agreed() >= Request::UNACCEPT_VERSION {
+            true => tell(Request::Unaccept(chat)),
+            false => done(Reply::Done),
+        }
+    })
+}
+
 pub(super) fn seal_for(name: String, plaintext: Bytes) -> Flow {
     with_facts(name, true, move |env, account| {
         let cx = &mut *env.cx;

@@ -1,7 +1,8 @@
 //! A theft is undone, and no more than that, whatever has come of its removal.
 
 use lanternpost_client::{ChatCommand, ChatId, Command, Person};
-use lanternpost_sim::{BUCKET, Who, World};
+use lanternpost_sim::{BUCKET, Frame, Verdict, Who, World};
+use lanternpost_wire::{FromNode, Request};
 use serde_json::{Value, json};
 
 use crate::read_marks::unread;
@@ -148,4 +149,25 @@ async fn a_removal_that_had_no_answer_keeps_its_undoing() {
     stage.world.call(laptop, Command::Remove(vec![stolen])).unwrap();
     stage.run(&app, json!({"sync": {}})).await;
     assert!(!reads_on(&mut stage, bob, mal).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cluster_is_told_that_a_thiefs_acceptance_is_void() {
+    let mut world = World::new(6, 3);
+    let [phone, mal] = ["ada", "mal"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(mal, "offers", &["ada"]);
+    let stolen = world.status(tablet).device.to_string();
+    let (told, heard) = std::sync::mpsc::channel();
+    world.filter(move |_, frame| {
+        if let Frame::Down(FromNode::Answer { result, .. }, Some(Request::Unaccept(it))) = frame {
+            told.send((*it, result.is_ok())).ok();
+        }
+        Verdict::Pass
+    });
+    let mut stage = Stage::new(world);
+    let [owner, thief] = [phone, tablet].map(|who| stage.open(who));
+    stage.run(&thief, json!({"accept": {"chat": chat.to_string()}})).await;
+    stage.run(&owner, removal(&[&stolen], 1)).await;
+    assert_eq!(heard.try_recv(), Ok((chat, true)));
 }

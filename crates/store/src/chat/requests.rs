@@ -203,6 +203,7 @@ impl Chats {
                 muted_at: None,
                 ..before
             },
+            Consent::Unaccept => Preferences { is_accepted: false, ..before },
             Consent::Accept | Consent::Stance(_) => {
                 Preferences { is_accepted: true, muted_at: None, ..before }
             }

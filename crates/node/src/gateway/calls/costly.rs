@@ -161,6 +161,7 @@ impl Cost {
             | Request::BeginSenderSession { .. }
             | Request::SetStance { .. }
             | Request::Accept(_)
+            | Request::Unaccept(_)
             | Request::WithdrawResignation(_)
             | Request::StanceTurn
             | Request::PushKey

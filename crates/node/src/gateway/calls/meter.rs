@@ -132,9 +132,10 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::Subscribe(Some(_)) => (Class::Limited, Usage { bytes: 0, ..stores(0) }),
         Request::SetMuted { .. } => (Class::Limited, stores(0)),
         // Each makes rows whose keys are longer than the call.
-        Request::SetStance { .. } | Request::StanceTurn | Request::Accept(_) => {
-            (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })
-        }
+        Request::SetStance { .. }
+        | Request::StanceTurn
+        | Request::Accept(_)
+        | Request::Unaccept(_) => (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) }),
         // A new device must learn where its history ends, or later messages would count as old.
         Request::ChangesSince { backlog: None, .. } => (Class::Vital, Usage::default()),
         Request::Register { .. }

@@ -385,6 +385,13 @@ impl Gateway {
             Request::SecretsFor { holder, epochs } => {
                 Step::current(Query::Secrets { account, key: holder.key(), epochs })
             }
+            Request::Unaccept(chat) => {
+                if cx.cluster.active_version() < Request::UNACCEPT_VERSION {
+                    return Err(Denial::Unsupported.into());
+                }
+                let consent = Consent::Unaccept;
+                Step::Do(Command::Consent { chat, is_direct: false, account, consent })
+            }
             Request::Accept(chat) => Step::Do(Command::Consent {
                 chat,
                 is_direct: false,
