@@ -4,6 +4,7 @@ use std::os::unix::process::CommandExt;
 
 use anyhow::Result;
 use lanternpost::stage::Running;
+use lanternpost_app::Protection;
 use rexpect::session::spawn_command;
 
 use crate::{World, world};
@@ -70,17 +71,11 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
         ("Share 2: ", &shares[1].replacen(' ', " qq", 1)),
         ("Type this share again.", &shares[1]),
         ("Type done", "Done"),
-        ("New passphrase: ", "first horse"),
-        ("The same again: ", "first horse"),
     ];
     let cluster = stage.cluster.cluster_file();
     converse(&["recover", "--cluster", &cluster.to_string_lossy()], &turns, "Recovered @alice")?;
-    let turns = [
-        ("Passphrase: ", "first horse"),
-        ("New passphrase: ", "correct horse"),
-        ("The same again: ", "correct horse"),
-    ];
-    converse(&["protect", "passphrase"], &turns, "now encrypted")?;
+    let twice = [("New passphrase: ", "correct horse"), ("The same again: ", "correct horse")];
+    converse(&["protect", "passphrase"], &twice, "now encrypted")?;
     converse(&["status"], &[("Passphrase: ", "wrong horse")], "does not open")?;
     converse(&["status"], &[("Passphrase: ", "correct horse")], "under the passphrase")?;
     converse(&["status", "--json"], &[], "LANTERNPOST_PASSPHRASE")
@@ -107,6 +102,28 @@ fn a_removal_at_a_terminal_asks_when_the_theft_was() -> Result<()> {
 }
 
 #[test]
+fn a_new_home_with_no_keyring_asks_a_person_for_a_passphrase_and_a_script_for_none() -> Result<()> {
+    let World { stage, .. } = world()?;
+    let command = |name: &str, args: &[&str]| {
+        let mut command = stage.home(name).command();
+        let no_keyring = format!("unix:path={}", stage.home(name).dir.join("no bus").display());
+        command.env_remove("LANTERNPOST_KEY").env("DBUS_SESSION_BUS_ADDRESS", no_keyring);
+        command.args(args).arg("--cluster").arg(stage.cluster.cluster_file());
+        command
+    };
+    let mut session = spawn_command(command("carol", &["signup", "carol"]), PATIENCE_MS)?;
+    for prompt in ["New passphrase: ", "The same again: "] {
+        session.exp_string(prompt)?;
+        session.send_line("correct horse")?;
+    }
+    session.exp_eof()?;
+    assert!(command("dave", &["signup", "dave"]).output()?.status.success());
+    let protections = ["carol", "dave"].map(|it| Protection::of(&stage.home(it).dir));
+    assert_eq!(protections, [Ok(Some(Protection::Passphrase)), Ok(Some(Protection::None))]);
+    Ok(())
+}
+
+#[test]
 fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
     paste_shares_between("", "", false)?;
     paste_shares_between("", "", true)?;
@@ -115,7 +132,6 @@ fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
 
 fn paste_shares_between(start: &str, end: &str, is_json: bool) -> Result<()> {
     let World { stage, shares, .. } = world()?;
-    stage.home("new").run(&["protect", "none"])?.done()?;
     let (recover, mut shell) = (stage.home("new").command(), std::process::Command::new("sh"));
     shell.args(["-c", r#""$@"; echo ended; read next; echo "next: $next.""#, "sh"]);
     shell.arg(recover.get_program()).args(recover.get_args());

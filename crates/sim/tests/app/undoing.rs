@@ -171,3 +171,21 @@ async fn the_cluster_is_told_that_a_thiefs_acceptance_is_void() {
     stage.run(&owner, removal(&[&stolen], 1)).await;
     assert_eq!(heard.try_recv(), Ok((chat, true)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_title_is_put_back_once() {
+    let mut world = World::new(7, 3);
+    let [phone, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob"]);
+    world.sync(tablet);
+    world.chat(tablet, ChatCommand::RenameGroup { chat: chat.into(), title: "mine".into() });
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    for _ in 0..2 {
+        assert_eq!(stage.run(&app, removal(&[&stolen], 1)).await[0]["acts"][0]["undone"], true);
+    }
+    let log = stage.run(&app, json!({"group": {"log": {"chat": "club", "all": true}}})).await;
+    assert_eq!(log.iter().filter(|it| it["change"].to_string().contains("renamed")).count(), 2);
+}

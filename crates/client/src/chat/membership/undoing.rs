@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_group::{Change, Event, Fact, Title};
+use lanternpost_group::{Change, Fact, Kind, Title};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::Cause;
 
@@ -25,12 +25,18 @@ impl MemberState {
         if !held.group.facts().any(|it| is_stolen(it) || is_undoing(it)) {
             return GroupUndoing::default();
         }
-        let undoing = held.group.undoing(me, is_stolen);
-        let dated =
-            |(it, stands): (Event, _)| (Event { at_ms: held.date_ms(&it.fact), ..it }, stands);
-        let acts = Vec::from_iter(undoing.acts.into_iter().map(dated));
-        let acts =
-            acts.into_iter().filter_map(|(it, stands)| Some((self.describe(cx, it)?, stands)));
+        let mut undoing = held.group.undoing(me, is_stolen);
+        undoing.acts.iter_mut().for_each(|(it, _)| it.at_ms = held.date_ms(&it.fact));
+        let present = held.group.state().title();
+        // A title that has been put back has a new salt, and so another commitment.
+        let text = |it: &Hash| Some(self.earlier_title(&cx.db, it)?.text);
+        let present = present.and_then(|it| text(&it));
+        let is_back = |it: &mut Change| matches!(it, Change::Rename(it) if present.is_some() && text(it) == present);
+        if undoing.changes.pop_if(is_back).is_some() {
+            undoing.acts.iter_mut().for_each(|(it, stands)| *stands &= it.kind != Kind::Renamed);
+        }
+        let acts = undoing.acts.into_iter();
+        let acts = acts.filter_map(|(it, stands)| Some((self.describe(cx, it)?, stands)));
         let acts = acts.collect();
         let steps = undoing.changes.into_iter().filter_map(|it| self.step(&cx.db, it, me));
         let marked = |it| ChatCommand::Automatic { change: Box::new(it), cause: Cause::Undoing };
