@@ -66,4 +66,5 @@ notes could be parted by a crash. So one note has a tail with what she asked for
 - The order in which members joined is not restored. It matters only when no admin is left.
 - A fact from before `cluster upgrade`, or one that came back after a loss to a device that had not seen it, has only its signer's date.
 - A report that the thief's last hours cover is void, even if the owner made it. The list of acts names it, and she can repeat it.
-- The hours are counted on the asker's clock, and compared with the cluster's.
+
+An undoing's own facts are [marked since 0.7.0](facts-name-their-cause.md).

@@ -100,6 +100,7 @@ impl Model {
             }
             Command::AwaitBackup(_) => Reply::Change(lanternpost_client::ChangeStatus::Confirmed),
             Command::CountRemoved => Reply::Count(self.removed),
+            Command::Departures => Reply::Departures(BTreeMap::new()),
             Command::Contact { name } => Reply::Contact(Contact {
                 name,
                 account: BOB,
