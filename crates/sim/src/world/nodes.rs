@@ -105,9 +105,19 @@ fn invitation_keys() -> InvitationKeys {
 impl World {
     /// An invitation, for a cluster that asks for one.
     pub fn invite(&mut self) -> String {
+        self.invite_until(None)
+    }
+
+    /// The same, with the Unix time at which it expires.
+    pub fn invite_until(&mut self, expires_at_s: Option<u32>) -> String {
         let sign = |digest: &Hash| Ok::<_, Infallible>(operator().sign("", &digest.0).0.to_vec());
-        let Ok(code) =
-            Invitation::mint((&cluster_key(), self.present_era), None, None, &mut self.rng, sign);
+        let Ok(code) = Invitation::mint(
+            (&cluster_key(), self.present_era),
+            None,
+            expires_at_s,
+            &mut self.rng,
+            sign,
+        );
         code
     }
 

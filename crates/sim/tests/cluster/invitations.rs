@@ -66,6 +66,30 @@ fn a_restore_ends_the_invitations_whose_use_it_may_have_lost() {
 }
 
 #[test]
+fn an_interrupted_sign_up_outlasts_its_invitation_only_if_it_has_made_its_account() {
+    let outcomes = Vec::from_iter((0..60).step_by(2).map(|cut_ms| {
+        let mut world = World::with(1, Setup { nodes: 1, invitations: true, ..Setup::default() });
+        let code = world.invite();
+        let bob = sign_up(&mut world, "bob", &code).unwrap();
+        let invitation = Some(world.invite_until(Some((world.unix_ms() / 1_000) as u32 + 30)));
+        let command = || SignUp { invitation: invitation.clone(), ..SignUp::new("ada", "") };
+        let ada = world.add_device();
+        world.start(ada, Command::SignUp(command()));
+        world.run_for(cut_ms);
+        world.crash(ada);
+        world.kill_node(1);
+        world.start_node(1);
+        world.run_for(40_000);
+        let exists = world.call(bob, Command::Contact { name: "ada".into() }).is_ok();
+        world.restart(ada);
+        _ = world.call(ada, Command::SignUp(command()));
+        assert_eq!(world.call(ada, Command::Sync).is_ok(), exists, "cut after {cut_ms} ms");
+        exists
+    }));
+    assert!(outcomes.contains(&false) && outcomes.contains(&true), "{outcomes:?}");
+}
+
+#[test]
 fn a_lost_account_returns_however_late_and_from_a_linked_device() {
     let mut world = cluster();
     let (code, backup) = (world.invite(), world.back_up());

@@ -49,10 +49,16 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, era: u64, now_ms: u64) -
             })
         })
     };
-    // A sign-up that took its invitation in time may still finish.
+    // A sign-up that made its account in time may still hear of that. Any other ends for good.
     let Some((claim, why)) = lapsed else { return begin() };
     Step::current(Query::Find(claim)).with_result(move |owner| match owner {
-        Ok(Outcome::Answer(Answer::Account(owner))) if owner == account => begin(),
+        Ok(Outcome::Answer(Answer::Account(owner))) if owner == account => {
+            Step::Do(Command::Abandon { account }).with_result(move |ended| match ended {
+                Ok(_) => Err(why.into()),
+                Err(Failure::Denied(_)) => begin(),
+                Err(failure) => Err(failure),
+            })
+        }
         Ok(_) | Err(Failure::Denied(_)) => Err(why.into()),
         Err(failure) => Err(failure),
     })
