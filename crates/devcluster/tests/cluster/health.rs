@@ -80,7 +80,7 @@ fn a_cluster_with_fewer_nodes_than_replicas_is_not_healthy_but_waiting_ends() {
 fn status_names_a_zone_that_holds_a_majority_however_it_is_spelt() {
     let shell = Shell::new();
     let [a, b, c] = [(); 3].map(|()| free_addr());
-    shell.run(&format!("cluster init --shards 6 a={a}/x b={b}/X c={c}/y"));
+    shell.run(&format!("cluster init --without-ledger --shards 6 a={a}/x b={b}/X c={c}/y"));
     let _nodes = ["a", "b", "c"].map(|name| {
         shell.run(&format!("node join operator/{name}.token --dir {name} --no-run"));
         shell.start_without_http(name)
