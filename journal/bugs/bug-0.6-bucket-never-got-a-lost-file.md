@@ -5,4 +5,4 @@
 - **Cause:** The note of the loss was final.
 - **Fix:** The leader asks for such a piece each minute, and the scrub tells each later leader of it.
 - **Cost:** One read a minute for each lost piece.
-- **Test:** `a_piece_that_was_taken_for_lost_is_copied_once_its_node_is_back`. It was written after the fix, and was not run on the old code. The finder's script failed before, and holds now.
+- **Test:** `a_piece_that_was_taken_for_lost_is_copied_once_its_node_is_back`. The tests came after the fix, and fail with it switched off. The finder's script failed before, and holds now.

@@ -5,4 +5,4 @@
 - **Cause:** Each object was looked at once, after a minute.
 - **Fix:** The last object that was found sound is read each minute too, and its loss begins a scrub. A restore can go back to the last sound head. The first minute remains.
 - **Cost:** One read a minute for each node.
-- **Test:** `a_bucket_that_goes_back_by_minutes_is_mended_within_one`. It was written after the fix, and was not run on the old code. The finder's script failed before, and holds now.
+- **Test:** `a_bucket_that_goes_back_by_minutes_is_mended_within_one`. The tests came after the fix, and fail with it switched off. The finder's script failed before, and holds now.

@@ -5,4 +5,4 @@
 - **Cause:** A head that could not be read counted as no head.
 - **Fix:** A receipt repeats its object's heads, and the shard is compared with those. If both are damaged, the shard waits. Trimming reads its floor again before it deletes. See [the decision](../decisions/an-untrusted-store.md).
 - **Cost:** A receipt has some hundred bytes for each shard, where it had none.
-- **Test:** `old_disks_never_serve_although_the_only_object_that_shows_them_up_is_damaged`. It was written after the fix, and was not run on the old code. The finder's script failed before, and holds now.
+- **Test:** `old_disks_never_serve_although_the_only_object_that_shows_them_up_is_damaged`. The tests came after the fix, and fail with it switched off. The finder's script failed before, and holds now.

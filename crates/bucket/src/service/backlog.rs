@@ -292,3 +292,49 @@ impl State {
         status
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_replica::Tapped;
+    use lanternpost_store::Moment;
+
+    use super::*;
+
+    /// A look at the replica of shard 0 in `lane`, which leads if it has a `term`.
+    fn look(lane: u8, (since, until): (u64, u64), term: Option<u64>) -> Look {
+        let mut writes = Tapped::default();
+        (writes.since, writes.until, writes.term) = (since, until, term);
+        let (moment, files) = (Moment { commands: until, ..Moment::default() }, Files::None);
+        let stamp =
+            Stamp { moment, ledger: None, version: None, era: 0, shards: 1, at_ms: 0, files };
+        let leading = term.map(|term| Leading {
+            lead: Lead { claim: Default::default(), term },
+            stamp,
+            file_log_end: 0,
+            history_wait_ms: None,
+            moved_bytes: 0,
+            round: 0,
+        });
+        Look { shard: 0, lane, writes, leading, opening: None, is_current: true }
+    }
+
+    #[test]
+    fn a_second_replica_on_the_node_neither_ends_the_track_nor_continues_its_writes() {
+        for (first, second) in [(0, 1), (1, 0)] {
+            let mut state = State::default();
+            let take =
+                |state: &mut State, looks| state.take(Time::default(), looks, &Pace::default());
+            take(&mut state, vec![look(first, (0, 5), Some(1))]);
+            let id = state.begin_track(0, None).unwrap();
+            take(&mut state, vec![look(first, (5, 8), Some(1)), look(second, (3, 6), None)]);
+            take(&mut state, vec![look(second, (6, 9), None), look(first, (8, 9), Some(1))]);
+            assert!(state.shard(0).track(id).is_some());
+            assert_eq!(state.shard(0).kept.reach, 0);
+
+            take(&mut state, vec![look(first, (9, 10), None), look(second, (9, 10), Some(2))]);
+            let backlog = state.shard(0);
+            let ends = Vec::from_iter(backlog.kept.batches.iter().map(|it| it.writes.until));
+            assert_eq!((backlog.lead().map(|it| it.term), ends), (Some(2), vec![6, 9, 10]));
+        }
+    }
+}

@@ -88,7 +88,10 @@ impl HttpService for Direct {
         let is_read = request.method() == Method::GET;
         let response = self.send(request).await?;
         match response.status() {
-            StatusCode::TOO_MANY_REQUESTS => Err(refusal(lanternpost_bucket::SLOW_DOWN)),
+            StatusCode::TOO_MANY_REQUESTS => {
+                let cause = io::Error::other(lanternpost_bucket::SLOW_DOWN);
+                Err(HttpError::new(HttpErrorKind::Request, cause))
+            }
             status if !status.is_success() => Ok(response),
             _ if is_listing => checked_listing(response).await,
             _ if is_read && is_page(&response) => Err(not_a_store()),
@@ -114,10 +117,7 @@ fn is_page(response: &HttpResponse) -> bool {
 }
 
 fn not_a_store() -> HttpError {
-    refusal("something other than the store answers, such as a proxy's page")
-}
-
-fn refusal(cause: &'static str) -> HttpError {
+    let cause = "something other than the store answers, such as a proxy's page";
     HttpError::new(HttpErrorKind::Decode, io::Error::other(cause))
 }
 

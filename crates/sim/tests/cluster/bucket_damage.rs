@@ -212,7 +212,7 @@ fn a_bucket_that_takes_no_write_is_still_trimmed_after_a_restart() {
 }
 
 #[test]
-fn the_backup_keeps_up_while_a_node_has_a_shard_in_two_lanes() {
+fn the_backup_keeps_up_through_changes_of_lanes() {
     let mut setup = Setup { shards: 2, ..Setup::default() };
     setup.tuning.copy_bytes_per_s = 20_000;
     let mut world = World::with(10, setup);
@@ -281,4 +281,15 @@ fn a_restart_stores_no_history_a_second_time() {
     let copy = caught_up(&mut world);
     assert!((before + 1..before + 10_000).contains(&objects(&mut world)["history"].1));
     assert_eq!(restored_texts(&mut world, &copy, people), texts);
+}
+
+#[test]
+#[should_panic(expected = "an earlier state passes for the latest")]
+fn known_issue_a_newest_pack_that_is_lost_with_its_receipt_goes_unnoticed_at_first() {
+    let (mut world, people @ [ada, _]) = chatting(14, 1, Pace::default());
+    let pack = pack_of(&mut world, |world| _ = world.say(ada, "@bob", "second"));
+    world.ledger_store(BUCKET).0.retain(|name, _| !name.ends_with(&pack));
+    let (is_whole, copy) = (is_whole(&mut world), world.bucket_now().unwrap());
+    let has_all = restored_texts(&mut world, &copy, people) == ["first", "second"];
+    assert!(has_all || !is_whole, "an earlier state passes for the latest");
 }
