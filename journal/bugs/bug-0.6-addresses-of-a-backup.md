@@ -4,6 +4,6 @@
 
 **Cause.** A list that could not be read counted as empty, and only the operator's own list was held against `--off`.
 
-**Fix.** Such a list fails `verify` and `restore`. An address that only the backup knows must be taken by a new node or named in `--off`. A backup in a bucket still has no addresses.
+**Fix.** Such a list fails `verify` and `restore`. An address that only the backup knows must be taken by a new node or named in `--off`.
 
 **Test.** `a_restore_asks_about_every_node_that_its_backup_knows`. It was written with the fix, and the script showed the failure.

@@ -44,7 +44,7 @@ impl LedgerStore {
         Ok(())
     }
 
-    /// Fails unless all of these are as they were written.
+    /// Fails unless all of these are as they were written, and can be replayed.
     pub fn check_records(&self, mut records: impl Iterator<Item = (Chain, Place)>) -> Result<()> {
         while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
             let replies = self.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;

@@ -49,7 +49,8 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.
         let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
-        unreadable = share.copy_pieces(&settings.files.folder(&data)).map_err(failed)?;
+        let pieces = settings.files.folder(&data);
+        unreadable = share.copy_pieces(&pieces, restore.needs_files).map_err(failed)?;
         let mut get = |ledger, op: &Op| match ledgers.get(&ledger) {
             Some(store) => {
                 store.run(op.clone()).map_err(|it| format!("can't read the ledger: {it}"))

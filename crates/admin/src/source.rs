@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use lanternpost_backup::{Chain, Choice, LEDGER_VERSION, Place};
 use lanternpost_bucket::{Cut, Extent, Hold};
@@ -235,18 +235,23 @@ impl Share<'_> {
         }
     }
 
-    /// Returns how many of the pieces the backup lacks.
-    pub fn copy_pieces(&self, to: &PieceFolder) -> Result<usize> {
-        match self {
+    /// Returns how many of the pieces the backup lacks. If it `needs_files`, it fails unless the cluster had
+    /// lost those.
+    pub fn copy_pieces(&self, to: &PieceFolder, needs_files: bool) -> Result<usize> {
+        let remedy = "copy the backup again, or repeat `cluster restore` with --give-up-files";
+        let (lost, bad) = match self {
             Self::Follower(backup, shards) => {
+                if needs_files {
+                    backup.check_file_lists().map_err(|error| anyhow!("{error:#}; {remedy}"))?;
+                }
                 let pieces = Pieces::of(backup.dir());
                 let lost = pieces.lost().iter().filter(|name| shards.contains(&name.shard)).count();
-                shards
-                    .iter()
-                    .try_fold(lost, |lacked, shard| Ok(lacked + pieces.copy_to(*shard, to)?))
+                (lost, shards.iter().map(|shard| pieces.copy_to(*shard, to)).sum::<Result<_>>()?)
             }
-            Self::Objects(share) => Ok(share.pieces(|name, bytes| to.write(name, bytes))?),
-        }
+            Self::Objects(share) => share.pieces(|name, bytes| to.write(name, bytes))?,
+        };
+        ensure!(bad == 0 || !needs_files, "{bad} pieces are damaged or missing; {remedy}");
+        Ok(lost + bad)
     }
 
     /// Brings the loaded shards to the end of their messages, which is later if a ledger `is_whole`.

@@ -94,6 +94,10 @@ pub struct Restore {
     /// The accounts that the operator has closed and opened. If there are any, they follow the token's other fields.
     #[serde(skip)]
     pub closures: Vec<Closure>,
+    /// Whether the operator has found every file in the backup, so that a copy which lacks one is refused.
+    /// It is the second bit of the byte for [`Token::awaits_backup`].
+    #[serde(skip)]
+    pub needs_files: bool,
 }
 
 impl Token {
@@ -160,8 +164,10 @@ impl fmt::Display for Token {
         let mut bytes = lanternpost_wire::to_bytes(self);
         let closures = self.restore.as_ref().map_or(&[][..], |it| &it.closures);
         let keys = (!self.keyring.0.is_empty()).then(|| lanternpost_wire::to_bytes(&self.keyring));
-        let mut ending = match self.awaits_backup || keys.is_some() {
-            true => vec![self.lanes.unwrap_or(0), self.awaits_backup.into()],
+        let needs_files = self.restore.as_ref().is_some_and(|it| it.needs_files);
+        let flags = u8::from(self.awaits_backup) | u8::from(needs_files) << 1;
+        let mut ending = match flags > 0 || keys.is_some() {
+            true => vec![self.lanes.unwrap_or(0), flags],
             false => Vec::from_iter(self.lanes),
         };
         ending.extend(keys.unwrap_or_default());
@@ -200,7 +206,9 @@ impl FromStr for Token {
             if let rest @ [_, ..] = &rest[decoder.position()..] {
                 let (ledger, rest) = postcard::take_from_bytes(rest).context(DAMAGED)?;
                 (token.ledger, token.lanes) = (ledger, rest.first().copied().filter(|it| *it > 0));
-                token.awaits_backup = rest.get(1) == Some(&1);
+                let flags = rest.get(1).copied().unwrap_or(0);
+                token.awaits_backup = flags & 1 > 0;
+                token.restore.iter_mut().for_each(|it| it.needs_files = flags & 2 > 0);
                 if let [_, _, keys @ ..] = rest
                     && !keys.is_empty()
                 {

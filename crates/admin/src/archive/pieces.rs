@@ -250,7 +250,7 @@ impl Pieces {
     }
 
     /// Copies a shard's pieces to a node's folder.
-    /// Returns how many could not be read. One bad file must not stand in the way of all the rest.
+    /// Returns how many could not be read.
     pub fn copy_to(&self, shard: ShardId, to: &PieceFolder) -> Result<usize> {
         let mut unreadable = 0;
         self.walk(shard, |name| {

@@ -153,7 +153,8 @@ impl Operator {
         }
         // A backup that can't be written must still restore.
         let is_noted = backup.folder().is_none_or(|it| it.note_restore(era).is_ok());
-        let restore = Some(Restore { backup: backup.id(), era, closures: self.closures()? });
+        let (closures, needs_files) = (self.closures()?, !give_up_files);
+        let restore = Some(Restore { backup: backup.id(), era, closures, needs_files });
         let issue = |node| {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ledger: ledger.clone(), ..token })

@@ -13,8 +13,8 @@ use lanternpost_store::{OldSegment, OldSegments, SentFiles};
 
 use super::{Cut, LaterRecord};
 use crate::contents::{Contents, Loader};
-use crate::format::Files;
-use crate::objects::{AT_ONCE, all};
+use crate::format::{Files, loss_name};
+use crate::objects::{AT_ONCE, all, has};
 use crate::pieces::read_piece;
 use crate::{Error, Objects};
 
@@ -135,22 +135,26 @@ impl Share<'_> {
         Ok(later)
     }
 
-    /// Gives `keep` each piece of its shards' files. Returns how many the backup lacks.
+    /// Gives `keep` each piece of its shards' files. Returns how many the cluster had lost, and how many
+    /// more are damaged or missing.
     pub fn pieces(
         &self,
         mut keep: impl FnMut(&PieceName, &Bytes) -> std::io::Result<()>,
-    ) -> Result<usize, DiskError> {
-        let (objects, mut lacked) = (&*self.objects, 0);
+    ) -> Result<(usize, usize), DiskError> {
+        let (objects, mut lost, mut bad) = (&*self.objects, 0, 0);
         let is_copied = |shard: &ShardId| self.cut.head(*shard).stamp.files != Files::LeftOut;
         for (shard, contents) in self.contents.iter().filter(|it| is_copied(it.0)) {
             for names in self.cut.piece_names(objects, (*shard, contents))?.chunks(AT_ONCE) {
                 let pieces = block_on(all(names.iter().map(|name| read_piece(objects, name))))?;
                 for (name, piece) in names.iter().zip(pieces) {
-                    lacked += usize::from(piece.is_none());
-                    piece.iter().try_for_each(|bytes| keep(name, bytes))?;
+                    match piece {
+                        Some(bytes) => keep(name, &bytes)?,
+                        None if block_on(has(objects, &loss_name(name)))? => lost += 1,
+                        None => bad += 1,
+                    }
                 }
             }
         }
-        Ok(lacked)
+        Ok((lost, bad))
     }
 }

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use lanternpost_admin::{RestoreOptions, convert_backup, verify_backup};
 
+use crate::commands::Shell;
+use crate::files::pieces_in;
 use crate::founding::{back_up, site};
 use crate::uploader::Uploader;
 use crate::world::{Cluster, PATIENCE};
@@ -80,4 +82,31 @@ fn damage_to_the_ledger_that_stops_a_restore_is_found_by_verify() {
     assert_both_refuse(&cluster, &dir, "is damaged");
     fs::remove_file(line).unwrap();
     verify_backup(&dir).unwrap();
+    fs::remove_file(of_kind("/bases/")).unwrap();
+    assert_both_refuse(&cluster, &dir, "the ledger has lost");
+}
+
+#[test]
+fn a_node_refuses_a_copy_of_the_backup_that_has_lost_a_file() {
+    for has_objects in [false, true] {
+        let (mut cluster, shell) = (Cluster::with(1, |it| it.shards = 2), Shell::new());
+        let (dir, copy) = (cluster.backup_dir(), shell.path("copy"));
+        Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+        back_up(&cluster, &dir);
+        match has_objects {
+            true => convert_backup(&dir, &copy).unwrap(),
+            false => fs::rename(dir, &copy).unwrap(),
+        }
+        cluster.kill(0).unwrap();
+        let sites = [site("a", &cluster.nodes()[0].addr)];
+        let token = cluster.operator().restore(&copy, &sites).unwrap().tokens.remove(0);
+        fs::write(shell.path("a.token"), token.to_string()).unwrap();
+        let pieces =
+            if has_objects { files_in(&copy.join("backup/files")) } else { pieces_in(&copy) };
+        let join = "node join a.token --dir a --backup copy --no-run";
+        fs::rename(&pieces[0], shell.path("aside")).unwrap();
+        shell.fails(join, "--give-up-files");
+        fs::rename(shell.path("aside"), &pieces[0]).unwrap();
+        shell.run(join);
+    }
 }

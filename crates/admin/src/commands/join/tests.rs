@@ -196,8 +196,12 @@ fn restored_and_emptied() -> (TempDir, PathBuf, Token, Joining) {
     let mut tar = std::process::Command::new("tar");
     assert!(tar.args(["-xzf", archive]).current_dir(root.path()).status().unwrap().success());
     let (node, backup) = (root.path().join("node"), root.path().join("backup"));
-    let restore =
-        Restore { closures: Vec::new(), backup: Backup::open(&backup).unwrap().id, era: 1 << 32 };
+    let restore = Restore {
+        closures: Vec::new(),
+        needs_files: true,
+        backup: Backup::open(&backup).unwrap().id,
+        era: 1 << 32,
+    };
     let token = Token { restore: Some(restore), ..token };
     let options = Joining { backup: Some(backup), ..Default::default() };
     (0..2).for_each(|_| join(&node, &token, &options).unwrap());
