@@ -93,8 +93,11 @@ fn read_folder(backup: &Backup, purpose: Purpose) -> Result<BackupSummary> {
     let check_files = || {
         let summary = Backup::open(dir)?.verify_pieces(summary)?;
         // `verify` reports these beside all else that it has found.
-        let count = if purpose.is_check() { 0 } else { summary.unreadable_pieces };
-        ensure!(count == 0, "the backup lacks {count} pieces that the bucket failed to read");
+        if !purpose.is_check() {
+            let (unread, uncopied) = (summary.unreadable_pieces, summary.uncopied_pieces);
+            ensure!(unread == 0, "the backup lacks {unread} pieces that the bucket failed to read");
+            ensure!(uncopied == 0, "the backup had yet to copy {uncopied} pieces that it needs");
+        }
         Ok(summary)
     };
     or_give_up("files", check_files())

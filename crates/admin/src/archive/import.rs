@@ -40,11 +40,12 @@ impl Backup {
         for shard in 0..self.cut.points.len() as u16 {
             pieces.walk(shard, |name| name.map(|name| _ = listed.insert(name)))?;
         }
-        // A piece that the folder once had is not one that the cluster has lost.
-        let may_lack = coverage.is_empty() || coverage.behind_since_s.is_some();
+        // A piece that the folder once had, or has yet to copy, is not one that the cluster has lost.
         let piece = |name: &PieceName| match pieces.read(name) {
             Ok(bytes) => Ok(Some(bytes)),
-            Err(_) if !listed.contains(name) && (may_lack || lost.contains(name)) => Ok(None),
+            Err(_) if !listed.contains(name) && (coverage.is_empty() || lost.contains(name)) => {
+                Ok(None)
+            }
             Err(_) => Err(Error::Damaged(name.path())),
         };
         let import = Import {

@@ -181,6 +181,8 @@ pub struct BackupSummary {
     pub lost_pieces: usize,
     /// How many it lacks because a bucket listed them and failed to read them. They may be sound.
     pub unreadable_pieces: usize,
+    /// How many its messages need, and it had yet to copy. Only [`verify_backup`](crate::verify_backup) counts them.
+    pub uncopied_pieces: usize,
     /// How many it lacks because it leaves a bucket out. Only [`verify_backup`](crate::verify_backup) counts them.
     pub pieces_left_out: usize,
 }
@@ -314,6 +316,7 @@ impl Backup {
             lost_pieces: lost.len(),
             // With the bucket left out, so are they, and nothing asks for them again.
             unreadable_pieces: if self.manifest.files.is_empty() { 0 } else { unreadable.len() },
+            uncopied_pieces: 0,
             pieces_left_out: 0,
         }
     }
@@ -322,8 +325,8 @@ impl Backup {
     pub fn verify_pieces(&self, summary: BackupSummary) -> Result<BackupSummary> {
         let summary =
             self.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))?;
-        let pieces_left_out = read_latest(&self.dir, Self::check_sent_files)?;
-        Ok(BackupSummary { pieces_left_out, ..summary })
+        let (pieces_left_out, uncopied_pieces) = read_latest(&self.dir, Self::check_sent_files)?;
+        Ok(BackupSummary { pieces_left_out, uncopied_pieces, ..summary })
     }
 
     /// Adds each listed piece's `size` to a summary.

@@ -16,11 +16,11 @@ const FILES_VERSION: lanternpost_wire::Version = 4;
 
 impl Backup {
     /// Fails if it lacks a piece of a sent file, and does not admit that as left out, lost or yet to come.
-    /// Returns how many it has left out.
-    pub(super) fn check_sent_files(&self) -> Result<usize> {
+    /// Returns how many it has left out, and how many are yet to come.
+    pub(super) fn check_sent_files(&self) -> Result<(usize, usize)> {
         let coverage = &self.manifest.files;
         if coverage.is_empty() && self.active_version() < Some(FILES_VERSION) {
-            return Ok(0);
+            return Ok((0, 0));
         }
         let covered_s = coverage.behind_since_s.unwrap_or(u64::MAX).saturating_sub(CLOCK_SLACK_S);
         let mut shards = Vec::from_iter(self.cut.points.iter().map(|_| SentFiles::default()));
@@ -34,23 +34,22 @@ impl Backup {
             stretch.entries.commands.iter().for_each(|command| files.see_command(command, era));
             Ok(())
         })?;
-        let (pieces, mut missing) = (Pieces::of(&self.dir), 0);
+        let (pieces, mut missing, mut uncopied) = (Pieces::of(&self.dir), 0, 0);
         // A note goes only after its piece is listed, so the notes are read first.
         let mut lost = BTreeSet::from_iter(pieces.lost());
         lost.retain(|name| !coverage.is_empty() || !pieces.is_unreadable(name));
         for (shard, files) in (0..).zip(shards) {
-            let uploads = files.whole_before(covered_s.saturating_mul(1_000));
-            let mut needed = BTreeSet::from_iter(uploads.flat_map(|upload| {
-                let name = move |hash| PieceName { shard, upload: upload.number, hash };
-                upload.pieces.iter().map(move |piece| name(piece.hash))
-            }));
-            pieces.walk(shard, |name| name.map(|name| _ = needed.remove(&name)))?;
-            missing += needed.difference(&lost).count();
+            let before = |ms| files.whole_before(ms).flat_map(|it| PieceName::all(shard, it));
+            let mut lacked = &BTreeSet::from_iter(before(u64::MAX)) - &lost;
+            pieces.walk(shard, |name| name.map(|name| _ = lacked.remove(&name)))?;
+            missing +=
+                before(covered_s.saturating_mul(1_000)).filter(|it| lacked.remove(it)).count();
+            uncopied += lacked.len();
         }
         ensure!(
             missing == 0 || coverage.is_empty(),
             "the backup never copied {missing} pieces that its messages need; back up to a new folder"
         );
-        Ok(missing)
+        Ok((missing, uncopied))
     }
 }

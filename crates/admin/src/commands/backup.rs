@@ -134,10 +134,14 @@ pub(super) fn describe(dir: &Path, summary: &BackupSummary, json: bool) -> Resul
         files_behind_s,
         lost_pieces,
         unreadable_pieces,
+        uncopied_pieces,
         pieces_left_out,
     } = summary.clone();
     let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
     let verdict = match (pieces_left_out, unreadable_pieces) {
+        _ if uncopied_pieces > 0 => {
+            format!("is sound, but had yet to copy {uncopied_pieces} pieces of its messages' files")
+        }
         (0, 0) => "is whole".into(),
         (0, _) => format!(
             "is sound, but lacks {unreadable_pieces} pieces of files, which the bucket failed to read"
@@ -169,7 +173,7 @@ pub(super) fn describe(dir: &Path, summary: &BackupSummary, json: bool) -> Resul
         "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
         "shards_behind": shards_behind, "files_behind_s": files_behind_s,
         "lost_pieces": lost_pieces, "pieces_left_out": pieces_left_out, "era": era,
-        "unreadable_pieces": unreadable_pieces
+        "unreadable_pieces": unreadable_pieces, "uncopied_pieces": uncopied_pieces
     });
     say(json, line, text)
 }

@@ -370,7 +370,9 @@ impl ClusterArgs {
             Command::Verify { backup, key, skip_bucket } => {
                 let summary = key.find(backup, &self.operator)?.verify()?;
                 backup::describe(backup, &summary, json)?;
-                if summary.unreadable_pieces > 0 || summary.pieces_left_out > 0 && !skip_bucket {
+                if summary.unreadable_pieces + summary.uncopied_pieces > 0
+                    || summary.pieces_left_out > 0 && !skip_bucket
+                {
                     return Ok(UNHEALTHY.into());
                 }
             }

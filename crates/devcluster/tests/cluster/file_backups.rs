@@ -75,6 +75,12 @@ fn verify_dates_missing_files_from_before_a_followers_pause() {
     wait_until("a cut lacks it", || verify_backup(&dir).unwrap().files_behind_s.is_some());
     let summary = verify_backup(&dir).unwrap();
     assert!(summary.taken_at_s - summary.files_behind_s.unwrap() <= sent_s, "{summary:?}");
+    wait_until("it has the message", || verify_backup(&dir).unwrap().uncopied_pieces == 2);
+    cluster.kill(0).unwrap();
+    cluster.kill_follower().unwrap();
+    let sites = [crate::founding::site("a", &cluster.nodes()[0].addr)];
+    let refusal = cluster.operator().restore(&dir, &sites).map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("yet to copy 2 pieces"), "{refusal:#}");
 }
 
 #[test]

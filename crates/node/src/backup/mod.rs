@@ -8,7 +8,8 @@
 //!
 //! Before [`TIERS_VERSION`] a cut is one round, as in Chandy and Lamport's snapshots. A node that first
 //! sees the marker, from the follower or from a peer, makes its note at once, and passes the marker to
-//! all peers ahead of anything else.
+//! all peers ahead of anything else. Nodes still do that for a single backup, so that its messages end at
+//! one point of each sender's series. Between lanes, or a device's two nodes, no order ensures that.
 
 mod answering;
 mod catalog;

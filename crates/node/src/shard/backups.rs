@@ -284,7 +284,8 @@ impl Source {
                 if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
                     return;
                 }
-                let is_ordered = cx.host.active_version() < TIERS_VERSION;
+                // A single backup reaches some nodes later than others, and its few rounds cost little.
+                let is_ordered = cx.host.active_version() < TIERS_VERSION || !marker.follows;
                 let last_passed_ms = before.as_ref().map(|run| run.passed_on_ms).filter(|at_ms| {
                     !is_ordered
                         && !is_news
