@@ -6,3 +6,6 @@
 - **Fix:** The sizes are shares of the budget, two shards fold at once, and writes are taken each second whatever the bucket does.
 - **Cost:** A small node copies a shard's rows again after a shorter outage.
 - **Test:** Only the finder's script, since memory is shown by measurement. It failed before, and holds now.
+
+With an eighth of the budget for the backlog, the script held once and then failed, at 265 MiB of the 256 that it allows. A pack that hung also kept its batches. With those freed and the shares halved, three runs took 224 to 232 MiB.
+An outage still adds about 80 MiB, which we have not traced.

@@ -297,6 +297,7 @@ where
 /// Adds a pack's end, and then the length of that.
 pub(crate) fn end_pack(name: &str, mut layers: Vec<u8>, end: &PackEnd) -> Bytes {
     let end = seal(name, end);
+    layers.reserve_exact(end.len() + 8);
     layers.extend(end.iter().chain(&(end.len() as u64).to_be_bytes()));
     layers.into()
 }

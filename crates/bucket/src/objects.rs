@@ -105,7 +105,9 @@ impl Span {
     pub async fn read(&self, objects: &dyn Objects) -> Result<Bytes, Error> {
         let range = self.offset..self.offset.saturating_add(self.bytes);
         let found = read_range(objects, &self.object, range).await?;
-        found.filter(|it| hash(it) == self.hash).ok_or_else(|| self.damaged())
+        found
+            .filter(|it| it.len() as u64 == self.bytes && hash(it) == self.hash)
+            .ok_or_else(|| self.damaged())
     }
 
     pub async fn decode<T>(&self, objects: &dyn Objects) -> Result<T, Error>

@@ -123,8 +123,8 @@ impl Pace {
         let usual = Self::default();
         Self {
             part_bytes: (memory_bytes / 128).clamp(1 << 20, usual.part_bytes),
-            backlog_bytes: (memory_bytes / 8).min(usual.backlog_bytes),
-            cache_bytes: (memory_bytes / 16).min(usual.cache_bytes),
+            backlog_bytes: (memory_bytes / 16).min(usual.backlog_bytes),
+            cache_bytes: (memory_bytes / 32).min(usual.cache_bytes),
             ..usual
         }
     }

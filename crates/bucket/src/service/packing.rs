@@ -58,6 +58,8 @@ struct Step {
     since: u64,
     /// What the next layer is to have. There may be none, if only a head is due.
     batches: Vec<Batch>,
+    /// The last of their looks at which the shard had no later writes anywhere.
+    seen_ms: Option<u64>,
     /// See [`Track::held`](super::backlog::Track::held).
     held: Arc<BTreeMap<u64, u64>>,
     /// Where the track then ends.
@@ -82,7 +84,18 @@ impl Backlog {
         let head = track.head_at(stamp, None);
         let is_due = !batches.is_empty() || head.is_some() && track.published != Some(stamp);
         let (since, tail, held) = (track.end(), track.tail.clone(), track.held.clone());
-        is_due.then_some(Step { shard, track: track.id, since, batches, held, stamp, tail, head })
+        let seen_ms = batches.iter().filter_map(|it| it.current_ms).max();
+        is_due.then_some(Step {
+            shard,
+            track: track.id,
+            since,
+            batches,
+            seen_ms,
+            held,
+            stamp,
+            tail,
+            head,
+        })
     }
 }
 
@@ -91,7 +104,9 @@ impl Step {
     fn write(&mut self, packs: &mut Packs) {
         let may_split = self.stamp.version >= Some(SPLIT_LAYERS_VERSION);
         let most_bytes = if may_split { packs.object_bytes } else { usize::MAX };
-        let mut writes = self.batches.iter().map(|it| it.writes.merged()).reduce(Writes::then);
+        // The store may be silent for long, and the backlog must be free to drop these meanwhile.
+        let batches = std::mem::take(&mut self.batches);
+        let mut writes = batches.into_iter().map(|it| it.writes.merged()).reduce(Writes::then);
         let is_new = |(log, pos): &(u64, u64)| self.held.get(log) < Some(pos);
         writes.iter_mut().for_each(|it| it.records.retain(|place, _| is_new(place)));
         let parts = writes.into_iter().flat_map(|it| split(it, most_bytes));
@@ -128,14 +143,14 @@ impl State {
     }
 
     fn note_pack(&mut self, steps: Vec<Step>, packs: Vec<(String, Bytes)>, cache_bytes: usize) {
-        for Step { shard, track: id, batches, stamp, tail, mut head, .. } in steps {
+        for Step { shard, track: id, seen_ms, stamp, tail, mut head, .. } in steps {
             let backlog = self.shard(shard);
             let Some(track) = backlog.track(id) else { continue };
             if stamp.moment.commands > track.end() {
                 track.held = Arc::default();
             }
             (track.stamp, track.tail) = (stamp, tail);
-            track.seen_ms = batches.iter().map(|it| it.current_ms).fold(track.seen_ms, Option::max);
+            track.seen_ms = track.seen_ms.max(seen_ms);
             head.iter_mut().zip(&track.base).for_each(|(head, base)| head.catch_up(base));
             head.iter().for_each(|head| backlog.publish(id, head));
             backlog.unpointed = head.or(backlog.unpointed.take());
