@@ -4,7 +4,9 @@ use lanternpost_identity::{Change, FullFact, Invalid, Keyring, Refusal};
 use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
-use super::flow::{Env, Flow, call, done, sleep, synced, synced_if_possible, try_call, unexpected};
+use super::flow::{
+    Env, Flow, call, done, sleep, synced, synced_facts, synced_if_possible, try_call, unexpected,
+};
 use super::give_back::after_resubmitting;
 use super::losses::whole_key;
 use super::own::Removals;
@@ -98,6 +100,13 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
     let batch = batch.into_iter().map(|full| (full.fact, full.secrets)).collect();
     submission.attempts += 1;
     try_call(Request::Submit(batch), |env, answer| {
+        // A recovery is made afresh, once it has stopped the devices from writing.
+        if submission.sequel.is_some() && matches!(answer, Ok(Answer::Missed(_))) {
+            let behind = Verdict::Denied(Denial::Fact(Refusal::Behind.to_string()));
+            return try_call(Request::HoldFacts, |_, _| {
+                synced_facts(|env| (submission.then)(env, behind))
+            });
+        }
         if answer == Ok(Answer::Done) {
             *env.at_deadline = submission.stored.clone();
         }
@@ -105,9 +114,6 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
             _ if env.journal()?.contains(submission.full.fact.id()) => {
                 *env.at_deadline = submission.stored;
                 (submission.then)(env, Verdict::Admitted)
-            }
-            Ok(Answer::Missed(_)) if submission.sequel.is_some() => {
-                (submission.then)(env, Verdict::Denied(Denial::Fact(Refusal::Behind.to_string())))
             }
             Ok(Answer::Missed(_)) if submission.attempts < MAX_ATTEMPTS => attempt(env, submission),
             Ok(Answer::Missed(_)) => Err(Error::refused(

@@ -102,7 +102,7 @@ pub trait Referee {
     }
 
     /// Whether a batch by which the recovery key swaps members for a new device may leave any number of heads.
-    /// A thief could otherwise hold it off, even with facts that no one has been shown.
+    /// A thief could otherwise hold it off with facts that no one has been shown.
     fn lets_recoveries_cross(&self) -> bool {
         false
     }

@@ -1,7 +1,8 @@
 //! A recovery never leaves an account with no device.
 
 use lanternpost_client::{Command, Error};
-use lanternpost_sim::{BUCKET, Who, World};
+use lanternpost_sim::{BUCKET, Frame, Verdict, Who, World};
+use lanternpost_wire::Request;
 
 use crate::ledger::{cut_ledger, has_read};
 use crate::{ada_with, assert_agree, at_every_step, hold_submissions, removal};
@@ -54,6 +55,31 @@ fn a_recovery_without_the_ledger_bars_the_thief_and_later_brings_its_device_in()
         assert_eq!(world.texts(new, "@bob"), ["hello", "secret", "later", "back"]);
         assert_agree(&mut world, &[new]);
     }
+}
+
+#[test]
+fn a_recovery_that_a_rotation_has_overtaken_opens_its_epoch_although_the_ledger_fails() {
+    let (mut world, [thief], shares) = ada_with(45);
+    world.use_bucket_ledger();
+    let (bob, new) = (world.sign_up("bob").0, world.add_device());
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who == new && matches!(call.request, Request::Submit(_)) => {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    let ticket = world.start(new, recover(&shares));
+    world.run_for(200);
+    world.change(&[thief], Command::Rotate);
+    world.say(bob, "@ada", "under the thief's key");
+    world.crash(bob);
+    world.set_ledger_up(BUCKET, false);
+    world.release();
+    world.finish(ticket).expect_err("the ledger is down");
+    world.set_ledger_up(BUCKET, true);
+    world.run_for(20_000);
+    world.sync(new);
+    assert_eq!(world.texts(new, "@bob"), ["under the thief's key"]);
 }
 
 #[test]

@@ -28,6 +28,7 @@ mod refills;
 mod restores;
 mod session;
 mod signing_in;
+mod theft_stories;
 mod thieves;
 
 use lanternpost_client::{ChangeStatus, Command, DeviceId, Error, Event, Reply, Status};

@@ -1,6 +1,6 @@
 //! While the recovery key fetches an account's facts, its devices may not add to them (K6).
 
-use lanternpost_identity::{AccountId, DeviceId, Journal, Publication};
+use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, Journal, Publication};
 use lanternpost_replica::Kv;
 use lanternpost_wire::Denial;
 
@@ -15,6 +15,22 @@ const HOLD_MS: u64 = 3_600_000;
 impl Accounts {
     pub(crate) fn recovery_key(&mut self, account: &AccountId, kv: &Kv) -> Option<DeviceId> {
         self.load(account, kv).ok()?.1.recovery_key()
+    }
+
+    /// Whether `batch` is a new recovery that brings its device in, and lacks facts that its author could
+    /// have fetched. Keys may have been sealed to their epochs, which that device could not open.
+    pub(crate) fn is_stale_recovery(
+        &mut self,
+        account: &AccountId,
+        batch: &[(Fact, FactSecrets)],
+        kv: &Kv,
+    ) -> bool {
+        let [(removal, _), (joining, _)] = batch else { return false };
+        let journal = self.journals.open(account, kv);
+        journal.recovery_key() == Some(removal.author())
+            && joining.change().is_some_and(|it| it.device().is_some())
+            && !journal.contains(removal.id())
+            && removal.parents() != journal.heads()
     }
 
     pub(crate) fn publication(&mut self, account: &AccountId, kv: &Kv) -> Publication {

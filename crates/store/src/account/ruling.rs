@@ -28,6 +28,8 @@ pub(super) struct Ruling {
     has_checked_in: bool,
     /// As [`Terms::may_lack_changes`].
     may_lack_changes: bool,
+    /// As [`Terms::has_unseen_facts`].
+    has_unseen_facts: bool,
     /// What to record in place of a batch that is refused as pending.
     pub deferred: Deferred,
 }
@@ -124,7 +126,7 @@ impl Referee for Ruling {
     }
 
     fn lets_recoveries_cross(&self) -> bool {
-        self.rules.keeps_a_device()
+        self.rules.keeps_a_device() && self.has_unseen_facts
     }
 }
 
@@ -141,6 +143,7 @@ impl Ruling {
             is_held,
             has_checked_in,
             may_lack_changes,
+            has_unseen_facts: terms.has_unseen_facts,
             deferred: Deferred::default(),
         }
     }

@@ -15,7 +15,7 @@ use crate::chat::Stage;
 use crate::keys::{InLedger, Space};
 use crate::ledger::record::{Part, Row};
 use crate::rules::Rules;
-use crate::{Change, Closure, Command, Held, Outcome, Reply, Restriction, Times, Work};
+use crate::{Change, Closure, Command, Held, Origin, Outcome, Reply, Restriction, Times, Work};
 
 pub(super) type Ran = Result<(Work, Option<Change>), Denial>;
 
@@ -137,6 +137,11 @@ impl Shard {
         let rules = Rules::of(version);
         match command {
             _ if !rules.keeps_bars() => {}
+            Command::Admit { account, ref facts, origin: Origin::New, .. }
+                if self.accounts.is_stale_recovery(&account, facts, kv) =>
+            {
+                return Ok((Work::Ready(Ok(Outcome::Answer(Answer::Missed(Vec::new())))), None));
+            }
             Command::Restrict { account, restriction: Restriction::Suspend, .. } => {
                 return self.suspend_at_once(account, (version, command, bytes), kv);
             }
