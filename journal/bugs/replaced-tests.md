@@ -873,7 +873,7 @@ No one else has read these changes yet.
 
 | Judge | Before | Now |
 |---|---|---|
-| A device's bar | A bar whose author was outvoted was excused for the whole story. | It is excused only for messages that the device was given after someone had asked for its author's removal. Seed 7000114 showed that an author can also be outvoted with no vote ever listed, so its removal before the target's counts too. |
+| A device's bar | A bar whose author was outvoted was excused for the whole story. | It is excused only for messages that the device was given after someone had asked for its author's removal. Seed 7000114 showed that an author can also be outvoted with no vote ever listed, so its removal before the target's counts too. In seed 7100943 the judge took a device that had merely been told of a bar for its author. |
 | What a departing member lacks | All from the offer of its departure was excused. | Only what follows the marker of a bar, or a joining that the departure has crossed. |
 
 A gap in a log is still excused once all its members have been offered a departure.

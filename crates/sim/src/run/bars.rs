@@ -28,6 +28,8 @@ pub(super) struct Bars {
     frames: u64,
     /// The frame in which each device's removal was first asked for.
     asked: BTreeMap<DeviceId, u64>,
+    /// Who has asked for it.
+    askers: BTreeMap<DeviceId, BTreeSet<Who>>,
     /// The frame in which a device was first given each entry.
     given: BTreeMap<(Who, MessageId), u64>,
 }
@@ -47,6 +49,7 @@ impl Bars {
         self.frames += 1;
         for device in targets(frame) {
             self.asked.entry(device).or_insert(self.frames);
+            self.askers.entry(device).or_default().insert(who);
         }
         for stored in entries(frame) {
             self.given.entry((who, stored.entry.id)).or_insert(self.frames);
@@ -116,9 +119,17 @@ impl Bars {
         record.is_some_and(|it| it.roster.iter().all(|seat| is_parting(seat.account)))
     }
 
+    /// Who may have barred `device`. A promise also names those whom others have barred.
+    fn authors(&self, promise: &Promise, device: DeviceId) -> Vec<Who> {
+        match self.askers.get(&device).filter(|it| !it.contains(&promise.to)) {
+            Some(others) => others.iter().copied().collect(),
+            None => vec![promise.to],
+        }
+    }
+
     /// Whether `who` was given a message before anyone had asked for the removal of `asker`.
-    fn was_given_early(&self, who: Who, id: MessageId, asker: Option<DeviceId>) -> bool {
-        let asked = asker.and_then(|it| self.asked.get(&it)).copied().unwrap_or(u64::MAX);
+    fn was_given_early(&self, who: Who, id: MessageId, asker: DeviceId) -> bool {
+        let asked = self.asked.get(&asker).copied().unwrap_or(u64::MAX);
         self.given.get(&(who, id)).is_some_and(|at| *at < asked)
     }
 
@@ -209,11 +220,15 @@ impl Run {
                 let is_later = |id: &&MessageId| bars.is_after(promise, id);
                 if promise.barred.devices.contains(&device) && journal.is_out(device) {
                     // A bar that has ended no longer keeps earlier messages back.
-                    let asker = self.actors.get(&promise.to).and_then(|it| it.id);
-                    let has_lasted = !self.was_outvoted(promise.to)
-                        && !asker.is_some_and(|it| is_removed_before(journal, it, device));
-                    let is_closed =
-                        |id: &&MessageId| has_lasted || bars.was_given_early(who, **id, asker);
+                    let ended = bars.authors(promise, device).into_iter().filter_map(|by| {
+                        let id = self.actors.get(&by)?.id?;
+                        (self.was_outvoted(by) || is_removed_before(journal, id, device))
+                            .then_some(id)
+                    });
+                    let ended = Vec::from_iter(ended);
+                    let is_closed = |id: &&MessageId| {
+                        ended.iter().all(|by| bars.was_given_early(who, **id, *by))
+                    };
                     let others = wire.entries.iter().filter(|it| it.entry.device != device);
                     closed[0]
                         .extend(others.map(|it| &it.entry.id).filter(is_later).filter(is_closed));
