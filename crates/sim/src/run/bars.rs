@@ -119,10 +119,10 @@ impl Bars {
         record.is_some_and(|it| it.roster.iter().all(|seat| is_parting(seat.account)))
     }
 
-    /// Who may have barred `device`. A promise also names those whom others have barred.
+    /// Who may have barred `device`. A promise also names accomplices, and those whom others have barred.
     fn authors(&self, promise: &Promise, device: DeviceId) -> Vec<Who> {
         match self.askers.get(&device).filter(|it| !it.contains(&promise.to)) {
-            Some(others) => others.iter().copied().collect(),
+            Some(others) => others.iter().copied().chain([promise.to]).collect(),
             None => vec![promise.to],
         }
     }

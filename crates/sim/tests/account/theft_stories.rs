@@ -103,7 +103,7 @@ impl Story {
         (0..12).for_each(|_| self.step());
         self.world.set_ledger_up(BUCKET, self.rng.random_bool(0.5));
         let remove = Command::Remove(vec![id(&mut self.world, self.thief)]);
-        for who in self.owners[..2].to_vec() {
+        for &who in &self.owners[..2] {
             self.world.call(who, remove.clone()).ok();
         }
         self.world.send(self.bob, "@ada", "the last secret");
