@@ -56,8 +56,8 @@ It works only while the owner is still an admin, which is why [resignations wait
 ## Two ways round it, which a tester found
 
 **A device of the thief's own.** The thief linked one, acted on that, and had it remove itself. The undoing went by the named device, and so listed nothing. It now follows the links from that device.
-It reports by itself only a device that is out, whose link is dated within the theft, and that no one but the thief's devices signed. A link's date is its author's word, so a thief can backdate it.
-Such a device is then listed, with the command that undoes it. Undoing every approved device would have cost the owner her own laptop's settings.
+It reports by itself only a device that is out, whose link is dated within the theft, and that no one but the thief's devices signed. A link's date was its author's word, until [the store dated links](../bugs/bug-0.6-thief-backdates-a-link.md).
+Any other approved device is listed, with the command that undoes it. Undoing every approved device would have cost the owner her own laptop's settings.
 
 **The owner repeats the thief's word.** `contact add` and `unblock` saved the standing that they kept, under the owner's name. Saving nothing would lose to a block that comes back after a restore, and two
 notes could be parted by a crash. So one note has a tail with what she asked for and who gave the rest, and it is read as two settings. 0.5.0 reads the note alone.

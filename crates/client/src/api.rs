@@ -142,6 +142,9 @@ pub enum Command {
     ClusterTime,
     /// Takes back an `Accept`.
     Unaccept(ChatId),
+    /// As `Links`, but the latest have the cluster's dates. A link's own date is the
+    /// word of the device that approved it.
+    DatedLinks,
     /// The last place up to this one, and since the restore before it, at which the store has an entry.
     /// It is the place itself if the account may not read there. Answered `Count`.
     LastKept(ChatId, u64),

@@ -277,6 +277,14 @@ pub enum Query {
         #[n(3)]
         index: u64,
     },
+    /// Answered `LinkAges`.
+    #[n(174)]
+    LinkAges {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        times: Times,
+    },
     /// Answered `Resignations`.
     #[n(173)]
     Resignations {
@@ -461,6 +469,7 @@ impl Placed for Query {
             | Self::Secrets { account, .. }
             | Self::Pending { caller: Caller { account, .. }, .. }
             | Self::Say { caller: Caller { account, .. }, .. }
+            | Self::LinkAges { account, .. }
             | Self::Proposals { account }
             | Self::Acquaintances { account, .. }
             | Self::Shards { account }

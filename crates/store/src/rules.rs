@@ -102,6 +102,11 @@ impl Rules {
         self >= Self::V7
     }
 
+    /// Whether an account's latest links are dated.
+    pub fn dates_links(self) -> bool {
+        self >= Self::V7
+    }
+
     /// Whether a chain end is also kept beside its log, with the last links of its chain.
     pub fn keeps_endings(self) -> bool {
         self >= Self::V6

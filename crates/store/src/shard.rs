@@ -795,6 +795,10 @@ impl Shard {
             Query::EverMember { account, device } => {
                 Outcome::Answer(accounts.ever_member(account, *device, kv)?)
             }
+            Query::LinkAges { account, times } => {
+                let ages = crate::account::tenure::Tenure::link_ages(account, *times, kv);
+                Outcome::Answer(Answer::LinkAges(ages))
+            }
             Query::Say { caller, times } => {
                 Outcome::Say(crate::account::tenure::Tenure::say(caller, *times, kv))
             }

@@ -213,6 +213,9 @@ pub enum Answer {
     /// Requests for the account's resignation that still stand.
     #[n(45)]
     Resignations(#[n(0)] Vec<crate::WaitingResignation>),
+    /// Devices, each with the milliseconds for which the cluster has run since it was linked.
+    #[n(47)]
+    LinkAges(#[n(0)] Vec<(lanternpost_identity::DeviceId, u64)>),
     /// The pieces of a file that are yet to be put, by index.
     #[n(70)]
     MissingPieces(#[n(0)] Vec<u32>),

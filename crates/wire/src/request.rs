@@ -279,6 +279,9 @@ pub enum Request {
     /// Takes back the account's `Accept` of a group, as when that was a thief's. Answered `Done`.
     #[n(46)]
     Unaccept(#[n(0)] ChatId),
+    /// When the account's latest devices were linked. Answered `LinkAges`.
+    #[n(47)]
+    LinkAges,
     /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
     /// Safe to repeat. Answered `Done`.
     #[n(42)]
@@ -404,6 +407,8 @@ impl Request {
     /// The version that brought [`Self::WithdrawResignation`].
     pub const WITHDRAW_RESIGNATION_VERSION: crate::Version = 6;
 
+    /// The version that brought [`Self::LinkAges`].
+    pub const LINK_AGES_VERSION: crate::Version = 7;
     /// The version that brought [`Self::Unaccept`].
     pub const UNACCEPT_VERSION: crate::Version = 7;
 

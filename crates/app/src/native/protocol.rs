@@ -133,6 +133,7 @@ impl Repeat {
             | Command::Departures
             | Command::Links
             | Command::ClusterTime
+            | Command::DatedLinks
             | Command::Unaccept(_)
             | Command::Resignations(_)
             | Command::LastKept(..)

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent, GroupUndoing};
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, GroupEvent, GroupUndoing,
+};
 use lanternpost_identity::DeviceId;
 
 use super::approved::Approved;
@@ -38,7 +40,7 @@ impl Acts<'_> {
         are_all: bool,
     ) -> Result<Obstacles, Error> {
         let (mut obstacles, mut failure) = (Obstacles::new(), Ok(()));
-        let approved = Approved::in_or_out(self.app, &self.stolen).await?;
+        let approved = Approved::in_or_out(self.app, &self.stolen, Ask::Links).await?;
         let reported =
             approved.iter().filter_map(|it| Some((it.device, thefts.since_ms(&it.device)?)));
         let stolen = Vec::from_iter(self.stolen.iter().copied().chain(reported));
@@ -66,8 +68,12 @@ impl Acts<'_> {
     ) -> Result<(), Error> {
         let chats = self.app.chat_infos().await?;
         let named = self.stolen.iter().map(|it| (*it, None, self.are_reported));
-        let approved = Approved::by(self.app, &self.stolen).await?.into_iter().map(|it| {
-            ((it.device, it.through.1), Some(it.through.0), self.are_reported && it.is_thiefs)
+        let (approved, settings) =
+            (Approved::by(self.app, &self.stolen, Ask::Links).await?, self.app.settings().await?);
+        let approved = approved.into_iter().map(|it| {
+            let is_reported =
+                settings.thefts.since_ms(&it.device).is_some_and(|ms| ms <= it.through.1);
+            ((it.device, it.through.1), Some(it.through.0), is_reported)
         });
         for ((device, since_ms), through, is_reported) in Vec::from_iter(named.chain(approved)) {
             let mut acts = self.settings_of((device, since_ms), &chats).await?;

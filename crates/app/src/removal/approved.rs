@@ -8,7 +8,7 @@ use lanternpost_identity::DeviceId;
 use crate::App;
 use crate::device::ask;
 
-/// A device that is out, and that a stolen one helped to approve, itself or through others.
+/// A device that a stolen one helped to approve, itself or through others.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Approved {
     pub device: DeviceId,
@@ -19,19 +19,24 @@ pub(super) struct Approved {
 }
 
 impl Approved {
-    pub(super) async fn by(app: &App, stolen: &[(DeviceId, u64)]) -> Result<Vec<Self>, Error> {
+    /// Those that are out. `links` is the command that lists the account's links.
+    pub(super) async fn by(
+        app: &App,
+        stolen: &[(DeviceId, u64)],
+        links: Ask,
+    ) -> Result<Vec<Self>, Error> {
+        let mut all = Self::in_or_out(app, stolen, links).await?;
         let out = ask!(app.device, Ask::Departures, Reply::Departures(all) => all).await?;
-        let mut all = Self::in_or_out(app, stolen).await?;
         all.retain(|it| out.contains_key(&it.device));
         Ok(all)
     }
 
-    /// The same with those that are still in.
     pub(super) async fn in_or_out(
         app: &App,
         stolen: &[(DeviceId, u64)],
+        links: Ask,
     ) -> Result<Vec<Self>, Error> {
-        let links = ask!(app.device, Ask::Links, Reply::Notices(all) => all).await?;
+        let links = ask!(app.device, links, Reply::Notices(all) => all).await?;
         Ok(trace(&links, stolen, app.me().await?.device))
     }
 }

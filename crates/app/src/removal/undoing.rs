@@ -151,7 +151,7 @@ impl Undoings<'_> {
         self.app.read_settings().await?;
         let thefts = self.app.settings().await?.thefts.clone();
         let stolen = Vec::from_iter(thefts.all().filter(|it| devices.contains(&it.0)));
-        let mut all = Approved::by(self.app, &stolen).await?;
+        let mut all = Approved::by(self.app, &stolen, Ask::DatedLinks).await?;
         all.retain(|it| {
             it.is_thiefs && thefts.since_ms(&it.device).is_none_or(|ms| ms > it.through.1)
         });

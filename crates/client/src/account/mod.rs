@@ -15,6 +15,7 @@ mod forget;
 mod give_back;
 mod given_up;
 mod held_ballots;
+mod link_dates;
 mod link_note;
 mod losses;
 mod noted_heads;
@@ -502,6 +503,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::LastKept(chat, place) => people::last_kept(chat, place),
         Command::Accept(chat) => people::accept(chat),
         Command::WithdrawResignation(chat) => people::withdraw_resignation(chat),
+        Command::DatedLinks => link_dates::links(),
         Command::Unaccept(chat) => people::unaccept(chat),
         Command::Resignations(chats) => people::resignations(chats),
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),

@@ -4,8 +4,10 @@
 
 mod blocks;
 mod deletions;
+mod groups;
 mod listing;
 mod read_marks;
 mod resignations;
 mod stage;
 mod undoing;
+mod undoing_stories;

@@ -7,7 +7,7 @@ use lanternpost_wire::Cause;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde_json::{Value, json};
 
-use crate::stage::{Stage, start};
+use crate::stage::{Stage, start, suspend};
 
 struct Club {
     world: World,
@@ -85,6 +85,14 @@ fn a_new_heir_ends_a_request_even_if_the_old_one_is_next_in_line_again() {
     club.wait_it_out();
     assert!(matches!(club.leave(Some(Cause::Repeat)), Err(Error::Refused(_))));
     assert_eq!(club.leave(None), Err(Error::ResignsLater { wait_ms: REMOVAL_WAIT_MS }));
+}
+
+#[test]
+fn no_limit_refuses_the_withdrawal_of_a_resignation() {
+    let mut club = club(true);
+    assert!(matches!(club.leave(None), Err(Error::ResignsLater { .. })));
+    suspend(&mut club.world, club.phone);
+    club.world.call(club.laptop, Command::WithdrawResignation(club.chat)).unwrap();
 }
 
 /// What `chats` and `status` agree on.

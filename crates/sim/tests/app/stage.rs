@@ -6,7 +6,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use lanternpost_app::{App, Error, Out, Outcome, Spool, Spooling};
 use lanternpost_client::{Command, Event, MessageId, Reply};
+use lanternpost_node::Inquiry;
 use lanternpost_sim::{Ticket, Who, World};
+use lanternpost_store as store;
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -39,6 +41,15 @@ impl Running {
         self.lines.lock().expect("no holder has panicked").clone()
     }
 
+    /// Ends it wherever it is, as a kill would. What the device has been asked goes on.
+    pub fn kill(&self) {
+        self.ended.abort();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_finished()
+    }
+
     /// How many of its lines have `value` as their `field`.
     pub fn count(&self, field: &str, value: &str) -> usize {
         self.lines
@@ -48,6 +59,19 @@ impl Running {
             .filter(|line| line[field] == value)
             .count()
     }
+}
+
+/// Has the operator suspend the account of `who`.
+pub fn suspend(world: &mut World, who: Who) {
+    let (account, via) = (world.keys(who).0, world.node_ids()[0]);
+    let Some(Ok(store::Outcome::Profile { quota, .. })) =
+        world.query(&store::Query::Profile { account })
+    else {
+        panic!("there is no such account")
+    };
+    let inquiry = Inquiry::Restrict(account, store::Restriction::Suspend, quota.index);
+    world.operate(via, |node| node.inquire(inquiry, |result| assert!(result.is_ok())));
+    world.run_for(2_000);
 }
 
 /// Starts a command, which is given as the page would send it.
@@ -115,11 +139,15 @@ impl Stage {
 
     /// Runs a command, which must succeed, and gives its lines.
     pub async fn run(&mut self, app: &App, command: Value) -> Vec<Value> {
+        self.run_to(Outcome::Done, app, command).await
+    }
+
+    pub async fn run_to(&mut self, outcome: Outcome, app: &App, command: Value) -> Vec<Value> {
         let mut running = start(app, command);
         assert!(self.run_until(60_000, |_| running.ended.is_finished()).await, "it never ends");
         assert_eq!(
             (&mut running.ended).await.expect("it does not panic"),
-            Ok(Outcome::Done),
+            Ok(outcome),
             "{:?}",
             running.lines()
         );

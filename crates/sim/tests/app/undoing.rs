@@ -1,12 +1,13 @@
 //! A theft is undone, and no more than that, whatever has come of its removal.
 
+use lanternpost_app::Outcome;
 use lanternpost_client::{ChatCommand, ChatId, Command, Person};
 use lanternpost_sim::{BUCKET, Frame, Verdict, Who, World};
 use lanternpost_wire::{FromNode, Request};
 use serde_json::{Value, json};
 
 use crate::read_marks::unread;
-use crate::stage::{Stage, start};
+use crate::stage::{Stage, start, suspend};
 
 #[tokio::test(start_paused = true)]
 async fn a_removal_that_waits_for_the_ledger_is_not_taken_for_called_off() {
@@ -188,4 +189,37 @@ async fn a_title_is_put_back_once() {
     }
     let log = stage.run(&app, json!({"group": {"log": {"chat": "club", "all": true}}})).await;
     assert_eq!(log.iter().filter(|it| it["change"].to_string().contains("renamed")).count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thief_cannot_date_its_link_before_the_theft() {
+    let mut world = World::new(8, 3);
+    let [phone, bob, mal] = ["ada", "bob", "mal"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob"]);
+    world.skew_device_clock(tablet, -48 * HOUR_MS as i64);
+    world.crash(tablet);
+    world.restart(tablet);
+    world.sync(tablet);
+    let planted = world.link(&[tablet]);
+    change(&mut world, planted, chat, (true, "mal"));
+    let [stolen, own] = [tablet, planted].map(|it| world.status(it).device);
+    world.call(planted, Command::Remove(vec![own])).ok();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    stage.run(&app, removal(&[&stolen.to_string()], 1)).await;
+    assert!(!reads_on(&mut stage, bob, mal).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_whose_undoing_fails_is_not_called_refused() {
+    let mut world = World::new(9, 3);
+    let phone = world.sign_up("ada").0;
+    let tablet = world.link(&[phone]);
+    let stolen = world.status(tablet).device.to_string();
+    suspend(&mut world, phone);
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    let lines = stage.run_to(Outcome::Unconfirmed, &app, removal(&[&stolen], 1)).await;
+    assert!(lines.iter().any(|it| it["status"] == "confirmed"), "{lines:?}");
 }

@@ -305,7 +305,8 @@ impl Accounts {
         let out = account.note_facts(journal, &holders, arrival, index, kv);
         if let Some(terms) = terms.filter(|it| it.rules.holds_resignations()) {
             let is_by_shares = is_by_shares && terms.origin == Origin::New;
-            Tenure::note(id, (&holders, &journal.members()), is_by_shares, terms.times, kv);
+            let how = (is_by_shares, terms.origin == Origin::New && terms.rules.dates_links());
+            Tenure::note(id, (&holders, &journal.members()), how, terms.times, kv);
         }
         let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
         if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() || was_alone {

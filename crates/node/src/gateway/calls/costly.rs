@@ -162,6 +162,7 @@ impl Cost {
             | Request::SetStance { .. }
             | Request::Accept(_)
             | Request::Unaccept(_)
+            | Request::LinkAges
             | Request::WithdrawResignation(_)
             | Request::StanceTurn
             | Request::PushKey

@@ -385,6 +385,10 @@ impl Gateway {
             Request::SecretsFor { holder, epochs } => {
                 Step::current(Query::Secrets { account, key: holder.key(), epochs })
             }
+            Request::LinkAges if cx.cluster.active_version() < Request::LINK_AGES_VERSION => {
+                return Err(Denial::Unsupported.into());
+            }
+            Request::LinkAges => Step::current(Query::LinkAges { account, times: times? }),
             Request::Unaccept(chat) => {
                 if cx.cluster.active_version() < Request::UNACCEPT_VERSION {
                     return Err(Denial::Unsupported.into());
