@@ -14,8 +14,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_platform::{Instant, system_time, timeout, unix_time};
 
 use self::acts::Acts;
-use self::orders::Order;
-pub(crate) use self::orders::Stage;
+use self::orders::{Order, Stage};
 pub(crate) use self::undoing::Undoings;
 use crate::device::ask;
 use crate::held::despite_held;

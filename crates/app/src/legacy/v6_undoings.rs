@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::{DeviceId, Error};
+use serde::de::DeserializeOwned;
 
 use crate::device::Device;
 use crate::index::Row;
-use crate::removal::Stage;
 
 pub(crate) const OLD_ROW: &[u8] = b"vault/undoings";
 
 /// Each device's first command, hours and stage. `None` once the row has been deleted.
-pub(crate) async fn undoings(
+pub(crate) async fn undoings<Stage: DeserializeOwned>(
     device: &Device,
 ) -> Result<Option<BTreeMap<DeviceId, (u64, u32, Stage)>>, Error> {
     let (row, orders) = Row::read(device, OLD_ROW).await?;

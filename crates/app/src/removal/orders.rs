@@ -34,7 +34,7 @@ pub(super) struct Order {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Stage {
+pub(super) enum Stage {
     /// The command is asking for the removal, or was cut short if that time has passed.
     Asking { until_ms: u64 },
     /// The account's other devices have yet to be told of the theft.
@@ -159,7 +159,7 @@ mod tests {
 
         let open = Vec::from_iter(Orders::read(&device).await.unwrap().open().map(|it| it.1));
         assert_eq!(open, [Order { was_pending: true, ..Order::new(7, 2, Stage::Reported) }]);
-        assert!(legacy::undoings(&device).await.unwrap().is_none());
+        assert!(legacy::undoings::<Stage>(&device).await.unwrap().is_none());
     }
 
     #[test]
