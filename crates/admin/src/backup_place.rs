@@ -120,7 +120,9 @@ impl BackupPlace {
             }
         };
         let (cut, found) = match &to.bucket {
-            None if source.folder().is_some() => return archive::copy_backup(&self.name, &to.name),
+            None if source.folder().is_some() => {
+                return archive::copy_backup(&self.name, &to.name, verify_backup);
+            }
             None => archive::make_folder(&to.name, |dir| {
                 copy(&LedgerStore::new(Store::in_folder(dir)?)?)
             })?,

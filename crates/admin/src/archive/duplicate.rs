@@ -12,13 +12,16 @@ use lanternpost_server::audit::{self, AuditLog};
 use lanternpost_server::files;
 
 use super::{Backup, BackupSummary, LedgerFolder, MANIFEST, Manifest, Pieces, log};
-use crate::verify_backup;
 
-/// Copies the latest cut in `from` to the new folder `to`, and verifies the copy.
-pub(crate) fn copy_backup(from: &Path, to: &Path) -> Result<BackupSummary> {
+/// Copies the latest cut in `from` to the new folder `to`, and has `verify` read the copy.
+pub(crate) fn copy_backup(
+    from: &Path,
+    to: &Path,
+    verify: fn(&Path) -> Result<BackupSummary>,
+) -> Result<BackupSummary> {
     let backup = Backup::open(from)?;
     // A copy that lacks files can still be restored, so it is kept.
-    let verdict = make_folder(to, |dir| backup.copy_to(dir).map(|()| verify_backup(dir)))?;
+    let verdict = make_folder(to, |dir| backup.copy_to(dir).map(|()| verify(dir)))?;
     verdict.with_context(|| format!("the copy in {} is not whole", to.display()))
 }
 

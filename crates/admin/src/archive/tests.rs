@@ -361,7 +361,7 @@ fn a_backup_of_0_2_0_is_copied() {
     fs::write(dir.path().join(MANIFEST), manifest.to_string()).unwrap();
     fs::write(dir.path().join("shard-0"), "").unwrap();
     let copy = dir.path().join("copy");
-    copy_backup(dir.path(), &copy).unwrap();
+    copy_backup(dir.path(), &copy, verify_backup).unwrap();
     verify_backup(&copy).unwrap();
     Backup::open_as(&copy, &Backup::open(dir.path()).unwrap().id).unwrap();
 }

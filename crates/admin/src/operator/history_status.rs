@@ -7,7 +7,8 @@ use lanternpost_server::control::Report;
 use lanternpost_store::{HistoryPolicy, Holdup, old_object_name};
 use serde::Serialize;
 
-use super::old_history::PAUSED_MS;
+/// The wait of history while it changes buckets, which never ends.
+pub(super) const PAUSED_MS: u64 = 1 << 50;
 
 /// The history that is in a bucket, or on its way there.
 #[derive(Clone, Debug, Serialize)]

@@ -9,10 +9,8 @@ use lanternpost_server::control::LedgerOrder;
 use lanternpost_server::ledger::{Access, Place};
 use lanternpost_store::{HistoryPolicy, HistoryStep};
 
+use super::history_status::PAUSED_MS;
 use super::{BackupEvent, ClusterStatus, Operator};
-
-/// The wait of history while it changes buckets, which never ends.
-pub(super) const PAUSED_MS: u64 = 1 << 50;
 
 impl ClusterStatus {
     /// That of each shard which has a leader and a policy.
