@@ -7,6 +7,11 @@ use lanternpost_node::backup::Lag;
 use lanternpost_server::control::Report;
 use serde::Serialize;
 
+/// What an operator is told until the first backup is whole.
+pub(crate) const AWAITS_BACKUP: &str = "No one can sign up until the cluster has a continuous backup. \
+    Start one on a machine that is no node with `lanternpost cluster backup DIR --follow`, or give \
+    that command a bucket.";
+
 /// A backup keeps up while a restore would lose no more than this.
 pub(super) const KEEPS_UP_MS: u64 = 2_000;
 

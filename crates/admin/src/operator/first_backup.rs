@@ -7,11 +7,6 @@ use lanternpost_server::control::LedgerOrder;
 
 use super::{BackupState, ClusterStatus, LedgerState, Operator};
 
-/// What an operator is told meanwhile.
-pub(crate) const AWAITS_BACKUP: &str = "No one can sign up until the cluster has a continuous backup. \
-    Start one on a machine that is no node with `lanternpost cluster backup DIR --follow`, or give \
-    that command a bucket.";
-
 impl ClusterStatus {
     fn has_whole_backup(&self) -> bool {
         let is_followed = self.followers.iter().any(|it| it.running)

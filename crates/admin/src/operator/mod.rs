@@ -55,9 +55,9 @@ use rustls::ClientConfig;
 
 pub use self::accounts::AccountInfo;
 pub use self::backup_event::BackupEvent;
+pub(crate) use self::backup_status::AWAITS_BACKUP;
 pub use self::backup_status::{BackupState, BackupStatus};
 pub use self::bucket_status::BucketBackupStatus;
-pub(crate) use self::first_backup::AWAITS_BACKUP;
 pub use self::follower_status::FollowerStatus;
 pub use self::history_status::{OldHistoryState, OldHistoryStatus};
 pub use self::invitations::{InvitationStatus, Issued};
