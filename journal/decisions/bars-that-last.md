@@ -29,6 +29,7 @@ The asker's fact can't be shown, since no fact may be seen before it is written.
 
 A group has no ballots, so its members are shown the signed departure. With an ordinary receipt, a member who had slept could bring it back after its target had been added again. So the receipt also covers the seats that it ends.
 Members hear of it by a marker, since a device that syncs asks only about logs that have grown.
+A device at first fetched the list whenever it started with a bar in its vault. Seed 7200114 of `outages` showed that this held up reading offline, so only a new era does that now.
 
 ## What is left
 

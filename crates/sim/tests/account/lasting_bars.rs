@@ -156,6 +156,20 @@ fn a_bar_that_a_restore_has_lost_returns_with_any_device_that_has_seen_it() {
 }
 
 #[test]
+fn a_device_that_keeps_a_bar_reads_its_messages_offline() {
+    let (mut world, [ada], [_, cyd], chat) = club(38);
+    cut_ledger(&mut world);
+    assert_eq!(world.call(ada, expel(chat, "bob")).err(), Some(BARRED));
+    world.sync(cyd);
+    world.crash(cyd);
+    world.node_ids().into_iter().for_each(|id| world.cut_power(id));
+    world.restart(cyd);
+    let began_ms = world.now_ms();
+    world.chat(cyd, ChatCommand::Recorded { after: 0, limit: 100, only: None });
+    assert!(world.now_ms() < began_ms + 100);
+}
+
+#[test]
 fn a_lost_bar_does_not_return_once_it_has_ended() {
     let (mut world, [ada, laptop, tablet, found], [bob, cyd], chat) = club(34);
     let both = Command::Remove([tablet, found].map(|it| crate::id(&mut world, it)).into());

@@ -340,9 +340,6 @@ impl MemberState {
     pub(super) fn resume_exchange(&mut self, cx: &Ctx) {
         self.exchange.wants_key |= cx.db.get::<()>(&Table::OwedRecords.of(self.chat)).is_some();
         self.exchange.bars.are_held = !bars::load(&cx.db, self.chat).is_empty();
-        if self.exchange.bars.are_held {
-            self.fall_behind();
-        }
         if cx.db.get::<()>(&Table::Unreturned.of(self.chat)).is_some() {
             self.exchange.rest = Some(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
         }
