@@ -5,4 +5,4 @@
 - **Cause:** The store could not tell a device's own repeat from a new request. It let one pass if no wait was needed any more, and otherwise refused only the first.
 - **Fix:** A repeat [says that it is one](../decisions/facts-name-their-cause.md), and is refused unless that request stands. A new heir deletes a request.
 - **Cost:** A change to a group reads one more row for the senior admin and for each who goes.
-- **Test:** `a_repeat_finishes_a_request_that_stands_and_begins_none` and `a_new_heir_ends_a_request_even_if_the_old_one_is_next_in_line_again`. It was written with the fix, and was not seen to fail.
+- **Test:** `a_repeat_finishes_a_request_that_stands_and_begins_none` and `a_new_heir_ends_a_request_even_if_the_old_one_is_next_in_line_again`. They were seen to fail with the fix taken out.

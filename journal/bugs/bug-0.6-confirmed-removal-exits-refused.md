@@ -5,4 +5,4 @@
 - **Cause:** The command returned the undoing's error.
 - **Fix:** It gives that as a warning, and exits 4.
 - **Cost:** None.
-- **Test:** `a_removal_whose_undoing_fails_is_not_called_refused`. It was written with the fix, and was not seen to fail.
+- **Test:** `a_removal_whose_undoing_fails_is_not_called_refused`. It was seen to fail with the fix taken out.

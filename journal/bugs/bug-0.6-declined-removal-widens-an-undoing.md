@@ -5,4 +5,4 @@
 - **Cause:** An order that was called off kept its date for the next one.
 - **Fix:** Such an order is deleted. A command counts from an earlier one only if that removal waits, has taken effect, or is under an hour old.
 - **Cost:** While an order is open, a removal first looks at its fate, for up to 3 s.
-- **Test:** `the_hours_go_by_the_clusters_clock_and_not_from_a_removal_that_was_declined`. It was written with the fix, and was not seen to fail.
+- **Test:** `the_hours_go_by_the_clusters_clock_and_not_from_a_removal_that_was_declined`. It was seen to fail with the cluster's clock taken out, but not with this fix alone.

@@ -5,4 +5,4 @@
 - **Cause:** The hours were only a field of the removal, and each report added a notice.
 - **Fix:** The page lists removed devices, each with its changes and a way to undo them. A device has one notice, and a promise ends with its removal. A removed device says where to give the hours.
 - **Cost:** None.
-- **Test:** Three in `thefts.test.js`. It was written with the fix, and was not seen to fail.
+- **Test:** Three in `thefts.test.js`. They fail on 0.6.0.

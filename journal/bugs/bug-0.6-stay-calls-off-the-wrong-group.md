@@ -5,4 +5,4 @@
 - **Cause:** The name was looked up only on the device. The call was limited, though the leaving was not.
 - **Fix:** The name is confirmed with the cluster, and the command warns if nothing waited. No limit or suspension refuses it.
 - **Cost:** One more call.
-- **Test:** `staying_finds_a_group_that_the_device_has_not_heard_of` and `no_limit_refuses_the_withdrawal_of_a_resignation`. It was written with the fix, and was not seen to fail.
+- **Test:** `staying_finds_a_group_that_the_device_has_not_heard_of` and `no_limit_refuses_the_withdrawal_of_a_resignation`. They were seen to fail with the fix taken out.

@@ -5,4 +5,4 @@
 - **Cause:** No call took an acceptance back.
 - **Fix:** One does now. The group still counts as answered, so its founder's limit stays lifted.
 - **Cost:** A call and a command of version 7.
-- **Test:** `the_cluster_is_told_that_a_thiefs_acceptance_is_void`. It was written with the fix, and was not seen to fail.
+- **Test:** `the_cluster_is_told_that_a_thiefs_acceptance_is_void`. It was seen to fail with the fix taken out.

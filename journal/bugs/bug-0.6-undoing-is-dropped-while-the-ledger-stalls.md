@@ -5,4 +5,4 @@
 - **Cause:** A device with no known proposal counted as spared, although the request had had no answer.
 - **Fix:** An order is called off only if its removal was seen to wait and no longer does, or after six days.
 - **Cost:** If a request never arrived, and another device retires its target within six days, the order is carried out.
-- **Test:** `a_removal_that_had_no_answer_keeps_its_undoing`. It was written with the fix, and was not seen to fail.
+- **Test:** `a_removal_that_had_no_answer_keeps_its_undoing`. It was seen to fail with the fix taken out.

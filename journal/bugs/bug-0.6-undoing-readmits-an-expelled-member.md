@@ -5,4 +5,4 @@
 - **Cause:** The undoing read the log of events, which has no line for a fact that changed nothing.
 - **Fix:** It reads the facts. The thief's act is then listed as standing, with the reason.
 - **Cost:** None.
-- **Test:** `what_another_admin_has_done_too_stands_and_is_said_to`. It was written with the fix, and was not seen to fail.
+- **Test:** `what_another_admin_has_done_too_stands_and_is_said_to`. It was seen to fail with the fix taken out.

@@ -5,4 +5,4 @@
 - **Cause:** The hours were counted on the device's clock, and compared with the cluster's dates.
 - **Fix:** An order is dated by the cluster's time, as soon as the device has signed in.
 - **Cost:** The orders have a new row, which takes over the old one.
-- **Test:** `the_hours_go_by_the_clusters_clock_and_not_from_a_removal_that_was_declined`. It was written with the fix, and was not seen to fail.
+- **Test:** `the_hours_go_by_the_clusters_clock_and_not_from_a_removal_that_was_declined`. It was seen to fail with the fix taken out.
