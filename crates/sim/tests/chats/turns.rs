@@ -158,3 +158,104 @@ fn a_backlog_waits_once_however_many_senders_need_a_silent_shard() {
     world.run_for(800);
     assert!(world.shown(dee).contains(&"well".into()));
 }
+
+#[test]
+fn a_backlog_is_in_order_although_one_sender_has_first_added_the_reader_to_another_group() {
+    for seed in 0..4 {
+        let (mut world, [ada, bob, cyd], _) = club(seed);
+        let other = world.create_group(bob, "other", &["cyd"]);
+        world.say(bob, "other", "before");
+        world.say(cyd, "other", "before");
+        world.sync(ada);
+        world.stop(ada);
+        world.chat(bob, add(other, "ada"));
+        if seed % 2 == 0 {
+            world.say(bob, "other", "welcome");
+        }
+        world.say(bob, "club", "question");
+        world.say(cyd, "club", "answer");
+        world.restart(ada);
+        world.sync(ada);
+        assert!(world.shown(ada).ends_with(&["question".into(), "answer".into()]), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backlog_is_in_order_for_a_member_who_has_left_and_come_back() {
+    let (mut world, [ada, bob, cyd], chat) = club(8);
+    world.say(bob, "club", "hello");
+    world.sync(cyd);
+    world.chat(cyd, ChatCommand::LeaveGroup(chat.into()));
+    world.stop(cyd);
+    world.say(bob, "club", "while cyd is out");
+    world.chat(ada, add(chat, "cyd"));
+    let texts = numbered(6);
+    texts
+        .iter()
+        .zip([bob, ada].iter().cycle())
+        .for_each(|(it, who)| _ = world.say(*who, "club", it));
+    world.restart(cyd);
+    world.sync(cyd);
+    assert_eq!(world.shown(cyd)[1..], texts);
+}
+
+#[test]
+fn a_backlog_is_in_order_although_a_sender_has_replaced_two_devices_in_turn() {
+    let (mut world, [phone, bob, cyd], _) = club(9);
+    let tablet = world.link(&[phone]);
+    world.sync(cyd);
+    world.stop(cyd);
+    let texts = numbered(5);
+    for (text, who) in texts.iter().zip([tablet, bob, tablet, bob, phone]) {
+        world.say(who, "club", text);
+    }
+    world.remove(&[phone], tablet);
+    let laptop = world.link(&[phone]);
+    world.remove(&[laptop], phone);
+    world.restart(cyd);
+    world.sync(cyd);
+    assert_eq!(world.shown(cyd), texts);
+}
+
+/// Members write in three groups, come, go and replace their devices, while one reader is away.
+#[test]
+fn every_backlog_is_in_order_through_joinings_returns_and_replaced_devices() {
+    use rand::{RngExt, SeedableRng};
+    for seed in 0..24 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut world, [ada, bob, cyd, dee]) = people(seed);
+        let chats = ["a", "b", "c"].map(|title| world.create_group(ada, title, &NAMES[1..3]));
+        let (mut writers, mut is_in) = ([ada, bob, cyd], [false; 3]);
+        for round in 0..3 {
+            world.stop(dee);
+            let known = world.shown(dee).len();
+            for step in 0..24 {
+                let (writer, group) = (rng.random_range(0..3), rng.random_range(0..3));
+                match rng.random_range(0..12) {
+                    0 => {
+                        let next = world.link(&[writers[writer]]);
+                        world.remove(&[next], writers[writer]);
+                        world.sync(next);
+                        writers[writer] = next;
+                    }
+                    1..=3 => {
+                        is_in[group] ^= true;
+                        let change = if is_in[group] { add } else { remove };
+                        world.chat(writers[0], change(chats[group], "dee"));
+                    }
+                    _ => {
+                        let text = format!("{group} {round} {step:02}");
+                        world.say(writers[writer], &chats[group].to_string(), &text);
+                    }
+                }
+            }
+            world.restart(dee);
+            world.sync(dee);
+            let shown = world.shown(dee).split_off(known);
+            for group in ["0", "1", "2"] {
+                let texts = Vec::from_iter(shown.iter().filter(|it| it.starts_with(group)));
+                assert!(texts.is_sorted(), "seed {seed}: {texts:?}");
+            }
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Holding an out device's entries until they are shown to lead to its chain end (D2).
 
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{Answer, Tip};
+use lanternpost_wire::{Answer, Body, Tip};
 
 use super::Receiver;
 use super::holds::Hold;
@@ -10,7 +10,7 @@ use crate::chat::calls;
 use crate::chat::chains::proof::{self, ProofOutcome};
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{ChainEnd, PARKED_ROWS};
-use crate::chat::common::facts::{Author, AuthorStatus};
+use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};
 
@@ -44,7 +44,11 @@ impl Receiver<'_> {
             }
         };
         let ends = [anchor, cut.filter(|cut| cut.counts(cx)).map(|cut| cut.tip)];
-        if ends.contains(&Some(here)) || ends != [None; 2] && self.link(cx, id, here, &ends) {
+        if ends.contains(&Some(here)) {
+            return Ok(());
+        }
+        if ends != [None; 2] && self.link(cx, id, here, &ends) {
+            self.note_proved_chain_ends(cx, id);
             return Ok(());
         }
         match cut.map(|cut| cut.by.status(cx)) {
@@ -53,6 +57,29 @@ impl Receiver<'_> {
                 let by_proof = self.members.roster.has_ever_left(&cx.me().account);
                 Err(Wait::ChainEnd { of: author, by_proof })
             }
+        }
+    }
+
+    /// The chain ends among a chain's proved entries count at once. The messages before them may wait
+    /// for their turns behind those of the very devices that they end.
+    fn note_proved_chain_ends(&mut self, cx: &mut Ctx, id: ChainId) {
+        let Some(&Hold { n: mut from, proved, .. }) = self.holds.get(Waiter::Chain(id)) else {
+            return;
+        };
+        while from <= proved {
+            let rows = id.parked(&cx.db, from, PARKED_ROWS);
+            let Some(next) = rows.last().and_then(|it| it.stored.entry.n.checked_add(1)) else {
+                return;
+            };
+            for signed in rows.iter().filter(|it| it.stored.entry.n <= proved) {
+                let entry = &signed.stored.entry;
+                if let Body::ChainEnd { device, .. } = entry.body
+                    && facts::journal(cx, entry.account).is_some_and(|it| it.is_out(device))
+                {
+                    self.note_chain_end(cx, signed, true);
+                }
+            }
+            from = next;
         }
     }
 
@@ -180,7 +207,7 @@ impl Receiver<'_> {
     }
 
     fn take_proved(&mut self, cx: &mut Ctx, waiter: Option<Waiter>, entry: Tip) {
-        let Some(chain @ Waiter::Chain(_)) = waiter else {
+        let Some(chain @ Waiter::Chain(id)) = waiter else {
             proof::note_proved(&mut cx.db, self.chat, &entry.hash);
             return self.holds.wake(Waiter::Roster(self.chat));
         };
@@ -188,7 +215,10 @@ impl Receiver<'_> {
             Some(Hold { wait: Wait::Departure { .. }, .. }) => {
                 proof::note_proved(&mut cx.db, self.chat, &entry.hash)
             }
-            Some(hold) if hold.linked == Some(entry) => hold.proved = entry.n,
+            Some(hold) if hold.linked == Some(entry) => {
+                hold.proved = entry.n;
+                self.note_proved_chain_ends(cx, id);
+            }
             _ => {}
         }
     }

@@ -223,7 +223,6 @@ impl Holds {
         self.change(waiter, |hold| {
             (hold.wait, hold.n, hold.seq, hold.hides_something) = (wait, n, seq, hides_something);
             hold.author = first.map(|first| first.entry.account);
-            hold.is_overtaken |= matches!(wait, Wait::Gap { .. });
         });
     }
 

@@ -8,7 +8,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::{ChatId, Stored, Target};
 
 use super::Receiver;
-use super::holds::Hold;
+use super::holds::{Hold, Holds};
 use crate::Ctx;
 use crate::calls::{ChainId, Lane};
 use crate::chat::wait::{Wait, Waiter};
@@ -56,12 +56,14 @@ impl Receiver<'_> {
         let is_expected = match wait {
             Wait::Facts(_) => answers == 0,
             // The first try only starts the reading of key records.
-            Wait::Record => answers <= 1,
-            Wait::ChainEnd { by_proof, .. } => {
-                !self.log.is_read(Lane::Live) || by_proof && answers == 0
-            }
-            Wait::Hint { device, target } => self.is_target_coming(cx, device, target),
-            _ => false,
+            Wait::Record => answers <= 1 || are_members_coming(self.holds, self.chat),
+            // The entry before it may prove to be from a time when this account was out.
+            Wait::Gap { .. } => answers == 0 || are_members_coming(self.holds, self.chat),
+            Wait::ChainEnd { .. } => answers == 0 || !self.log.is_read(Lane::Live),
+            Wait::Hint { device, target } => self.is_target_coming(cx, (device, target), answers),
+            Wait::Departure { .. } | Wait::GroupFacts | Wait::Succession => answers == 0,
+            // These need more than the store can give.
+            Wait::Key { .. } | Wait::Update | Wait::Turn => false,
         };
         let stalled_ms = since_ms.max(self.shared.progress_ms) + cx.session.patience_ms(STALL_MS);
         if seq <= self.holds.unordered_to {
@@ -78,16 +80,28 @@ impl Receiver<'_> {
         is_expected && !is_in_vain
     }
 
-    fn is_target_coming(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
+    fn is_target_coming(
+        &mut self,
+        cx: &Ctx,
+        (device, target): (DeviceId, Target),
+        answers: u32,
+    ) -> bool {
         let other = self.others.look_at(cx, target.chat);
         match other.holds.get(Waiter::Chain(ChainId::live(target.chat, device))) {
             Some(hold) if hold.seq <= target.seq => hold.keeps_turn(),
-            _ if other.log.head < target.seq => self.shared.listing.is_awaited(),
+            _ if other.log.head < target.seq => answers == 0 || self.shared.listing.is_awaited(),
             // Once it has been accepted, the hint is about to be looked at again.
             _ if other.log.has_read(target.seq) => {
                 other.chains.has_accepted(&cx.db, device, target)
+                    || are_members_coming(other.holds, target.chat)
+                    || answers == 0 && !other.roster.could_read(&cx.me().account, target.seq)
             }
             _ => !other.fetch.is_failing(),
         }
     }
+}
+
+/// Whether the list of members is being verified, and the store has yet to answer without what that needs.
+fn are_members_coming(holds: &Holds, chat: ChatId) -> bool {
+    holds.get(Waiter::Roster(chat)).is_some_and(|hold| !hold.is_answered())
 }
