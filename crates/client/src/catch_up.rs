@@ -51,17 +51,6 @@ enum Quarantine {
     Met,
 }
 
-/// What the device knows of the shards that its node hears nothing of.
-#[derive(Default)]
-enum Silence {
-    #[default]
-    None,
-    /// It has yet to be found out whether the device needs any of these.
-    Reported(SomeShards),
-    /// It does, and only a listing with a higher number than this shows that they are back.
-    After(u64),
-}
-
 #[derive(Default)]
 pub(crate) struct CatchUp {
     state: SyncState,
@@ -71,7 +60,10 @@ pub(crate) struct CatchUp {
     has_ever_caught_up: bool,
     suspension: Suspension,
     quarantine: Quarantine,
-    silence: Silence,
+    /// The shards that the node hears nothing of, until it is found out whether the device needs any.
+    silent: Option<SomeShards>,
+    /// Since one that it needs fell silent, it is current only by a listing with a higher number than this.
+    cut_off_after: Option<u64>,
 }
 
 impl CatchUp {
@@ -91,7 +83,7 @@ impl CatchUp {
 
     /// Whether a shard that the device needs has fallen silent, and has not answered since.
     pub(crate) fn is_cut_off(&self) -> bool {
-        matches!(self.silence, Silence::After(_))
+        self.cut_off_after.is_some()
     }
 
     pub(crate) fn is_suspended(&self) -> bool {
@@ -153,21 +145,26 @@ impl CatchUp {
 
     /// The node hears nothing of these shards. That replaces its earlier word.
     pub(crate) fn on_silence(&mut self, shards: SomeShards) {
-        self.silence = Silence::Reported(shards);
+        self.silent = Some(shards);
     }
 
     /// Takes the numbers of the latest listing that was asked for, and of the latest that every shard
     /// answered. `are_needed` says whether the device has anything on some shards.
+    ///
+    /// Says whether to ask for a listing. The end of a silence is only a reason for that, since the node
+    /// may yet have to pass on what was saved meanwhile.
     pub(crate) fn review_silence(
         &mut self,
         (asked, complete): (u64, u64),
         are_needed: impl FnOnce(&SomeShards) -> bool,
-    ) {
-        self.silence = match &self.silence {
-            Silence::Reported(shards) if are_needed(shards) => Silence::After(asked),
-            &Silence::After(after) if complete <= after => Silence::After(after),
-            _ => Silence::None,
-        };
+    ) -> bool {
+        self.cut_off_after.take_if(|after| complete > *after);
+        let Some(shards) = self.silent.take() else { return false };
+        let is_needed = are_needed(&shards);
+        if is_needed {
+            self.cut_off_after = Some(asked);
+        }
+        !is_needed && self.is_cut_off()
     }
 
     /// Decides the state, and returns it if the user is to be told. Being current is told again after
@@ -263,5 +260,17 @@ mod tests {
         assert_eq!(it.decide(2, Standing::Confirmed), Some(SyncState::Current));
         it.on_chats(Progress::Reading);
         assert_eq!(it.decide(3, Standing::Confirmed), None);
+    }
+
+    #[test]
+    fn only_a_complete_listing_ends_a_silence() {
+        let (mut it, shards) = (current(), |list| SomeShards { of: 4, list });
+        let are_needed = |silent: &SomeShards| !silent.list.is_empty();
+        it.on_silence(shards(vec![2]));
+        assert!(!it.review_silence((1, 1), are_needed));
+        it.on_silence(shards(Vec::new()));
+        assert!(it.review_silence((1, 1), are_needed) && it.is_cut_off());
+        assert!(!it.review_silence((2, 1), are_needed) && it.is_cut_off());
+        assert!(!it.review_silence((2, 2), are_needed) && !it.is_cut_off());
     }
 }

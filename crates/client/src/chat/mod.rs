@@ -517,16 +517,22 @@ impl Chats {
             || group.members.has_unreturned()
     }
 
-    /// Only what the device says of itself changes. It asks nothing, since all its neighbours would too.
+    /// The device asks nothing while the silence lasts, since all its neighbours would too.
     fn note_silence(&mut self, cx: &mut Ctx) {
         let Questions { asked, complete, .. } = self.scheduler.shared.listing.questions;
         let (account, db) = (cx.me().account, &cx.db);
-        cx.catch_up.review_silence((asked, complete), |silent| {
-            let mut chats = self.scheduler.all(db).into_iter();
+        let has_ended = cx.catch_up.review_silence((asked, complete), |silent| {
+            let mut chats = self.scheduler.all(db).into_iter().filter(|it| silent.hold(&it.0));
+            // Another member's message can end a muting.
             silent.hold(&account.0)
-                || chats
-                    .any(|chat| silent.hold(&chat.0) && self.scheduler.get(db, chat).log.head > 0)
+                || chats.any(|chat| {
+                    let log = &self.scheduler.get(db, chat).log;
+                    log.head.max(log.muted_head) > 0
+                })
         });
+        if has_ended {
+            self.scheduler.shared.listing.renew();
+        }
     }
 
     /// Tells the conversations what the device as a whole has come to know.
