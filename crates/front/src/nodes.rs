@@ -67,11 +67,13 @@ struct Node {
     addr: String,
     /// Whether it gave a list when it was last asked, if it has been.
     answered: Option<bool>,
+    /// Whether its link has since fallen silent, or could not be made. That is looked at every second.
+    is_unheard: bool,
 }
 
 impl Node {
     fn answers(&self) -> bool {
-        self.answered == Some(true)
+        self.answered == Some(true) && !self.is_unheard
     }
 }
 
@@ -87,10 +89,18 @@ impl Known {
         for NodeAddress { id, addr } in list.addresses {
             let held = self.nodes.get(&id).filter(|it| it.answers() || it.addr == addr);
             if addr == from || held.is_none() {
-                self.nodes.insert(id, Node { answered: (addr == from).then_some(true), addr });
+                let answered = (addr == from).then_some(true);
+                self.nodes.insert(id, Node { answered, is_unheard: false, addr });
             }
         }
         self.nodes.retain(|id, _| *id >= self.retired.below && !self.retired.nodes.contains(id));
+    }
+
+    fn note_link(&mut self, addr: &str, is_heard: bool) {
+        self.nodes
+            .values_mut()
+            .filter(|it| it.addr == addr)
+            .for_each(|it| it.is_unheard = !is_heard);
     }
 
     /// Where a tunnel to `id` may lead, best first. A device whose nodes have all gone, or fallen silent,
@@ -202,7 +212,8 @@ impl Nodes {
 
     /// A link that carries no device still tells of other fronts.
     async fn keep_linked(&self, addr: String) {
-        timeout(NODE_TIMEOUT, self.links.way_to(&addr, self.offer_link(&addr))).await.ok();
+        let way = timeout(NODE_TIMEOUT, self.links.way_to(&addr, self.offer_link(&addr))).await;
+        self.known().note_link(&addr, matches!(way, Ok(Ok(Way::Link(_) | Way::Socket(_)))));
     }
 
     /// One node, or if none answers, all that are known and all that the file names by now.
@@ -307,5 +318,15 @@ mod tests {
         known.add("n4", list(&[4], Retired { era: 1 << 32 | 9, below: 4, ..Retired::default() }));
         known.add("n1", list(&[1, 5], Retired::default()));
         assert_eq!(known.addresses_for(5), ["n4"]);
+    }
+
+    #[test]
+    fn a_node_whose_link_is_silent_does_not_count_until_it_is_heard_again() {
+        let mut known = Known::default();
+        known.add("n1", list(&[1], Retired::default()));
+        for is_heard in [false, true] {
+            known.note_link("n1", is_heard);
+            assert_eq!(known.nodes[&1].answers(), is_heard);
+        }
     }
 }
