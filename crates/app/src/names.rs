@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, ChatRef, Command as Ask, Error};
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Command as Ask, Error, Reply,
+};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_platform::{Instant, sleep};
@@ -182,7 +184,8 @@ impl App {
     /// The group that has this title now, by the word of its own shard.
     pub(crate) async fn reach_title(&self, title: &str, purpose: Purpose) -> Result<ChatId, Error> {
         let deadline = self.deadline();
-        self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
+        let search = self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
+        let has_all = !matches!(search, Reply::Chat(ChatReply::SomeGroups));
         self.read_known_settings().await?;
         self.until(deadline).check_namesakes(title).await?;
         self.read_namesakes(title, deadline).await?;
@@ -197,6 +200,9 @@ impl App {
             let found = pick(self.groups(title).await?, title, purpose)?;
             let chat = self.if_fit(found, purpose).await?.chat;
             if confirmed.replace(chat) == Some(chat) {
+                if matches!(purpose, Purpose::Write | Purpose::Leave) {
+                    self.pin_title(title, chat, has_all).await?;
+                }
                 return Ok(chat);
             }
             self.until(deadline).device.call(Ask::Chat(ChatCommand::ConfirmTitle(chat))).await?;
@@ -366,7 +372,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-    use lanternpost_client::{ChatReply, Message, MessageId, OwnChatRead, Reply};
+    use lanternpost_client::{Message, MessageId, OwnChatRead};
     use tokio_util::sync::CancellationToken;
 
     use super::*;
@@ -544,5 +550,38 @@ mod tests {
         });
         let found = app.destination("book").await;
         assert!(matches!(&found, Err(Error::Invalid(why)) if why.contains("several")), "{found:?}");
+    }
+
+    #[tokio::test]
+    async fn while_a_shard_is_down_a_title_leads_only_where_it_has_led_before() {
+        let (is_down, group) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicU64::new(2)));
+        let (shard, known) = (is_down.clone(), group.clone());
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let Ask::Chat(command) = command else {
+                let mut status = crate::model::status(true);
+                status.epoch = 3;
+                return Ok(Reply::Status(status));
+            };
+            Ok(Reply::Chat(match command {
+                ChatCommand::FindGroups if shard.load(Ordering::Relaxed) => ChatReply::SomeGroups,
+                ChatCommand::FindGroups | ChatCommand::ConfirmTitle(_) => ChatReply::Done,
+                ChatCommand::Namesakes(_) => ChatReply::Namesakes(Vec::new()),
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
+                ChatCommand::List => {
+                    ChatReply::Chats(vec![book(known.load(Ordering::Relaxed) as u8, true)])
+                }
+                ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        assert!(matches!(app.destination("book").await, Err(Error::Unavailable(_))));
+        for is_down_now in [false, true] {
+            is_down.store(is_down_now, Ordering::Relaxed);
+            assert_eq!(app.destination("Book").await, Ok(ChatId([2; 16]).into()));
+        }
+        group.store(3, Ordering::Relaxed);
+        assert!(matches!(app.destination("book").await, Err(Error::Unavailable(_))));
     }
 }

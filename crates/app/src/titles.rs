@@ -2,15 +2,42 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command, Error, GroupEvent, Reply};
+use lanternpost_crypto::Hash;
 
 use crate::App;
-use crate::device::ask_chat;
+use crate::device::{ask, ask_chat};
+use crate::index::Row;
 use crate::names::{KnownPeople, Welcome, unread_namesakes};
 use crate::note::{Setting, Title};
 use crate::unicode::fold;
 
 impl App {
+    /// Notes that `title` leads to `chat`. Unless the device `has_all` groups, it must have led there
+    /// before, since another device may have taken up a namesake and been unable to tell this one.
+    pub(crate) async fn pin_title(
+        &self,
+        title: &str,
+        chat: ChatId,
+        has_all: bool,
+    ) -> Result<(), Error> {
+        let hash = Hash::of("lanternpost used title", &[fold(title).as_bytes()]);
+        let key = [&b"titled/"[..], &hash.0].concat();
+        let (mut row, pinned) = Row::read::<Option<ChatId>>(&self.device, &key).await?;
+        if pinned == Some(chat) {
+            return Ok(());
+        }
+        // An account in its first epoch has never had another device.
+        let is_alone =
+            || ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.epoch == 0);
+        if !has_all && !is_alone().await? {
+            return Err(Error::Unavailable(format!(
+                "part of the cluster does not answer, and may have another group named {title:?}; try again, or use the id of the one that this device knows: {chat}"
+            )));
+        }
+        row.replace(&self.device, &Some(chat), Vec::new()).await.map(drop)
+    }
+
     /// Refuses a title that others' renaming has taken from another of the user's groups to `found`.
     pub(crate) async fn check_not_passed_on(&self, found: &ChatInfo) -> Result<(), Error> {
         let (settings, all) = (self.settings().await?, self.chat_infos().await?);
@@ -81,7 +108,7 @@ impl App {
         let has_had_it =
             |it: &ChatInfo| it.former_titles.iter().chain([&it.title]).any(|it| fold(it) == folded);
         for info in all.iter().filter(|it| told.contains(&it.chat) && !has_had_it(it)) {
-            let confirm = lanternpost_client::Command::Chat(ChatCommand::ConfirmTitle(info.chat));
+            let confirm = Command::Chat(ChatCommand::ConfirmTitle(info.chat));
             if !info.title.is_empty() && self.device.call(confirm).await.is_err() {
                 return Err(unread_namesakes(title, Vec::from_iter(told.clone())));
             }
@@ -90,7 +117,7 @@ impl App {
             return Ok(());
         }
         // A device that has heard from every shard lacks only groups that are lost or muted.
-        if self.device.call(lanternpost_client::Command::Sync).await.is_ok() {
+        if self.device.call(Command::Sync).await.is_ok() {
             return Ok(());
         }
         Err(unread_namesakes(title, Vec::from_iter(told)))

@@ -127,7 +127,8 @@ pub enum ChatCommand {
     /// How many entries each conversation is known to have left to read, if any.
     Backlogs,
     /// Waits until the device has heard what has moved, and has found out which of that is a group and
-    /// what it is called. It reads no backlog for that. Answered `Done`.
+    /// what it is called. It reads no backlog for that. Answered `Done`, or `SomeGroups` if it has stopped
+    /// waiting for a shard or a group.
     FindGroups,
     /// Waits until this group's own shard has vouched for the title that the device holds, since the
     /// last `FindGroups`. Answered `Done`.
@@ -233,6 +234,8 @@ pub enum ChatReply {
     Shed(Vec<ChatId>),
     Activity(Activity),
     InboxChats((Vec<ChatId>, u64)),
+    /// The account may have groups that the device has not found.
+    SomeGroups,
 }
 
 /// The answer to [`ChatCommand::GroupUndoing`].

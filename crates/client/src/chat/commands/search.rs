@@ -48,7 +48,8 @@ impl Search {
         let has_all = has_heads && !titles::may_lack_groups(scheduler);
         let reply = match self.heard_ms {
             _ if is_hopeless => Ok(Reply::Chat(ChatReply::Done)),
-            Some(_) if !is_reading && (has_all || is_due) => Ok(Reply::Chat(ChatReply::Done)),
+            Some(_) if !is_reading && has_all => Ok(Reply::Chat(ChatReply::Done)),
+            Some(_) if !is_reading && is_due => Ok(Reply::Chat(ChatReply::SomeGroups)),
             _ if cx.now_ms < self.deadline_ms => {
                 self.due_ms = if is_due { self.deadline_ms } else { self.due_ms };
                 return true;
