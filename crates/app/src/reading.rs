@@ -7,6 +7,7 @@ use std::time::Duration;
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_platform::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
 
 use crate::device::{Device, ask_chat};
 use crate::flags::is_heeded;
@@ -246,9 +247,11 @@ impl App {
             seqs.start = start_of_last(&index, chat, seqs.clone(), count).await?;
         }
         let most = history.first.or(history.last).unwrap_or(usize::MAX);
-        let runs = print(&mut index, chat, seqs, most, out).await?;
+        let Some((runs, written)) = print(&mut index, chat, seqs, most, out).await? else {
+            return Ok(Outcome::Done);
+        };
         // The page, which does not sync here, says for itself what it has shown.
-        if self.syncs && !runs.is_empty() {
+        if self.syncs && written.await.is_ok() {
             self.note_listed(&info, runs).await.ok();
         }
         Ok(Outcome::Done)
@@ -389,28 +392,35 @@ async fn start_of_last(
     Ok(seqs.start)
 }
 
-/// Returns the first and last `seq` that it has printed of each device.
+/// The first and last `seq` of each device.
+type Runs = BTreeMap<DeviceId, (u64, u64)>;
+
+/// Returns what it has emitted, if anything, and a receipt that ends well once all that is written out.
 async fn print(
     index: &mut Index,
     chat: ChatId,
     seqs: Range<u64>,
     mut most: usize,
     out: &Out,
-) -> Result<BTreeMap<DeviceId, (u64, u64)>, Error> {
-    let (mut walk, mut runs) = (Walk::new(chat, seqs.clone(), false), BTreeMap::new());
+) -> Result<Option<(Runs, oneshot::Receiver<()>)>, Error> {
+    let (mut walk, mut runs) = (Walk::new(chat, seqs.clone(), false), Runs::new());
+    let mut last = None;
     while most > 0
         && let Some(page) = walk.next(index).await?
     {
         for post in page.posts() {
             if most > 0 && seqs.contains(&post.at().seq) && !index.hides(post) {
-                out.emit(index.show(chat, post).await?).await?;
+                if let Some(earlier) = last.replace(index.show(chat, post).await?) {
+                    out.emit(earlier).await?;
+                }
                 let seq = post.at().seq;
                 runs.entry(post.author().device).or_insert((seq, seq)).1 = seq;
                 most -= 1;
             }
         }
     }
-    Ok(runs)
+    let Some(last) = last else { return Ok(None) };
+    Ok(Some((runs, out.emit_with_receipt(last.into()).await?)))
 }
 
 #[cfg(test)]

@@ -46,3 +46,27 @@ async fn a_mark_from_between_two_restores_covers_no_message_that_the_second_brin
         assert_eq!(unread(&mut stage, &app).await, 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_history_that_was_not_written_out_marks_nothing_as_read() {
+    let mut world = World::new(2, 3);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "hello");
+    ["one", "two"].into_iter().for_each(|it| drop(world.say(ada, "@bob", it)));
+    let mut stage = Stage::new(world);
+    let (app, history) = (stage.open(bob), json!({"history": {"chat": "@ada"}}));
+    for (is_written, left) in [(false, 2), (true, 0)] {
+        if is_written {
+            stage.run(&app, history.clone()).await;
+        } else {
+            let (app, (out, lines)) = (app.clone(), lanternpost_app::Out::channel());
+            let command = serde_json::from_value(history.clone()).expect("it is a command");
+            tokio::spawn(async move { app.run(command, out).await });
+            stage.run_for(3_000).await;
+            drop(lines);
+        }
+        stage.run(&app, json!({"send": {"chat": "@ada", "text": "are you there?"}})).await;
+        let chats = stage.run(&app, json!("chats")).await;
+        assert_eq!(chats.iter().filter_map(|it| it["unread"].as_u64()).sum::<u64>(), left);
+    }
+}
