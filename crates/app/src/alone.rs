@@ -105,8 +105,8 @@ impl Home for Memory {
         Ok(Box::new(guard))
     }
 
-    fn trying(&self) -> BTreeSet<MessageId> {
-        lock(&self.trying).iter().filter_map(Weak::upgrade).map(|id| *id).collect()
+    fn trying(&self) -> Result<BTreeSet<MessageId>, Error> {
+        Ok(lock(&self.trying).iter().filter_map(Weak::upgrade).map(|id| *id).collect())
     }
 
     fn spool(&self) -> Arc<dyn Spool> {

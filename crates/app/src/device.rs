@@ -18,8 +18,8 @@ pub(crate) trait Handle: Send + Sync {
     fn submit(&self, command: Command, send: Option<MessageId>, limit: Duration) -> Answer;
 
     /// The sends that were called unconfirmed behind a stalled owner, and that it has yet to hear of.
-    fn overdue(&self) -> Vec<MessageId> {
-        Vec::new()
+    fn overdue(&self) -> Result<Vec<MessageId>, Error> {
+        Ok(Vec::new())
     }
 
     /// Leaves the device to other processes, until the result is dropped.
@@ -116,7 +116,7 @@ impl Device {
     }
 
     /// See [`Handle::overdue`].
-    pub(crate) fn overdue(&self) -> Vec<MessageId> {
+    pub(crate) fn overdue(&self) -> Result<Vec<MessageId>, Error> {
         self.handle.overdue()
     }
 

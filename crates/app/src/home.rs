@@ -19,7 +19,7 @@ pub(crate) trait Home: Send + Sync {
     fn mark_trying(&self, id: MessageId) -> Result<Guard, Error>;
 
     /// The sends that are marked.
-    fn trying(&self) -> BTreeSet<MessageId>;
+    fn trying(&self) -> Result<BTreeSet<MessageId>, Error>;
 
     fn spool(&self) -> Arc<dyn Spool>;
 

@@ -231,7 +231,7 @@ impl App {
 
     pub(crate) async fn unsettled(&self, out: &Out) -> Result<Outcome, Error> {
         // An overdue send can pass to the device's list but never back, so this order misses none.
-        let mut overdue = BTreeSet::from_iter(self.device.overdue());
+        let mut overdue = BTreeSet::from_iter(self.device.overdue()?);
         let sends = ask_chat!(self.device, ChatCommand::Unsettled => Unsettled).await?;
         sends.iter().for_each(|sent| _ = overdue.remove(&sent.id));
         let sends = sends.into_iter().map(Sent::from).chain(overdue.into_iter().map(unconfirmed));

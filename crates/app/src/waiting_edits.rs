@@ -19,12 +19,13 @@ fn digest(edit: MessageId, text: &str) -> Hash {
 }
 
 impl App {
-    /// Those are its message's text now, and the texts of the edits that are `waiting` before it.
+    /// Those are its message's text now, if the device knows that, and the texts of the edits that are
+    /// `waiting` before it.
     pub(crate) async fn note_replaced(&self, new: &Queued, waiting: &[Item]) -> Result<(), Error> {
         let Some(target) = new.edit else { return Ok(()) };
-        let Ok(Some(now)) = self.text_of(&new.chat, target).await else { return Ok(()) };
+        let now = self.text_of(&new.chat, target).await.unwrap_or(None);
         let edits = waiting.iter().map(|it| &it.message).filter(|it| it.edit == new.edit);
-        let texts = edits.chain([new]).map(|it| &it.text).chain([&now]);
+        let texts = edits.chain([new]).map(|it| &it.text).chain(&now);
         let digests = Vec::from_iter(texts.map(|it| digest(new.id, it)));
         Row::update(&self.device, ROW, |all: &mut Replaced| {
             all.entry(new.id).or_insert_with(|| digests.clone());
@@ -44,12 +45,17 @@ impl App {
         let Some(target) = message.edit else { return Ok(()) };
         let (_, all) = Row::read::<Replaced>(&self.device, ROW).await?;
         let Some(digests) = all.get(&message.id) else { return Ok(()) };
-        let read = ChatCommand::ReadChat(self.chat_info(&message.chat).await?.chat);
-        let read = ask_chat!(self.device, read => OwnChat).await?;
-        match self.text_of(&message.chat, target).await {
-            Ok(Some(now)) if !digests.contains(&digest(message.id, &now)) => {
+        let chat = self.chat_info(&message.chat).await?.chat;
+        // First, since a device that is caught up by then has all that it will ever get.
+        let has_all = self.device.device_status().borrow().state.is_current();
+        let read = ask_chat!(self.device, ChatCommand::ReadChat(chat) => OwnChat).await?;
+        let page = self.index().await?.page(chat, target.seq).await?;
+        let is_unseen = |text| !digests.contains(&digest(message.id, text));
+        match page.post(target) {
+            Some(post) if post.latest_edit().is_some() && post.text().is_ok_and(is_unseen) => {
                 Err(invalid("another of your devices has edited that message meanwhile"))
             }
+            None if !has_all => Err(Error::Unreachable),
             _ if read.is_current || read.is_held => Ok(()),
             _ => Err(Error::Unreachable),
         }

@@ -160,6 +160,6 @@ mod tests {
         give_up(vec![left.left(), stayed], &busy, &Overdue::new(home.path(), &key));
         assert_eq!(doubtful.try_recv().unwrap().err(), Some(Error::Unconfirmed));
         assert_eq!(refused.try_recv().unwrap().err(), Some(busy));
-        assert_eq!(Overdue::new(home.path(), &key).ids(), [MessageId([1; 16])]);
+        assert_eq!(Overdue::new(home.path(), &key).ids().unwrap(), [MessageId([1; 16])]);
     }
 }

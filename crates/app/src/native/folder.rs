@@ -1,7 +1,8 @@
 //! A home whose locks and marks are files, so that they end with the process that has them.
 
 use std::collections::BTreeSet;
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
+use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -51,7 +52,7 @@ impl Home for Folder {
         Ok(Box::new(Trying::begin(self.path()?, id)?))
     }
 
-    fn trying(&self) -> BTreeSet<MessageId> {
+    fn trying(&self) -> Result<BTreeSet<MessageId>, Error> {
         Trying::ids(&self.path)
     }
 
@@ -77,4 +78,17 @@ pub(super) fn try_lock(path: &Path) -> Result<Option<File>, Error> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
     }
+}
+
+/// `None` for a file that does not exist. Any other failure says nothing of what is there.
+pub(super) fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// What a folder holds, which is nothing before it is made.
+pub(super) fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    unless_gone(fs::read_dir(folder))?.into_iter().flatten().map(|it| Ok(it?.path())).collect()
 }

@@ -13,6 +13,7 @@ use lanternpost_client::{Abandoned, ChatCommand, Client, Command, Error, Message
 use lanternpost_crypto::Secret;
 use tempfile::NamedTempFile;
 
+use super::folder::{files_in, unless_gone};
 use crate::disk_error;
 
 const FOLDER: &str = "overdue";
@@ -60,13 +61,13 @@ impl Overdue {
     }
 
     /// The sends that the device has yet to be told of.
-    pub(crate) fn ids(&self) -> Vec<MessageId> {
-        self.files().into_iter().flat_map(|(_, sends)| sends).map(|send| send.id).collect()
+    pub(crate) fn ids(&self) -> Result<Vec<MessageId>, Error> {
+        Ok(self.files()?.into_iter().flat_map(|(_, sends)| sends).map(|send| send.id).collect())
     }
 
     /// Tells the device of them. A file stays until the vault has all that is in it.
     pub(super) async fn hand_in(&self, client: &Client) {
-        for (path, sends) in self.files() {
+        for (path, sends) in self.files().into_iter().flatten() {
             let tell = |send| client.call(Command::Chat(ChatCommand::Abandon(send)));
             if try_join_all(sends.into_iter().map(tell)).await.is_ok() {
                 fs::remove_file(path).ok();
@@ -76,7 +77,7 @@ impl Overdue {
 
     /// Writes the sends down for `other` too, which has another key.
     pub(crate) fn copy_to(&self, other: &Self) -> Result<(), Error> {
-        self.files().iter().try_for_each(|(_, sends)| other.add(sends))
+        self.files()?.iter().try_for_each(|(_, sends)| other.add(sends))
     }
 
     /// Deletes what killed processes have left half written. A live one writes its file again.
@@ -91,17 +92,19 @@ impl Overdue {
     /// Deletes the files that this key opens.
     pub(crate) fn discard(&self) {
         self.remove_drafts();
-        self.files().into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
+        self.files().into_iter().flatten().for_each(|(path, _)| drop(fs::remove_file(path)));
     }
 
-    fn files(&self) -> Vec<(PathBuf, Vec<Abandoned>)> {
-        let entries = fs::read_dir(self.folder()).into_iter().flatten().flatten();
-        let read = |path: PathBuf| {
-            path.extension().filter(|it| *it == EXTENSION)?;
-            let list = self.key.decrypt(AAD, &fs::read(&path).ok()?)?;
-            Some((path, postcard::from_bytes(&list).ok()?))
-        };
-        entries.filter_map(|entry| read(entry.path())).collect()
+    /// Those that this key opens.
+    fn files(&self) -> Result<Vec<(PathBuf, Vec<Abandoned>)>, Error> {
+        let (folder, mut all) = (self.folder(), Vec::new());
+        let paths = files_in(&folder).map_err(disk_error(&folder))?;
+        for path in paths.into_iter().filter(|it| it.extension() == Some(EXTENSION.as_ref())) {
+            let bytes = unless_gone(fs::read(&path)).map_err(disk_error(&path))?;
+            let list = bytes.and_then(|it| self.key.decrypt(AAD, &it));
+            all.extend(list.and_then(|it| postcard::from_bytes(&it).ok()).map(|it| (path, it)));
+        }
+        Ok(all)
     }
 }
 
@@ -147,6 +150,15 @@ mod tests {
             is_done.store(true, Ordering::Relaxed);
             written
         });
-        assert_eq!((written, overdue.ids().len()), (Ok(()), 20));
+        assert_eq!((written, overdue.ids().unwrap().len()), (Ok(()), 20));
+    }
+
+    #[test]
+    fn sends_that_cannot_be_read_are_not_taken_for_none() {
+        let home = tempfile::tempdir().unwrap();
+        let overdue = Overdue::new(home.path(), &Secret::from_bytes([1; 32]));
+        assert_eq!(overdue.ids(), Ok(Vec::new()));
+        fs::create_dir_all(overdue.folder().join("unreadable.v1")).unwrap();
+        assert!(overdue.ids().is_err());
     }
 }

@@ -128,7 +128,7 @@ impl Owner {
                     if !self.rendezvous.can_be_found(&self.home) {
                         self.listener = self.rendezvous.listen(&self.home).ok();
                     }
-                    if self.listener.is_none() || !link.overdue.ids().is_empty() {
+                    if self.listener.is_none() || link.overdue.ids() != Ok(Vec::new()) {
                         folders.look_again();
                     }
                 }

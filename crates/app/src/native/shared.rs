@@ -88,7 +88,7 @@ impl Handle for Shared {
         Box::pin(async move { reply.await.unwrap_or(Err(Error::Closed)) })
     }
 
-    fn overdue(&self) -> Vec<MessageId> {
+    fn overdue(&self) -> Result<Vec<MessageId>, Error> {
         self.overdue.ids()
     }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use lanternpost_client::{Error, MessageId};
 use tempfile::NamedTempFile;
 
+use super::folder::{files_in, unless_gone};
 use crate::disk_error;
 
 const FOLDER: &str = "trying";
@@ -27,7 +28,7 @@ impl Trying {
         let folder = home.join(FOLDER);
         let mark = || {
             DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-            sweep(&folder);
+            sweep(&folder).ok();
             // It gets its name once it is locked, or it could be swept away.
             let file = NamedTempFile::new_in(&folder)?;
             file.as_file().lock()?;
@@ -37,8 +38,9 @@ impl Trying {
         mark().map_err(disk_error::<io::Error>(&folder))
     }
 
-    pub(crate) fn ids(home: &Path) -> BTreeSet<MessageId> {
-        sweep(&home.join(FOLDER))
+    pub(crate) fn ids(home: &Path) -> Result<BTreeSet<MessageId>, Error> {
+        let folder = home.join(FOLDER);
+        sweep(&folder).map_err(disk_error(&folder))
     }
 }
 
@@ -49,14 +51,15 @@ impl Drop for Trying {
 }
 
 /// Deletes the marks of processes that were killed, and lists the rest.
-fn sweep(folder: &Path) -> BTreeSet<MessageId> {
-    let live = |path: PathBuf| {
-        let id = path.file_stem()?.to_str()?.parse().ok()?;
-        if File::open(&path).ok()?.try_lock_shared().is_ok() {
-            fs::remove_file(path).ok();
-            return None;
+fn sweep(folder: &Path) -> io::Result<BTreeSet<MessageId>> {
+    let mut live = BTreeSet::new();
+    for path in files_in(folder)? {
+        let Some(id) = path.file_stem().and_then(|it| it.to_str()?.parse().ok()) else { continue };
+        match unless_gone(File::open(&path))?.map(|file| file.try_lock_shared()) {
+            Some(Ok(())) => drop(fs::remove_file(path)),
+            Some(Err(_)) => drop(live.insert(id)),
+            None => {}
         }
-        Some(id)
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|it| live(it.path())).collect()
+    }
+    Ok(live)
 }

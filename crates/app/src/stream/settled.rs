@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_client::{ChatCommand, Command as Ask, Error, SendStatus, Sent};
+use lanternpost_client::{ChatCommand, Command as Ask, Error, MessageId, SendStatus, Sent};
 
 use crate::device::ask_chat;
 use crate::turn::Turn;
@@ -53,18 +53,43 @@ impl<'a> Settled<'a> {
         let mut settled = all().await?;
         self.withholds = false;
         if settled.iter().any(|sent| sent.status != SendStatus::Saved) {
-            let mut tried = app.home.trying();
-            tried.extend(app.unsent_ids().await?);
+            let (marked, queued) = (app.home.trying(), app.unsent_ids().await?);
+            // While the marks can't be read, any send may have one.
+            let is_tried = |id: &MessageId| {
+                queued.contains(id) || !marked.as_ref().is_ok_and(|it| !it.contains(id))
+            };
             // A try that has ended meanwhile has taken its refusal back.
             let still = all().await?.into_iter().map(|sent| ((sent.chat, sent.id), sent.status));
             let still = BTreeMap::from_iter(still);
-            let is_final =
-                |sent: &Sent| sent.status == SendStatus::Saved || !tried.contains(&sent.id);
+            let is_final = |sent: &Sent| sent.status == SendStatus::Saved || !is_tried(&sent.id);
             self.withholds = !settled.iter().all(is_final);
             settled.retain(|sent| {
                 is_final(sent) && still.get(&(sent.chat, sent.id)) == Some(&sent.status)
             });
         }
         Ok(settled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_client::{ChatId, ChatReply, Reply};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_refusal_is_final_while_the_marks_of_running_commands_cannot_be_read() {
+        let (home, (out, _lines)) = (tempfile::tempdir().unwrap(), Out::channel());
+        let app = crate::model::app(home.path(), |_| {
+            let (id, chat) = (MessageId([1; 16]), ChatId([2; 16]));
+            let status = SendStatus::Refused("late".into());
+            let sent = Sent { id, chat, status, cause: None, key: None };
+            Ok(Reply::Chat(ChatReply::Unsettled(vec![sent])))
+        });
+        let (mut settled, marks) = (Settled::new(&app, &out), home.path().join("trying"));
+        std::fs::write(&marks, "no folder").unwrap();
+        assert_eq!((settled.ended().await.unwrap().len(), settled.withholds), (0, true));
+        std::fs::remove_file(marks).unwrap();
+        assert_eq!((settled.ended().await.unwrap().len(), settled.withholds), (1, false));
     }
 }

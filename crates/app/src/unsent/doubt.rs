@@ -12,7 +12,7 @@ impl App {
     pub(super) async fn end_of_tries(&self, message: &Queued, why: Error) -> Result<Sent, Error> {
         let id = message.id;
         // A send passes through these three lists in this order.
-        let is_overdue = self.device.overdue().contains(&id);
+        let is_overdue = !self.device.overdue().is_ok_and(|it| !it.contains(&id));
         let open = ask_chat!(self.device, ChatCommand::Unsettled => Unsettled).await?;
         if is_overdue || open.iter().any(|it| it.id == id) {
             return Err(why);

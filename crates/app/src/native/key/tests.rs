@@ -39,7 +39,7 @@ fn assert_whole(home: &Path, with: &Credentials) {
     for (space, row) in (0..ROWS).flat_map(|row| [(Space::Vault, row), (Space::Cache, row)]) {
         assert_eq!(storage.get(space, &row.to_be_bytes()), Ok(Some(vec![space as u8])));
     }
-    assert_eq!(Overdue::new(home, &secret).ids(), [MessageId([1; 16])]);
+    assert_eq!(Overdue::new(home, &secret).ids().unwrap(), [MessageId([1; 16])]);
     drop(storage);
     let entries = fs::read_dir(home).unwrap().chain(fs::read_dir(home.join("cache")).unwrap());
     let paths = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
@@ -58,7 +58,7 @@ fn a_change_of_protection_keeps_all_and_the_old_key_opens_none_of_it() {
 
     key("a").protect(home, Protection::Passphrase, &passphrase("horse")).unwrap();
     assert!(HomeStorage::open(home, &old).is_err());
-    assert_eq!(Overdue::new(home, &old).ids(), []);
+    assert_eq!(Overdue::new(home, &old).ids().unwrap(), []);
     assert_whole(home, &passphrase("horse"));
     assert!(passphrase("house").unlock(home).unwrap_err().to_string().contains("passphrase"));
     assert!(key("a").unlock(home).is_err());
