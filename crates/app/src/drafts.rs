@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_client::Error;
+use lanternpost_client::{AppRow, Error};
 
 use crate::command::Draft;
-use crate::index::{Index, Row};
+use crate::index::{Index, Row, encode};
+use crate::queued::Queued;
 use crate::{App, Line, Out, Outcome, Quote, Target};
 
 const ROW: &[u8] = b"vault/drafts1";
@@ -19,29 +20,24 @@ impl App {
         {
             typed.take_if(|typed| Some(&*typed) == own.as_ref());
         }
-        self.change_draft(chat, |kept| kept.clone_from(&draft)).await
-    }
-
-    /// Empties the part of a draft that has been sent.
-    pub(crate) async fn clear_draft(&self, chat: &str, is_edit: bool) -> Result<Outcome, Error> {
-        self.change_draft(chat, |draft| match is_edit {
-            true => draft.edit = None,
-            false => *draft = Draft::default(),
-        })
-        .await
-    }
-
-    async fn change_draft(
-        &self,
-        chat: &str,
-        change: impl Fn(&mut Draft),
-    ) -> Result<Outcome, Error> {
         let keep = |drafts: &mut Drafts| {
-            change(drafts.entry(chat.to_owned()).or_default());
+            drafts.insert(chat.to_owned(), draft.clone());
             drafts.retain(|_, draft| *draft != Draft::default());
             Ok(Outcome::Done)
         };
         Row::update(&self.device, ROW, keep).await
+    }
+
+    /// What to write so as to empty the part of a draft that has become `sent`.
+    pub(crate) async fn drafts_without(&self, sent: &Queued) -> Result<Vec<AppRow>, Error> {
+        let (_, mut drafts) = Row::read::<Drafts>(&self.device, ROW).await?;
+        match drafts.get_mut(&sent.chat).filter(|_| sent.file.is_none()) {
+            Some(draft) if sent.edit.is_some() => draft.edit = None,
+            Some(draft) => *draft = Draft::default(),
+            None => return Ok(Vec::new()),
+        }
+        drafts.retain(|_, draft| *draft != Draft::default());
+        Ok(vec![(ROW.into(), Some(encode(&drafts)))])
     }
 
     pub(crate) async fn list_drafts(&self, out: &Out) -> Result<Outcome, Error> {
@@ -51,18 +47,23 @@ impl App {
         {
             let reply_to = self.quote(&mut index, &chat, reply_to).await;
             let is_edit_typed = matches!(edit, Some((_, Some(_))));
+            let mut dropped_edit = None;
             let edit = match edit {
                 Some((at, typed)) => {
-                    // What was typed is mostly the message's text, so it goes when that is deleted.
                     let text = match self.text_of(&chat, at).await {
-                        Ok(own) => own.map(|own| typed.unwrap_or(own)),
+                        Ok(Some(own)) => typed.or(Some(own)),
+                        Ok(None) => {
+                            dropped_edit = typed;
+                            None
+                        }
                         Err(_) => typed,
                     };
                     self.quote(&mut index, &chat, Some(at)).await.zip(text)
                 }
                 None => None,
             };
-            out.emit(Line::Draft { chat, text, reply_to, edit, is_edit_typed }).await?;
+            out.emit(Line::Draft { chat, text, reply_to, edit, is_edit_typed, dropped_edit })
+                .await?;
         }
         Ok(Outcome::Done)
     }

@@ -152,6 +152,8 @@ pub enum Line {
         edit: Option<(Quote, String)>,
         /// Whether the edit's text differs from the message's own.
         is_edit_typed: bool,
+        /// What was typed for a message that has since been deleted. Keeping the draft again erases it.
+        dropped_edit: Option<String>,
     },
     Event(Event),
     /// The line of a change that the backup may lack.

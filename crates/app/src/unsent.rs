@@ -23,6 +23,7 @@ use crate::legacy;
 use crate::note::{MarkKind, Note};
 use crate::queued::{Item, Queued, ROW, Tries};
 use crate::sending::RETRY_PAUSE;
+use crate::turn::Turn;
 use crate::{
     App, Event, Line, Out, Outcome, SendStatus, Sent, ShownFile, Unsent, UnsentStatus, invalid,
 };
@@ -37,29 +38,36 @@ impl App {
     pub(crate) async fn queue(&self, message: Queued) -> Result<Outcome, Error> {
         message.file.iter().try_for_each(|it| Attachment::check_limits(it.bytes, &message.text))?;
         self.note_replaced(&message, &self.unsent().await?).await?;
-        self.change_unsent(|all| match all.len() {
-            _ if all.iter().any(|kept| kept.message.id == message.id) => Ok(()),
-            MAX_UNSENT.. => {
-                Err(invalid(format!("{MAX_UNSENT} messages already wait; discard some")))
+        legacy::unsent(&self.device).await?;
+        loop {
+            let (mut row, mut all) = Row::read::<Vec<Item>>(&self.device, ROW).await?;
+            match all.len() {
+                _ if all.iter().any(|kept| kept.message.id == message.id) => {}
+                MAX_UNSENT.. => {
+                    return Err(invalid(format!(
+                        "{MAX_UNSENT} messages already wait; discard some"
+                    )));
+                }
+                _ => all.push(Item { message: message.clone(), tries: Tries::default() }),
             }
-            _ => {
-                all.push(Item { message: message.clone(), tries: Tries::default() });
-                Ok(())
+            // In one write, or a text could be both sent and still in the box.
+            if row.replace(&self.device, &all, self.drafts_without(&message).await?).await? {
+                return Ok(Outcome::Done);
             }
-        })
-        .await?;
-        match message.file {
-            Some(_) => Ok(Outcome::Done),
-            None => self.clear_draft(&message.chat, message.edit.is_some()).await,
         }
     }
 
+    /// It writes nothing, so a full disk does not stop it.
     pub(crate) async fn list_unsent(&self, out: &Out) -> Result<Outcome, Error> {
-        if self.unsent().await?.iter().any(|item| item.tries.flying) {
-            self.in_turn(LOCK_FILE, self.take_over_unsent()).await?;
+        let mut all = self.unsent().await?;
+        if all.iter().any(|item| item.tries.flying)
+            && let Turn::Done(left) = self.in_turn(LOCK_FILE, self.unsent()).await?
+        {
+            all = left;
+            doubt_flying(&mut all);
         }
         let (mut index, mut stalled) = (self.index().await?, BTreeSet::new());
-        for Item { message, tries } in self.unsent().await? {
+        for Item { message, tries } in all {
             let lane = message.lane();
             let Queued { id, chat, text, mut reply_to, mut edit, file } = message;
             if !tries.stopped && (tries.in_doubt || tries.reason.is_some()) {
@@ -146,12 +154,10 @@ impl App {
         }
     }
 
-    /// For whoever has the turn: a try that is still noted has died with its process. Gives all ids.
+    /// For whoever has the turn. Gives all ids.
     async fn take_over_unsent(&self) -> Result<BTreeSet<MessageId>, Error> {
         self.change_unsent(|all| {
-            for Item { tries, .. } in all.iter_mut() {
-                tries.in_doubt |= std::mem::take(&mut tries.flying);
-            }
+            doubt_flying(all);
             Ok(all.iter().map(|item| item.message.id).collect())
         })
         .await
@@ -343,6 +349,13 @@ impl App {
     }
 }
 
+/// While no process has the turn, a try that is still noted has died with its process.
+fn doubt_flying(all: &mut [Item]) {
+    for Item { tries, .. } in all {
+        tries.in_doubt |= std::mem::take(&mut tries.flying);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -482,6 +495,43 @@ mod tests {
         for (sent, is_open) in tries {
             item.note(&sent);
             assert_eq!((item.in_doubt, item.stopped), (is_open, !is_open));
+        }
+    }
+
+    /// The same home, on a disk that takes only so many more writes.
+    fn filling(app: &App, room: usize) -> App {
+        let (device, room) = (app.device.clone(), std::sync::Mutex::new(0..room));
+        let device = crate::device::Device::answered_by(move |command| {
+            let is_full = matches!(command, Command::AppWrite { .. })
+                && room.lock().unwrap().next().is_none();
+            let device = device.clone();
+            async move { if is_full { Err(Error::Closed) } else { device.call(command).await } }
+        });
+        App { device, ..app.clone() }
+    }
+
+    #[tokio::test]
+    async fn a_full_disk_does_not_stop_the_list() {
+        let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
+        let (app, (out, _lines)) = (with_a_retry(home.path(), id).await, Out::channel());
+        app.index().await.unwrap();
+        assert_eq!(filling(&app, 0).list_unsent(&out).await, Ok(Outcome::Done));
+    }
+
+    #[tokio::test]
+    async fn a_text_is_either_a_draft_or_waits_wherever_the_writing_stops() {
+        for room in 0..3 {
+            let home = tempfile::tempdir().unwrap();
+            let app = with_a_retry(home.path(), MessageId([1; 16])).await;
+            let (id, chat, text) = (MessageId([2; 16]), "g".to_owned(), "once".to_owned());
+            let draft = crate::command::Draft { text: text.clone(), ..Default::default() };
+            app.keep_draft(&chat, draft).await.unwrap();
+            let message = Queued { id, chat, text, reply_to: None, edit: None, file: None };
+            filling(&app, room).queue(message).await.ok();
+            let (out, mut lines) = Out::channel();
+            app.list_drafts(&out).await.unwrap();
+            drop(out);
+            assert_ne!(lines.recv().await.is_some(), app.unsent_ids().await.unwrap().contains(&id));
         }
     }
 }

@@ -196,8 +196,11 @@ export function stream(command, onLine, signal) {
   return run(command, "application/jsonl", onText, signal);
 }
 
+/** Events that only say how far a command has come, and so are never its answer. */
+const PROGRESS = ["progress", "transfer"];
+
 /**
- * All of a command's lines. The device's warnings reach the page through `follow` instead.
+ * All of a command's answers. The device's warnings reach the page through `follow` instead.
  * @template T
  * @param {unknown} command
  * @param {string[]} [said] Gets the warnings, for a command that has some of its own.
@@ -207,8 +210,8 @@ export async function all(command, said) {
   /** @type {T[]} */
   const lines = [];
   await stream(command, (/** @type {T & {event?: string, message: string}} */ line) => {
-    if (line.event !== "warning") lines.push(line);
-    else said?.push(line.message);
+    if (line.event === "warning") said?.push(line.message);
+    else if (!PROGRESS.includes(line.event ?? "")) lines.push(line);
   });
   return lines;
 }
@@ -259,12 +262,12 @@ export const NOT_BACKED_UP = "The cluster’s backup has stopped, so a restore c
  * @param {unknown} command
  */
 export async function save(command) {
-  /** @type {(import("./types").Sent & {event?: string, message: string})[]} */
-  const lines = [];
-  const keep = (/** @type {(typeof lines)[0]} */ line) => lines.push(line);
-  await inLane("save", () => stream(command, keep));
-  checkSaved(lines.find((line) => line.event !== "warning") ?? { status: "unconfirmed" });
-  return lines.filter((line) => line.event === "warning").map((line) => line.message);
+  /** @type {string[]} */
+  const said = [];
+  /** @type {Partial<import("./types").Sent>[]} */
+  const lines = await inLane("save", () => all(command, said));
+  checkSaved(lines.find((line) => line.status) ?? { status: "unconfirmed" });
+  return said;
 }
 
 /** @type {Map<string, Promise<unknown>>} The last reaction to each message, until it ends. */

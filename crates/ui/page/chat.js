@@ -86,8 +86,9 @@ function readMarker(chat) {
     // A message that was held back can turn up among those that were reported.
     const unread = chatNamed(chat)?.first_unread ?? Infinity;
     if (told.from <= from && seq <= told.seq && (unread < from || seq < unread)) return;
-    for (const [start, end] of runs) if (from < start && end <= seq) runs.delete(start);
-    runs.set(from, Math.max(seq, runs.get(from) ?? 0));
+    const met = [...runs].filter(([start, end]) => start <= seq && from <= end);
+    for (const [start] of met) runs.delete(start);
+    runs.set(Math.min(from, ...met.flat()), Math.max(seq, ...met.flat()));
     mark();
   };
 }
@@ -104,7 +105,7 @@ export function chatPane(name, seq) {
     (id) => timeline.messages.find((it) => it.id === id),
   );
   const unsent = outbox(name, write.rewrite);
-  const latest = button("Latest ↓", () => timeline.toEnd(), "latest");
+  const latest = button("Latest ↓", () => timeline.skipToEnd(), "latest");
   const heading = h("div", { className: "heading", tabIndex: -1 });
   const notice = h("div", "notice");
 

@@ -5,7 +5,15 @@ import { button, dialog, fill, form, h, toast } from "./dom.js";
 import { nameOffers } from "./mentions.js";
 import { canWriteIn } from "./model.js";
 import { isTouch } from "./touch.js";
-import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack, unsent } from "./unsent.js";
+import {
+  drafts,
+  droppedEdits,
+  keepDraft,
+  NO_DRAFT,
+  sendDraft,
+  takeBack,
+  unsent,
+} from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Message} Message */
@@ -21,20 +29,30 @@ const withText = (draft, text) => ({
   text: [text, draft.text].filter(Boolean).join("\n"),
 });
 
-/**
- * Says that the message which was being edited has been deleted.
- * @param {{chat: string, text: string}} edit
- */
-export function tellOfDroppedEdit({ chat, text }) {
-  dialog("The message that you were editing was deleted", (close) => {
-    const keep = () => {
-      keepDraft(chat, withText(drafts.get(chat) ?? NO_DRAFT, text));
-      close();
-    };
-    // The user may still be typing, and a space would press a button that had the focus.
-    const typed = h("p", { className: "text", tabIndex: -1, autofocus: true }, text);
-    return [typed, button("Keep this text as a draft", keep)];
-  });
+/** @type {Map<string, () => void>} How to close each chat's open offer. */
+const offered = new Map();
+
+/** Offers what was typed for messages that have been deleted. The device keeps it until the answer. */
+export function offerDroppedEdits() {
+  for (const [chat, close] of offered) if (!droppedEdits.has(chat)) close();
+  for (const [chat, text] of droppedEdits) {
+    if (offered.has(chat)) continue;
+    const draft = () => drafts.get(chat) ?? NO_DRAFT;
+    const node = dialog("The message that you were editing was deleted", (close) => {
+      offered.set(chat, close);
+      const keep = () => {
+        keepDraft(chat, withText(draft(), text));
+        close();
+      };
+      // The user may still be typing, and a space would press a button that had the focus.
+      const typed = h("p", { className: "text", tabIndex: -1, autofocus: true }, text);
+      return [typed, button("Keep this text as a draft", keep)];
+    });
+    node.addEventListener("close", () => {
+      offered.delete(chat);
+      if (droppedEdits.has(chat)) keepDraft(chat, draft());
+    });
+  }
 }
 
 /**

@@ -3,7 +3,7 @@
 import { deviceLabels, deviceName, tellOfActs } from "./acts.js";
 import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
-import { tellOfDroppedEdit } from "./composer.js";
+import { offerDroppedEdits } from "./composer.js";
 import { devicesPane } from "./devices.js";
 import { button, coalesce, describe, fill, h, inSight, insist, toast } from "./dom.js";
 import { follow } from "./follow.js";
@@ -69,7 +69,13 @@ async function nameRemovers() {
  * @param {HTMLElement} root
  */
 async function shell(root) {
-  await Promise.all([insist(loadStatus), insist(loadChats), insist(loadUnsent)]);
+  // History, Devices and Erase are needed most while the storage fails.
+  const hasFailed = new Promise((failed) => {
+    if (storage.failure) failed(undefined);
+    storageEvents.addEventListener("change", failed, { once: true });
+  });
+  const loaded = Promise.race([insist(loadUnsent), hasFailed]);
+  await Promise.all([insist(loadStatus), insist(loadChats), loaded]);
   const side = sidebar();
   const main = h("main", "");
   const banner = h("div", { className: "banner", role: "status" });
@@ -101,16 +107,15 @@ async function shell(root) {
   unsentEvents.addEventListener("change", () => {
     side.draw();
     pane.refresh("unsent");
+    offerDroppedEdits();
   });
-  unsentEvents.addEventListener("dropped", (event) =>
-    tellOfDroppedEdit(/** @type {CustomEvent} */ (event).detail),
-  );
   for (const event of ["visibilitychange", "dialogclose"]) {
     document.addEventListener(event, () => pane.uncovered?.());
   }
   modelEvents.addEventListener("chats", side.draw);
   onNewDayOrZone(() => refreshChats());
   route();
+  offerDroppedEdits();
 
   let offline = false;
   /** The device's last warning since it fell behind, such as that the account is closed. */

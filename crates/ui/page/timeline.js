@@ -31,8 +31,10 @@ export class Timeline {
   /** Whether the window was at its end when it last moved, and so should stay there. */
   #follows = true;
   #top = 0;
-  /** Zero once the user has chosen to skip to the end. */
+  /** The first message in sight at the last look, if only the user has moved the window since. */
   #seenFrom = Infinity;
+  /** The first message that has come to the window, and that no one has had a look at. */
+  #arrived = Infinity;
   /** @type {number | null} The message that the line for new ones is drawn above. */
   #firstNew;
 
@@ -78,8 +80,8 @@ export class Timeline {
   }
 
   /**
-   * The messages that have passed through the window since it last jumped, up to the last one whose
-   * end is in sight.
+   * The messages that are in sight, up to the last one whose end is, and those that the user has
+   * scrolled past since the last look.
    * @returns {{from: number, seq: number} | undefined}
    */
   seen() {
@@ -88,8 +90,9 @@ export class Timeline {
     const ends = [...this.list.children].map((it) => it.getBoundingClientRect().bottom);
     const first = this.messages[ends.findIndex((end) => end > top)];
     const last = this.messages[ends.findLastIndex((end) => this.atEnd || end <= bottom)];
-    this.#seenFrom = Math.min(this.#seenFrom, first?.seq ?? Infinity);
-    return last && this.#seenFrom <= last.seq ? { from: this.#seenFrom, seq: last.seq } : undefined;
+    const from = Math.min(this.#seenFrom, first?.seq ?? Infinity);
+    [this.#seenFrom, this.#arrived] = [first?.seq ?? Infinity, Infinity];
+    return last && from <= last.seq ? { from, seq: last.seq } : undefined;
   }
 
   get #below() {
@@ -98,35 +101,63 @@ export class Timeline {
 
   /** Shows the end, or the first unread message if the end would hide it. */
   open() {
-    return this.#inTurn(() => this.#showNew(model.isCatchingUp));
+    return this.#inTurn(async () => {
+      [this.#opening, this.#arrived] = [true, 0];
+      try {
+        await this.#showNew(await this.#read({ last: STEP }), model.isCatchingUp);
+      } finally {
+        this.#opening = false;
+      }
+    });
   }
 
-  /** @param {boolean} mayHaveNews Whether messages may have come since the chats were listed. */
-  async #showNew(mayHaveNews) {
-    this.#opening = true;
+  /**
+   * Shows the end, unless that would hide an unread message that has arrived. Older ones don't count,
+   * since the user has chosen to go past them.
+   * @param {Message[]} messages The last ones.
+   * @param {boolean} mayHaveNews Whether messages may have come since the chats were listed.
+   */
+  async #showNew(messages, mayHaveNews) {
+    const wasAtEnd = this.atEnd;
+    if (mayHaveNews) await loadChats();
+    if (wasAtEnd && !this.atEnd) return this.#stayBehind();
+    const unread = chatNamed(this.chat)?.first_unread ?? null;
+    const first = Math.max(unread ?? Infinity, this.#arrived);
+    const isAway = this.#opening || isCovered() || model.isCatchingUp;
+    if (isAway) this.#firstNew = unread ?? this.#firstNew;
+    this.#drawEnd(messages);
+    const at = messages.findIndex((it) => it.seq >= first);
+    const top = this.list.children[at]?.getBoundingClientRect().top ?? Infinity;
+    const isBefore = this.#hasOlder && first < (messages[0]?.seq ?? 0);
+    const isAbove = top < this.node.getBoundingClientRect().top;
+    // Someone who reads along sees the end of one long message.
+    if (!isBefore && !(isAbove && (isAway || at < messages.length - 1))) return;
+    [this.#opening, this.#firstNew] = [true, unread];
     try {
-      const messages = await this.#read({ last: STEP });
-      if (mayHaveNews) {
-        await loadChats();
-        this.#firstNew = chatNamed(this.chat)?.first_unread ?? this.#firstNew;
-      }
-      this.#drawEnd(messages);
-      const line = this.list.querySelector(".new")?.getBoundingClientRect();
-      const inSight = line && line.top >= this.node.getBoundingClientRect().top;
-      const isRead = mayHaveNews && !chatNamed(this.chat)?.unread;
-      if (this.#firstNew !== null && !inSight && !isRead) await this.#showAround(this.#firstNew);
+      await this.#showAround(first);
     } finally {
       this.#opening = false;
     }
+  }
+
+  /** Someone who has scrolled up meanwhile is left there. */
+  #stayBehind() {
+    this.#hasNewer = true;
   }
 
   drawTail() {
     this.tail.draw(this.messages);
   }
 
+  /** What lies before the end stays unread. */
   toEnd() {
+    return this.#inTurn(() => this.#showEnd());
+  }
+
+  /** The user has said that all before the end counts as read. */
+  skipToEnd() {
     return this.#inTurn(async () => {
-      await this.#showEnd(true);
+      await this.#showEnd();
       this.#seenFrom = 0;
     });
   }
@@ -158,32 +189,41 @@ export class Timeline {
     return this.#inTurn(async () => {
       const first = this.messages[0];
       if (isCovered()) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
-      // No one is reading along, so the window must not move past what is unread.
-      if ((isCovered() || model.isCatchingUp) && this.atEnd) return this.#showNew(true);
-      if (this.atEnd || !first) return this.#showEnd(false);
+      if (this.atEnd || !first) return this.#follow();
       const most = Math.min(MOST, this.messages.length + STEP);
       const messages = await this.#read({ after: first.seq - 1, first: most });
       this.#hasNewer = messages.length === most;
+      // An unblocking can put messages among those that were in sight, and past them.
+      this.#seenFrom = Infinity;
       this.#draw(messages);
     });
   }
 
-  /** @param {boolean} force Otherwise someone who has scrolled up meanwhile is left there. */
-  async #showEnd(force) {
+  async #follow() {
     const messages = await this.#read({ last: STEP });
-    if (!force && !this.atEnd) {
-      this.#hasNewer = true;
-      return;
-    }
-    const skipsSome =
-      messages.length === STEP && (messages[0]?.seq ?? 0) > (this.messages.at(-1)?.seq ?? 0);
-    if (!force && skipsSome) await this.#showNew(true);
-    else this.#drawEnd(messages);
+    if (!this.atEnd) return this.#stayBehind();
+    const [known, end] = [
+      new Set(this.messages.map((it) => it.seq)),
+      this.messages.at(-1)?.seq ?? 0,
+    ];
+    const from = this.#hasOlder ? (this.messages[0]?.seq ?? 0) : 0;
+    const isNew = (/** @type {Message} */ it) => it.seq > from && !known.has(it.seq);
+    const news = messages.filter((it) => isNew(it) && it.from !== model.me.name);
+    const skipsSome = messages.length === STEP && (messages[0]?.seq ?? 0) > end;
+    this.#arrived = Math.min(this.#arrived, skipsSome ? end + 1 : (news[0]?.seq ?? Infinity));
+    const isMoreThanLast = this.#arrived < (messages.at(-1)?.seq ?? 0);
+    await this.#showNew(messages, isMoreThanLast || isCovered() || model.isCatchingUp);
+  }
+
+  async #showEnd() {
+    this.#drawEnd(await this.#read({ last: STEP }));
+    this.#arrived = Infinity;
   }
 
   /** @param {Message[]} messages The last ones. */
   #drawEnd(messages) {
     [this.#hasOlder, this.#hasNewer] = [messages.length === STEP, false];
+    this.#seenFrom = Infinity;
     this.#draw(messages);
     this.node.scrollTop = this.node.scrollHeight;
     this.#measure();

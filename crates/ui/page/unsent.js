@@ -15,6 +15,8 @@ export const NO_DRAFT = { text: "", reply_to: null, edit: null };
 
 /** @type {Map<string, Draft>} */
 export const drafts = new Map();
+/** @type {Map<string, string>} By chat, what was typed as an edit of a message that is deleted. */
+export const droppedEdits = new Map();
 /** @type {Unsent[]} What the device keeps. */
 let kept = [];
 /** @type {Unsent[]} What this tab has yet to see it keep. */
@@ -23,11 +25,9 @@ let handing = [];
 const changed = new Set();
 let turn = Promise.resolve();
 let retry = 0;
+let isStoringStuck = false;
 
-/**
- * Fires `change` when drafts or unsent messages have changed, and `dropped` with an edit that was
- * being typed when its message was deleted.
- */
+/** Fires `change` when drafts or unsent messages have changed. */
 export const unsentEvents = new EventTarget();
 const announce = () => unsentEvents.dispatchEvent(new Event("change"));
 storageEvents.addEventListener("change", announce);
@@ -64,38 +64,20 @@ export function quotesMessages() {
   );
 }
 
-/**
- * The chats whose edit the device has dropped because its message was deleted.
- * @param {Map<string, Draft>} stored
- */
-async function deletedUnderEdit(stored) {
-  const chats = new Set();
-  for (const [chat, { edit }] of [...drafts]) {
-    if (!edit || stored.get(chat)?.edit || changed.has(chat)) continue;
-    /** @type {import("./types").Message[]} */
-    const found = await all({ history: { chat, after: edit[0].seq - 1, first: 1 } });
-    if (found[0]?.event === "deleted") chats.add(chat);
-  }
-  return chats;
-}
-
 export function loadUnsent() {
   return inTurn(async () => {
-    /** @type {[Unsent[], (Draft & {chat: string})[]]} */
+    /** @type {[Unsent[], (Draft & {chat: string, dropped_edit?: string | null})[]]} */
     const [items, listed] = await Promise.all([all("unsent"), all("drafts")]);
     const stored = new Map(listed.map(({ chat, ...draft }) => [chat, draft]));
-    const deleted = await deletedUnderEdit(stored);
     kept = items;
     for (const chat of new Set([...drafts.keys(), ...stored.keys()])) {
       // The device's draft is older if this tab has changed or sent it since.
       const isSent = handing.some((item) => item.chat === chat);
       if (isSent || changed.has(chat)) continue;
-      const [draft, held] = [stored.get(chat), drafts.get(chat)];
-      const text = held?.is_edit_typed && held.edit?.[1];
-      if (text && deleted.has(chat)) {
-        unsentEvents.dispatchEvent(new CustomEvent("dropped", { detail: { chat, text } }));
-      }
-      if (draft) drafts.set(chat, draft);
+      const { dropped_edit, ...draft } = stored.get(chat) ?? { ...NO_DRAFT, dropped_edit: null };
+      if (dropped_edit) droppedEdits.set(chat, dropped_edit);
+      else droppedEdits.delete(chat);
+      if (stored.has(chat)) drafts.set(chat, draft);
       else drafts.delete(chat);
     }
     announce();
@@ -121,7 +103,8 @@ function storeDrafts() {
         (error) => failures.push(error),
       );
     }
-    if (failures.length > 0) throw failures[0];
+    isStoringStuck = failures.length > 0;
+    if (isStoringStuck) throw failures[0];
   });
 }
 
@@ -136,6 +119,7 @@ function tryAgainSoon() {
  */
 export function keepDraft(chat, draft) {
   drafts.set(chat, draft);
+  droppedEdits.delete(chat);
   changed.add(chat);
   storeDrafts().catch(tryAgainSoon);
 }
@@ -148,9 +132,9 @@ addEventListener("pagehide", () => {
   }
 });
 
-// That last request can fail, so the browser asks before it leaves a message that only this tab has.
+// That last request can fail, so the browser asks before it leaves a text that only this tab has.
 addEventListener("beforeunload", (event) => {
-  if (handing.length > 0) event.preventDefault();
+  if (handing.length > 0 || (isStoringStuck && changed.size > 0)) event.preventDefault();
 });
 
 /** The time, the page's tag, then random bits. Rising ids are the cheapest for recipients to index. */
