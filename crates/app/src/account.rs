@@ -20,7 +20,7 @@ const DECLINING: &[u8] = b"declining";
 
 /// How long `link` waits. Its code stays good after that.
 const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
-const MUTES_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+pub(crate) const MUTES_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
 /// A read that took longer has waited for the cluster, and is not repeated.
 const REREAD_WITHIN: std::time::Duration = std::time::Duration::from_secs(1);
 const MAX_REREADS: usize = 3;
@@ -274,14 +274,7 @@ impl App {
         out: &Out,
     ) -> Result<(), Error> {
         out.emit(line).await?;
-        if outcome == Outcome::Done {
-            // The cluster forgets the mutes that a removed device told it. If this fails, the next sync tells them.
-            let tell = async {
-                self.read_settings().await?;
-                self.tell_mutes().await
-            };
-            timeout(MUTES_WAIT, Box::pin(tell)).await.ok();
-        }
+        self.tell_mutes_again(outcome).await;
         Ok(())
     }
 

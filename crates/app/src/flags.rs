@@ -5,8 +5,10 @@
 
 use lanternpost_client::{ChatCommand, ChatId, Command, Error, Reply};
 use lanternpost_crypto::Hash;
+use lanternpost_platform::timeout;
 use lanternpost_wire::{MAX_MUTED_CHATS, to_bytes};
 
+use crate::account::MUTES_WAIT;
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Row, Settings, View, Walk};
 use crate::note::{Flag, Setting};
@@ -82,6 +84,20 @@ impl App {
         self.tell_mutes().await.map_err(after_acting)?;
         let line = Line::Change { status: Progress::Done, proposal: None };
         out.finish([line]).await
+    }
+
+    /// After a change that may have removed or barred a device, whose list the cluster then passes over.
+    /// If this fails, the next sync tells the list.
+    pub(crate) async fn tell_mutes_again(&self, outcome: Outcome) {
+        let tell = async {
+            Row::read::<Hash>(&self.device, TOLD).await?.0.delete(&self.device).await?;
+            if matches!(outcome, Outcome::Done | Outcome::Pending) {
+                self.read_settings().await?;
+                self.tell_mutes().await?;
+            }
+            Ok::<_, Error>(())
+        };
+        timeout(MUTES_WAIT, Box::pin(tell)).await.ok();
     }
 
     /// A thief can mute with no setting to show for it, so the list is told again after each removal.

@@ -234,11 +234,14 @@ impl App {
         UnsavedMarks::forget(&self.device, &saved).await.and(ended)
     }
 
-    /// As [`App::store`], but a refusal that may pass is no final word, since the mark is kept.
+    /// As [`App::store`], but a refusal that may pass is no final word, since the mark is kept. A limit
+    /// is named, since waiting does not end it.
     async fn save_mark(&self, mark: Setting) -> Result<Setting, Error> {
-        let sent = self.send_to_self(self.versioned(mark.clone()).await?).await?;
+        let (note, me) = (self.versioned(mark.clone()).await?, self.me().await?.account);
+        let (sent, cause) = self.submit_with_cause(me.into(), note.into()).await?;
         if sent.is_worth_repeating() {
-            return Err(Error::Unconfirmed);
+            let limit = cause.filter(|it| matches!(it, Error::Restricted(_)));
+            return Err(limit.unwrap_or(Error::Unconfirmed));
         }
         sent.into_result().map(|()| mark)
     }

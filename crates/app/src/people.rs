@@ -1,12 +1,14 @@
 //! Contacts and blocks.
 
-use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Contact, Error, HeldFor, Reply};
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatRef, Command as Ask, Contact, Error, HeldFor, Reply,
+};
 use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings, Source, statements_in};
-use crate::names::{not_the_saved_one, plain};
+use crate::names::{Purpose, not_the_saved_one, plain};
 use crate::note::{Author, Kept, Note, Setting, Tail};
 use crate::{App, ContactCommand, ContactStatus, Line, Out, Outcome, Progress};
 
@@ -161,6 +163,10 @@ impl App {
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
         self.current_index(out).await?;
+        // No sync brings a muted group, but its id does.
+        if let Ok(ChatRef::Id(_)) = chat.parse() {
+            self.reach(chat, Purpose::Accept).await?;
+        }
         let info = self.find_request(chat).await?;
         if !info.group {
             return self.set_standing(&info.title, ContactStatus::Contact, out).await;

@@ -99,10 +99,14 @@ impl App {
         let done = ask!(self.device, request, Reply::Recovered(done) => done).await?;
         let (status, _, outcome) = progress(done.status);
         let name = self.me().await.map_err(crate::people::after_acting)?.name.clone();
+        let was_member = before.is_ok();
         // A new device knows of no others, and has read nothing yet.
         self.list_acts(&before.unwrap_or_default(), out).await;
         out.emit(Line::Recovered { account: done.account, device: done.device, name, status })
             .await?;
+        if was_member {
+            self.tell_mutes_again(outcome).await;
+        }
         Ok(outcome)
     }
 

@@ -248,6 +248,17 @@ impl App {
         self.start(id, Outgoing::new(chat, SendId::Fresh(id), content))
     }
 
+    /// As [`App::submit`], and also gives why the message was not saved, if that is known.
+    pub(crate) async fn submit_with_cause(
+        &self,
+        chat: ChatRef,
+        content: Content,
+    ) -> Result<(Sent, Option<Error>), Error> {
+        let id = next_id();
+        let send = Outgoing::new(chat, SendId::Fresh(id), content);
+        fate_of(id, self.device.send(id, Command::Chat(send.into())).await)
+    }
+
     /// As [`App::submit`]. With `keep_trying`, it ends only once the message is saved or can't be.
     /// Its file is then uploaded before each further try.
     pub(crate) fn submit_message<'a>(
@@ -298,15 +309,7 @@ impl App {
         send: Outgoing,
     ) -> impl Future<Output = Result<Sent, Error>> + use<> {
         let sending = self.device.send(id, Command::Chat(send.into()));
-        async move {
-            match sending.await {
-                Ok(Reply::Chat(ChatReply::Sent(sent))) => Ok(sent.into()),
-                Ok(_) => unreachable!("each command has one kind of reply"),
-                Err(Error::Unconfirmed) => Ok(unconfirmed(id)),
-                Err(error) if refuses_a_send(&error) => Ok(Sent::refused(id, &error)),
-                Err(error) => Err(error),
-            }
-        }
+        async move { Ok(fate_of(id, sending.await)?.0) }
     }
 
     /// Finds where a send goes, and gives the home to send from. The inner error is why it is refused.
@@ -389,6 +392,17 @@ impl App {
     pub(crate) async fn is_removed(&self) -> bool {
         let removed = ask!(self.device, Command::LocalStatus, Reply::Status(it) => it.removed);
         removed.await == Ok(true)
+    }
+}
+
+/// What the device's answer says of the send `id`, and the cause of its failure.
+fn fate_of(id: MessageId, answer: Result<Reply, Error>) -> Result<(Sent, Option<Error>), Error> {
+    match answer {
+        Ok(Reply::Chat(ChatReply::Sent(sent))) => Ok((sent.clone().into(), sent.cause)),
+        Ok(_) => unreachable!("each command has one kind of reply"),
+        Err(Error::Unconfirmed) => Ok((unconfirmed(id), None)),
+        Err(error) if refuses_a_send(&error) => Ok((Sent::refused(id, &error), Some(error))),
+        Err(error) => Err(error),
     }
 }
 

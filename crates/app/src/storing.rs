@@ -108,10 +108,6 @@ impl App {
     pub(crate) async fn versioned(&self, setting: Setting) -> Result<Note, Error> {
         Ok(Note::Set { replaces: self.settings().await?.to_pass(&setting), setting })
     }
-
-    pub(crate) async fn send_to_self(&self, note: Note) -> Result<Sent, Error> {
-        self.submit(self.me().await?.account.into(), note.into()).await
-    }
 }
 
 impl Sent {

@@ -43,18 +43,6 @@ async function find(page, text) {
   await readable(message(page, text).locator(".text"));
 }
 
-/**
- * Ends once the page has reported that it has had a message in sight.
- * @param {Page} page
- * @param {number} seq
- */
-async function reported(page, seq) {
-  const response = await page.waitForResponse(
-    (it) => it.request().postDataJSON()?.seen?.seq >= seq,
-  );
-  await response.finished();
-}
-
 test("a file whose forward is refused is not called forwarded", async () => {
   friend("ada");
   const { chat } = JSON.parse(stage.run("bob", ["group", "create", "club", "ada"]));
@@ -83,9 +71,9 @@ test("an unblocking in the chat opens at the first message that was hidden", asy
   await entry(page, "@bob").click();
   stage.run("bea", ["block", "bob"]);
   tell(8, (at) => `line ${at} ${"word ".repeat(150)}`);
-  const report = reported(page, 0);
   await press(page, "Unblock");
-  await report;
+  await page.locator("article .text", { hasText: "line 7" }).waitFor();
+  await until(() => unread() < 8);
   assert(unread() > 0);
   await readable(page.locator("article .text", { hasText: "line 0" }));
 });
@@ -95,9 +83,10 @@ test("a send from a search result leaves unread what it skips", async () => {
   tell(300, (at) => (at === 20 ? "needle" : `line ${at}`));
   const page = await stage.open("cy");
   await find(page, "needle");
-  const report = reported(page, stage.lines("cy", ["history", "@bob"]).at(-1).seq);
+  await until(() => unread() < 300);
+  const left = unread();
   await say(page, "found it");
-  await report;
+  await until(() => unread() < left);
   assert(unread() > 240);
 });
 
@@ -124,11 +113,9 @@ test("an edit whose message was deleted while the page was closed is offered unt
   const page = await stage.open("eli");
   await entry(page, "@bob").click();
   await message(page, "hello").press("e");
-  const kept = page.waitForResponse(
-    (it) => it.request().postDataJSON()?.keep_draft?.draft.edit?.[1],
-  );
   await box(page).fill("hello, with much care");
-  await (await kept).finished();
+  const drafts = () => page.evaluate('import("/api.js").then((it) => it.all("drafts"))');
+  await until(async () => (await drafts())[0]?.is_edit_typed);
   const url = page.url();
   await page.goto("about:blank");
   stage.run("eli", ["delete", "@bob", id]);
@@ -138,7 +125,6 @@ test("an edit whose message was deleted while the page was closed is offered unt
   await page.reload();
   await press(offer, "Keep this text as a draft");
   await until(async () => (await box(page).inputValue()) === "hello, with much care");
-  const drafts = () => page.evaluate('import("/api.js").then((it) => it.all("drafts"))');
   await until(async () => (await drafts())[0].dropped_edit === null);
 });
 

@@ -93,23 +93,56 @@ impl Handle for Shared {
     }
 
     fn pause(&self) -> BoxFuture<'static, Option<Guard>> {
-        let (pause, granted) = oneshot::channel();
-        self.pauses.send(pause).ok();
-        Box::pin(async { Some(Box::new(granted.await.ok()?) as Guard) })
+        let (views, calls, pauses) = (self.views.clone(), self.calls.clone(), self.pauses.clone());
+        Box::pin(async move {
+            // The owner would otherwise keep the device in the foreground, and no wake-up would come.
+            let had_views = views.any();
+            views.set_aside(true);
+            if had_views {
+                timeout_at(Instant::now() + ASIDE_PATIENCE, tell_of_views(&calls)).await.ok();
+            }
+            let (pause, granted) = oneshot::channel();
+            pauses.send(pause).ok();
+            let runtime = tokio::runtime::Handle::current();
+            Some(Box::new(Aside { views, calls, runtime, _grant: granted.await.ok()? }) as Guard)
+        })
     }
 
     fn view(&self) -> Guard {
         let (calls, runtime) = (self.calls.clone(), tokio::runtime::Handle::current());
-        Box::new(self.views.open(move || {
-            let (call, reply) = Call::new(Command::LocalStatus, None, Instant::now() + FAREWELL);
-            calls.send(call).ok();
-            runtime.spawn(reply);
-        }))
+        Box::new(self.views.open(move || drop(runtime.spawn(tell_of_views(&calls)))))
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {
         self.closing.cancel();
         Box::pin(self.calls.closed())
+    }
+}
+
+/// Makes a call at once, since each tells the owner whether this process shows messages.
+fn tell_of_views(calls: &mpsc::UnboundedSender<Call>) -> impl Future<Output = ()> + use<> {
+    let (call, reply) = Call::new(Command::LocalStatus, None, Instant::now() + FAREWELL);
+    calls.send(call).ok();
+    async { drop(reply.await) }
+}
+
+/// How long Ctrl-Z waits for the owner to hear of it.
+const ASIDE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Keeps this process away from the device, until it is dropped.
+struct Aside {
+    views: Views,
+    calls: mpsc::UnboundedSender<Call>,
+    runtime: tokio::runtime::Handle,
+    _grant: oneshot::Sender<()>,
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        self.views.set_aside(false);
+        if self.views.any() {
+            self.runtime.spawn(tell_of_views(&self.calls));
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps a device in the foreground for as long as any process on its home shows messages.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use lanternpost_client::Client;
@@ -44,22 +44,30 @@ impl Drop for Viewer {
 
 /// How many things in this process show messages. Each of its calls tells the owner whether any does.
 #[derive(Clone)]
-pub(super) struct Views(Arc<AtomicUsize>);
+pub(super) struct Views {
+    count: Arc<AtomicUsize>,
+    /// A suspended process shows nothing.
+    is_aside: Arc<AtomicBool>,
+}
 
 /// One of those. When it is dropped, its function makes such a call.
 pub(super) struct View<F: Fn()>(Views, F);
 
 impl Views {
     pub(super) fn new(always_shows: bool) -> Self {
-        Self(Arc::new(usize::from(always_shows).into()))
+        Self { count: Arc::new(usize::from(always_shows).into()), is_aside: Arc::default() }
     }
 
     pub(super) fn any(&self) -> bool {
-        self.0.load(SeqCst) > 0
+        self.count.load(SeqCst) > 0 && !self.is_aside.load(SeqCst)
+    }
+
+    pub(super) fn set_aside(&self, is_aside: bool) {
+        self.is_aside.store(is_aside, SeqCst);
     }
 
     pub(super) fn open<F: Fn()>(&self, call: F) -> View<F> {
-        self.0.fetch_add(1, SeqCst);
+        self.count.fetch_add(1, SeqCst);
         call();
         View(self.clone(), call)
     }
@@ -67,7 +75,7 @@ impl Views {
 
 impl<F: Fn()> Drop for View<F> {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(1, SeqCst);
+        self.0.count.fetch_sub(1, SeqCst);
         self.1();
     }
 }

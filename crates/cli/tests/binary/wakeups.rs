@@ -276,3 +276,44 @@ fn a_ui_whose_last_tab_has_closed_is_woken() -> Result<()> {
     assert_eq!(service.notification(&phone)?["title"], "@bob");
     Ok(())
 }
+
+#[test]
+fn a_mute_holds_while_the_device_that_told_it_last_is_being_removed() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    let laptop = service.stage.link("alice", "laptop", &[&phone])?;
+    service.stage.link("alice", "tablet", &[&phone, &laptop])?;
+    phone.run(&["group", "create", "hikers", "@bob"])?.done()?;
+    bob.run(&["accept", "hikers"])?.done()?;
+    phone.run(&["mute", "hikers"])?.done()?;
+    laptop.run(&["sync"])?.done()?;
+    assert_eq!(phone.run(&["device", "remove", "laptop", "tablet"])?.last()?["status"], "pending");
+    for chat in ["hikers", "@alice", "hikers"] {
+        bob.send(chat, "lunch?")?;
+    }
+    let mut next = service.notification(&phone)?;
+    while next["alert"] == true {
+        next = service.notification(&phone)?;
+    }
+    assert_eq!(next["title"], "@bob");
+    Ok(())
+}
+
+#[test]
+fn a_suspended_watch_beside_another_command_swallows_no_wakeup() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    let ui = phone.spawn(&["ui"])?;
+    ui.until(|line| line["event"] == "ready")?;
+    let watch = crate::processes::job(&phone, &["watch"])?;
+    watch.until(|line| line["event"] == "ready")?;
+    crate::signal(&watch, "TSTP")?;
+    // The cluster may hear only after the first message that no one looks.
+    let is_woken = (0..20).any(|_| {
+        bob.send("@alice", "lunch?").is_ok()
+            && service.posted.recv_timeout(Duration::from_secs(3)).is_ok()
+    });
+    crate::signal(&watch, "CONT")?;
+    assert!(is_woken);
+    Ok(())
+}

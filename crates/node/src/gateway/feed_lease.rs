@@ -14,6 +14,8 @@ use super::Leaders;
 
 /// A lease outlasts a renewal that waits in vain for a node that has just died.
 const RENEW_EVERY_MS: u64 = 300;
+/// The same while no worker wants leases. Its answers still show which links are far behind.
+const IDLE_RENEW_EVERY_MS: u64 = 2_000;
 
 /// When a ReadIndex batch began, by both clocks. The steady one stands still while a machine is
 /// suspended, and the date may be set back, so a lease must hold by each.
@@ -47,15 +49,16 @@ impl FeedLeases {
 #[derive(Default)]
 pub(crate) struct Renewal {
     leases: FeedLeases,
-    due_ms: u64,
+    began_ms: u64,
 }
 
 impl Renewal {
     /// Whether a ReadIndex batch is to begin for the leases, which some worker wants until `wanted_ms`.
     pub fn begins(&mut self, now_ms: u64, wanted_ms: u64) -> bool {
-        let is_due = (self.due_ms..wanted_ms).contains(&now_ms);
+        let gap_ms = if now_ms < wanted_ms { RENEW_EVERY_MS } else { IDLE_RENEW_EVERY_MS };
+        let is_due = now_ms >= self.began_ms + gap_ms;
         if is_due {
-            self.due_ms = now_ms + RENEW_EVERY_MS;
+            self.began_ms = now_ms;
         }
         is_due
     }

@@ -20,6 +20,30 @@ use crate::{
 const STAND_IN_SWEEPS: u32 = 10;
 /// After this many with no leader and no progress, a shard counts as silent. A failover takes fewer.
 const SILENT_SWEEPS: u32 = 30;
+/// So it does once its source has taken this many to answer the next ReadIndex batch, which is up to 2 s
+/// in coming. No call outlasts the rest, so no device can become current meanwhile.
+const LATE_SWEEPS: u32 = 80;
+
+/// Whether what a source sends comes far too late. Its answers to ReadIndex batches queue behind that.
+#[derive(Debug, Default)]
+struct Lateness {
+    /// The last batch that had begun when the present wait did.
+    after: u64,
+    sweeps: u32,
+    /// It lasts until an answer comes in time.
+    is_late: bool,
+}
+
+impl Lateness {
+    fn sweep(&mut self, last_batch: u64, answered: u64) {
+        self.sweeps = self.sweeps.saturating_add(1);
+        let is_late = self.sweeps >= LATE_SWEEPS;
+        if answered > self.after {
+            *self = Self { after: last_batch, sweeps: 0, is_late };
+        }
+        self.is_late |= is_late;
+    }
+}
 
 #[derive(Debug, Default)]
 struct Following {
@@ -37,6 +61,7 @@ struct Following {
     quiet_sweeps: u32,
     /// Sweeps since the source was last the leader, or any source brought something new.
     silent_sweeps: u32,
+    lateness: Lateness,
     /// The source that was last found to be of no use. The next stand-in is the replica after it.
     passed_over: Option<NodeId>,
 }
@@ -119,8 +144,18 @@ impl Follower {
 
     /// The shards that may be saving what this node does not hear of.
     pub fn silent(&self) -> SomeShards {
-        let silent = (0..).zip(&self.shards).filter(|(_, it)| it.silent_sweeps >= SILENT_SWEEPS);
+        let is_silent = |it: &Following| it.silent_sweeps >= SILENT_SWEEPS || it.lateness.is_late;
+        let silent = (0..).zip(&self.shards).filter(|(_, it)| is_silent(it));
         SomeShards { of: self.shards.len() as u16, list: silent.map(|(shard, _)| shard).collect() }
+    }
+
+    /// Once a sweep. It takes the latest ReadIndex batch that has begun, and that each node has `answered`.
+    pub fn time_sources(&mut self, lane: &Lane, last_batch: u64, answered: impl Fn(NodeId) -> u64) {
+        for (_, following) in self.of_lane(lane) {
+            if let Some(source) = following.source {
+                following.lateness.sweep(last_batch, answered(source));
+            }
+        }
     }
 
     pub fn sweep(&mut self, cluster: ClusterView, links: &mut Links) {
@@ -228,6 +263,28 @@ impl Follower {
             if ends_period && following.cursor == Some(at.commands) {
                 following.hash = Some(at.hash);
                 following.periods.end(at, progress.homes, most_bytes);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_is_late_for_as_long_as_its_answers_are_and_no_longer() {
+        // A batch begins every 20 sweeps, and the link's lag rises to 200 sweeps and then ends.
+        let lag =
+            |sweep: u64| if (400..2_000).contains(&sweep) { (sweep - 400).min(200) } else { 30 };
+        let (mut lateness, mut answered) = (Lateness::default(), 0);
+        for sweep in 0..3_000_u64 {
+            answered = answered.max(sweep.saturating_sub(lag(sweep)) / 20);
+            lateness.sweep(sweep / 20, answered);
+            match sweep {
+                0..400 | 2_100.. => assert!(!lateness.is_late, "{sweep}"),
+                520..2_000 => assert!(lateness.is_late, "{sweep}"),
+                _ => {}
             }
         }
     }

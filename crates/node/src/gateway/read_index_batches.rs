@@ -114,6 +114,8 @@ struct ReadIndexBatch<W> {
 pub(crate) struct ReadIndexBatches<W> {
     /// Those who came after the last ReadIndex batch began.
     next: Vec<W>,
+    /// Whether any of them stands for a call. Otherwise the batch can ride with other traffic.
+    has_calls: bool,
     open: VecDeque<ReadIndexBatch<W>>,
     last_number: u64,
     /// When a busy gateway's next ReadIndex batch may begin.
@@ -129,6 +131,7 @@ impl<W> ReadIndexBatches<W> {
     pub fn new(questions_per_s: u32) -> Self {
         Self {
             next: Vec::new(),
+            has_calls: false,
             open: VecDeque::new(),
             last_number: 0,
             next_at_ms: 0,
@@ -145,6 +148,7 @@ impl<W> ReadIndexBatches<W> {
         if !(0..calls).all(fits) {
             self.busy_until_ms = now_ms + BUSY_MS;
         }
+        self.has_calls |= calls > 0;
         self.next.push(waiter);
     }
 
@@ -162,11 +166,12 @@ impl<W> ReadIndexBatches<W> {
         if self.next.is_empty() {
             return;
         }
-        let urgency = if self.is_busy(now_ms) { Urgency::Lazy } else { Urgency::Urgent };
+        let is_lazy = self.is_busy(now_ms) || !self.has_calls;
+        let urgency = if is_lazy { Urgency::Lazy } else { Urgency::Urgent };
         if urgency == Urgency::Lazy && now_ms < self.next_at_ms {
             return;
         }
-        self.last_number += 1;
+        (self.last_number, self.has_calls) = (self.last_number + 1, false);
         self.next_at_ms = now_ms + GAP_PER_PEER_MS * links.peers();
         let (number, waiters) = (self.last_number, std::mem::take(&mut self.next));
         self.open.push_back(ReadIndexBatch { number, began_ms: now_ms, urgency, waiters });
@@ -186,6 +191,11 @@ impl<W> ReadIndexBatches<W> {
 
     pub fn last_number(&self) -> u64 {
         self.last_number
+    }
+
+    /// The latest ReadIndex batch that `peer` has answered on its present link, or zero.
+    pub fn answered_by(&self, peer: NodeId) -> u64 {
+        self.answers.get(&peer).map_or(0, |(number, _)| *number)
     }
 
     pub fn link_down(&mut self, peer: NodeId) {

@@ -131,14 +131,19 @@ impl Relay {
         self.common.allowances().sweep(now_ms);
         self.common.laps.fetch_add(1, Relaxed);
         self.review_homes(cluster, links);
+        let batches = &self.read_index_batches;
+        self.follower()
+            .time_sources(cluster.lane(), batches.last_number(), |it| batches.answered_by(it));
         self.follower().sweep(cluster, links);
         self.fitness.is_due = true;
     }
 
     /// Renews the leases on the shards' feeds, if that is due.
     pub fn renew_leases(&mut self, now: Began, links: &Links) {
-        if self.renewal.begins(now.steady_ms, self.common.leases_wanted_ms.load(Relaxed)) {
-            self.read_index_batches.join(BatchWaiter::Leases(now), 1, now.steady_ms, links);
+        let wanted_ms = self.common.leases_wanted_ms.load(Relaxed);
+        if self.renewal.begins(now.steady_ms, wanted_ms) {
+            let calls = usize::from(now.steady_ms < wanted_ms);
+            self.read_index_batches.join(BatchWaiter::Leases(now), calls, now.steady_ms, links);
         }
     }
 

@@ -7,6 +7,7 @@ mod deletions;
 mod groups;
 mod listing;
 mod read_marks;
+mod refusals;
 mod resignations;
 mod stage;
 mod undoing;

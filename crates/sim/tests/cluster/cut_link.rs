@@ -165,17 +165,22 @@ fn a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_sha
 
 #[test]
 fn a_device_that_is_cut_off_from_a_chats_shard_is_not_current() {
-    (0..8).for_each(|seed| cut_a_reader_off(seed, [3_000, 20_000]));
+    (0..8).for_each(|seed| cut_a_reader_off(seed, [3_000, 20_000], false));
+}
+
+#[test]
+fn a_device_that_is_cut_off_from_a_muted_groups_shard_is_not_current() {
+    (0..2).for_each(|seed| cut_a_reader_off(seed, [3_000, 20_000], true));
 }
 
 #[test]
 #[should_panic(expected = "it says that it is current")]
 fn limit_a_device_knows_at_once_that_it_is_cut_off() {
-    (0..8).for_each(|seed| cut_a_reader_off(seed, [0, 1_000]));
+    (0..8).for_each(|seed| cut_a_reader_off(seed, [0, 1_000], false));
 }
 
 /// It waits before and after a message is saved on the other side.
-fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2]) {
+fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2], is_muted: bool) {
     use lanternpost_client::{Command, Reply, SendStatus};
     use lanternpost_sim::{Frame, Verdict};
     use lanternpost_wire::{Answer, FromNode, Notice};
@@ -188,9 +193,18 @@ fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2]) {
     let hers = &placement[usize::from(world.keys(ada).0.shard(24))];
     // The two nodes that lack her account's shard are to be the majority of a group's.
     let far = Vec::from_iter((1..=5).filter(|node| !hers.contains(node)));
-    let title = (0..100).map(|nth| format!("club{nth}")).find(|title| {
-        let shard = world.create_group(bo, title, &["ada"]).shard(24);
-        far.iter().all(|node| placement[usize::from(shard)].contains(node))
+    let founder = if is_muted { world.sign_up("mal").0 } else { bo };
+    if is_muted {
+        let (account, stance) = (world.keys(founder).0, lanternpost_wire::Stance::Blocked);
+        world
+            .call(ada, Command::SetStance { account, stance, turn: u64::MAX })
+            .expect("the block is saved");
+    }
+    let title = (0..100).find_map(|nth| {
+        let (title, others) = (format!("club{nth}"), ["ada", "bo"]);
+        let chat = world.create_group(founder, &title, &others[..1 + usize::from(is_muted)]);
+        let is_far = far.iter().all(|node| placement[usize::from(chat.shard(24))].contains(node));
+        is_far.then(|| if is_muted { chat.to_string() } else { title })
     });
     let title = title.expect("some group is placed so");
     let across = far.clone();
@@ -216,7 +230,7 @@ fn cut_a_reader_off(seed: u64, [before_ms, after_ms]: [u64; 2]) {
     }
     (1..=5).for_each(|node| world.set_reachable(node, true));
     world.run_for(60_000);
-    world.say(bo, &title, "before");
+    world.say(founder, &title, "before");
     world.sync(ada);
     world.check_current(false);
     world.partition(&far);

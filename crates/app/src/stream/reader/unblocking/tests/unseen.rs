@@ -37,8 +37,9 @@ impl Reading {
     }
 
     async fn run(&self, order: Order) {
-        let (app, (out, _lines)) = (App { syncs: true, ..self.app.clone() }, Out::channel());
-        app.run(order, out).await.ok();
+        let (app, (out, mut lines)) = (App { syncs: true, ..self.app.clone() }, Out::channel());
+        let printing = async { while lines.recv().await.is_some() {} };
+        tokio::join!(app.run(order, out), printing).0.ok();
     }
 
     async fn history(&self, after: u64, before: u64) {
