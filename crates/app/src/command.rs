@@ -279,6 +279,9 @@ pub enum Command {
     /// Syncs, and shows nothing.
     #[command(skip)]
     CatchUp,
+    /// A page that is in sight repeats this, so that it soon hears of a silent connection.
+    #[command(skip)]
+    InSight,
 }
 
 #[derive(Clone, Args, Deserialize)]
@@ -792,6 +795,7 @@ impl Command {
                 | Self::ForwardKey { .. }
                 | Self::Seen { .. }
                 | Self::CatchUp
+                | Self::InSight
         )
     }
 

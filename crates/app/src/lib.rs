@@ -243,10 +243,12 @@ impl App {
             Command::Drafts => self.list_drafts(out).await,
             Command::Sync(from) => for_scripts(|| background.sync(from)).await,
             Command::Watch(from) => {
-                for_scripts(|| background.during(Box::pin(self.join_and_watch(from, out)))).await
+                let watching = || Box::pin(self.in_sight(self.join_and_watch(from, out)));
+                for_scripts(|| background.during(watching())).await
             }
             Command::WarningShown { message } => self.note_warning_shown(message).await,
             Command::Follow => background.during(Box::pin(self.follow(out))).await,
+            Command::InSight => self.note_sight().await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
             }

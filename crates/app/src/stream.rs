@@ -8,6 +8,7 @@ mod position;
 mod printing;
 mod reader;
 mod settled;
+mod sight;
 mod watch;
 
 use lanternpost_client::{ChatCommand, Error, Message};

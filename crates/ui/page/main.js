@@ -38,6 +38,8 @@ import { card, firstShares, welcome } from "./welcome.js";
 /** @typedef {import("./types").Pulse & {event: "changed"}} Changed */
 
 const OFFLINE_AFTER_MS = 2000;
+/** Well within the time for which the device heeds it. */
+const SIGHT_EVERY_MS = 3000;
 const CLOSED =
   "The cluster’s operator has closed this account. You can still read and export your chats.";
 const FREE_SPACE = "Nothing is lost, but nothing new comes or goes until you free some space.";
@@ -54,6 +56,15 @@ function emptyPane() {
     h("small", "", hint),
   );
   return { node, refresh: async () => {}, focus() {} };
+}
+
+/** While the page is in sight, the device soon notices a silent connection. */
+async function keepInSight() {
+  for (;;) {
+    await inSight();
+    await all("in_sight").catch(() => {});
+    await new Promise((later) => setTimeout(later, SIGHT_EVERY_MS));
+  }
 }
 
 async function nameRemovers() {
@@ -116,6 +127,7 @@ async function shell(root) {
   onNewDayOrZone(() => refreshChats());
   route();
   offerDroppedEdits();
+  keepInSight();
 
   let offline = false;
   /** The device's last warning since it fell behind, such as that the account is closed. */

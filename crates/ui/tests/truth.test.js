@@ -162,3 +162,14 @@ test("the browser asks before it leaves a draft that could not be stored", async
   await page.unrouteAll();
   await until(async () => !(await isAsked()));
 });
+
+test("the page tells the device that it is in sight, and then says that the cluster is silent", async () => {
+  friend("hal");
+  const page = await stage.open("hal");
+  await page.waitForResponse((it) => it.request().postDataJSON() === "in_sight");
+  const banner = page.getByText("Not up to date");
+  await banner.waitFor({ state: "detached" });
+  stage.signalNodes("SIGSTOP");
+  await banner.waitFor().finally(() => stage.signalNodes("SIGCONT"));
+  await banner.waitFor({ state: "detached" });
+});

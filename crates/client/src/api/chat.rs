@@ -139,6 +139,9 @@ pub enum ChatCommand {
     /// How many milliseconds ago part of a frame last came that takes long to arrive, on the
     /// connection that is in use.
     Trickle,
+    /// Says that someone looks at the device's state. For the next 5 s, it notices a silent connection
+    /// within 2 s, at the cost of more pings. Answered `Done`.
+    InSight,
     /// Starts to read a muted conversation, as far as it is known to reach. The answer
     /// says whether any of that was unread.
     ReadMuted(ChatId),

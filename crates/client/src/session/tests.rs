@@ -562,3 +562,15 @@ fn a_link_is_known_by_the_node_that_answered_and_no_standby_shares_it() {
     bench.run_until_up(30_000);
     assert!(bench.dials > 1 && bench.session.spares.iter().all(|link| link.binding.is_none()));
 }
+
+#[test]
+fn a_device_pings_often_only_while_it_is_in_sight() {
+    let mut bench = Bench::new(1, vec![Behind::Node]).through_fronts();
+    bench.run_until_up(1_000);
+    bench.session.is_welcomed = true;
+    bench.session.note_sight(bench.now_ms);
+    bench.run_until_up(5_000);
+    assert!((5..=8).contains(&std::mem::take(&mut bench.pings)));
+    bench.run_until_up(30_000);
+    assert!(bench.pings <= 4);
+}

@@ -9,6 +9,7 @@ mod listing;
 mod read_marks;
 mod refusals;
 mod resignations;
+mod silence;
 mod stage;
 mod undoing;
 mod undoing_stories;

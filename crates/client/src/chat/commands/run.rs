@@ -194,6 +194,10 @@ impl Runner<'_> {
             }
             ChatCommand::Namesakes(chat) => ChatReply::Namesakes(namesakes::told(cx, *chat)),
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
+            ChatCommand::InSight => {
+                cx.session.note_sight(cx.now_ms);
+                ChatReply::Done
+            }
             ChatCommand::Trickle => ChatReply::Trickle(
                 cx.session.trickled_ms().map(|at_ms| cx.now_ms.saturating_sub(at_ms)),
             ),
