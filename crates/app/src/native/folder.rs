@@ -1,8 +1,7 @@
 //! A home whose locks and marks are files, so that they end with the process that has them.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
-use std::io;
+use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,17 +77,4 @@ pub(super) fn try_lock(path: &Path) -> Result<Option<File>, Error> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
     }
-}
-
-/// `None` for a file that does not exist. Any other failure says nothing of what is there.
-pub(super) fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
-}
-
-/// What a folder holds, which is nothing before it is made.
-pub(super) fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    unless_gone(fs::read_dir(folder))?.into_iter().flatten().map(|it| Ok(it?.path())).collect()
 }

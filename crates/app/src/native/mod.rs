@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "none of this is compiled for a browser")]
 
+mod absent;
 mod anchor;
 mod call;
 mod cursor;

@@ -13,7 +13,7 @@ use lanternpost_client::{Abandoned, ChatCommand, Client, Command, Error, Message
 use lanternpost_crypto::Secret;
 use tempfile::NamedTempFile;
 
-use super::folder::{files_in, unless_gone};
+use super::absent::{files_in, unless_gone};
 use crate::disk_error;
 
 const FOLDER: &str = "overdue";

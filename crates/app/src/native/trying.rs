@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use lanternpost_client::{Error, MessageId};
 use tempfile::NamedTempFile;
 
-use super::folder::{files_in, unless_gone};
+use super::absent::{files_in, unless_gone};
 use crate::disk_error;
 
 const FOLDER: &str = "trying";
