@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use lanternpost_backup::{LEDGER_VERSION, Op};
 use lanternpost_node::backup::LedgerReplay;
 use lanternpost_replica::{DiskError, Restore};
+use lanternpost_server::audit::{Entry, SETTINGS_VERSION};
 use lanternpost_server::files;
 use lanternpost_server::ledger::{Place, Store};
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
@@ -38,12 +39,18 @@ pub fn restore(dir: &Path, settings: &Settings, token: &Token, backup: &Path) ->
         }
         let config = host_config(settings, 1);
         let share = backup.share(&config.founding_shards(restore.era))?;
+        // What the ledger brings may be later than the backup, and needs the version that it was made under.
+        let is_setting = |line: &String| matches!(Entry::parse(line), Some(Entry::Setting(_)));
+        let least_version = match token.ledger.audit.iter().any(is_setting) {
+            true => Some(SETTINGS_VERSION),
+            false => (!ledgers.is_empty()).then_some(LEDGER_VERSION),
+        };
         let mut loaded = Restore::begin(
             disk,
             &config,
             &store_config(settings, settings.cluster.shards),
             restore.era,
-            backup.active_version().max((!ledgers.is_empty()).then_some(LEDGER_VERSION)),
+            backup.active_version().max(least_version),
             &mut share.chunks(),
         )?;
         files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;

@@ -15,6 +15,7 @@
 //! | `read` | Reads that run on other threads |
 //! | `api` | Settings and outputs |
 //! | `links`, `relayed_link` | One ordered link to each node, through a third if need be |
+//! | `ledger_reach` | Whether this node alone can't reach the ledger |
 //! | `time` | The date and the running time, as nodes agree on them |
 //! | `view` | What is known of the cluster without asking |
 //! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |

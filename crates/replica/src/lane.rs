@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::control::TimesOld;
 use crate::ids::{HostId, host_id, lane_of, node_of_host};
 use crate::stored::Charter;
 use crate::{ClusterMap, NodeId, ShardId, Version};
@@ -47,6 +46,14 @@ pub(crate) struct Board {
     trips_ms: BTreeMap<u8, BTreeMap<NodeId, u64>>,
     /// The same, for the links that they have proved to be delayed.
     delays_ms: BTreeMap<u8, BTreeMap<NodeId, u64>>,
+}
+
+/// How often a node's lanes have found its disk old.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TimesOld {
+    pub all: u64,
+    /// The same, but for what the node's own counts have shown at this start.
+    pub binding: u64,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -11,7 +11,6 @@ use lanternpost_server::audit::{self, Act, AuditLog, STANDING_PART, Standing};
 use lanternpost_server::control::{Order, Reply, Report};
 use lanternpost_server::files;
 use lanternpost_server::ledger::Access;
-use lanternpost_server::pki::Keys;
 
 use super::line::Line;
 use super::{ORDER_TIMEOUT, Operator};
@@ -89,8 +88,7 @@ impl Operator {
         }
         self.learn(log.lines_in(&[STANDING_PART]))?;
         // The cluster may have been lost while its authority was being replaced.
-        let earlier = Standing::of(&log, &*Keys::trusting_all(self.keys.credentials())?);
-        self.offer(log.add(self.sign_again(earlier, false)?));
+        self.offer(log.add(self.sign_again()?));
         let keys = Vec::from_iter(
             backup.access().cloned().into_iter().chain(Access::load_all(&self.dir)?),
         );

@@ -7,10 +7,12 @@ use lanternpost_server::audit::{SETTINGS_VERSION, SettingName};
 use lanternpost_server::{files, front_key};
 use lanternpost_wire::{AuthorityKey, ClusterFile, FrontKey, JoinLink, WebAddress};
 
-use super::Operator;
 use super::line::Refused;
+use super::{ClusterStatus, Operator};
 
 const LINK: &str = "link.txt";
+/// Recorded in place of a link that is no longer trusted.
+const ENDED: &str = "";
 
 impl Operator {
     /// Records where devices find the cluster's fronts and its web app, and writes the fronts' key if
@@ -60,6 +62,15 @@ impl Operator {
         front_key::save(&self.dir, &key)
     }
 
+    /// Whoever serves the web app gets people's keys, so no one is sent there on a revoked operator's word.
+    pub(super) fn end_revoked_link(&self, status: &ClusterStatus) -> Result<()> {
+        let standing = self.standing();
+        match standing.settings.get(&SettingName::Link).and_then(|it| standing.refusal(&it.by)) {
+            Some(_) => self.record(status, (SettingName::Link, ENDED.into())),
+            None => Ok(()),
+        }
+    }
+
     fn recorded_link(&self) -> Option<String> {
         self.open_setting(self.standing().settings.get(&SettingName::Link)?)
     }
@@ -69,8 +80,22 @@ impl Operator {
         // Another operator may have moved the front.
         self.survey().ok();
         if let Some(link) = self.recorded_link() {
+            ensure!(
+                link != ENDED,
+                "the operator who named the link has been revoked; name it anew with `cluster front \
+                 URL`, and with --app if the web app is elsewhere"
+            );
             return Ok(Some(link.parse()?));
         }
+        self.link_in_folder()
+    }
+
+    /// This folder's link, if the cluster has recorded none.
+    pub(super) fn unrecorded_link(&self) -> Option<JoinLink> {
+        self.link_in_folder().ok()?.filter(|_| self.recorded_link().is_none())
+    }
+
+    fn link_in_folder(&self) -> Result<Option<JoinLink>> {
         let path = self.dir.join(LINK);
         let read = || Ok(files::read_text(&path)?.parse()?);
         let link: Result<_> = path.exists().then(read).transpose();

@@ -45,7 +45,8 @@ impl Operator {
         let word = self.word_for(&status, (&place, &found), adds_backup)?;
         for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
             let (name, is_dead) = (&node.info.name, node.state == Some(NodeState::Dead));
-            if node.report.is_some() || !is_dead {
+            // A recorded key reaches a silent node when that is back.
+            if node.report.is_some() || !is_dead && !status.has_settings() {
                 self.order_ledger(&node.info.addr, LedgerOrder::Grant(access.clone()))
                     .with_context(|| {
                         format!("the ledger is unchanged, since {name} can't take the key")

@@ -27,6 +27,7 @@ mod ledger_search;
 mod ledger_status;
 mod ledger_witness;
 mod line;
+mod lineage;
 mod old_copies;
 mod old_history;
 mod operators;

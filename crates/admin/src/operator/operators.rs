@@ -192,6 +192,7 @@ impl Operator {
         keys.retain(|_, it| it.revoked_by.is_none());
         let has_stopped_follower = !keys.is_empty() && status.has_follower_of(name);
         let spread = self.revoke(&status, keys.into_keys().map(Revoked::Operator))?;
+        self.end_revoked_link(&status)?;
         Ok(Spread { has_stopped_follower, ..spread })
     }
 

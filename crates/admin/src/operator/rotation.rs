@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_server::audit::{Entry, Revoked, Standing};
+use lanternpost_server::audit::{Entry, Revoked, SettingName, Standing};
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::files;
 use lanternpost_server::pki::{Authority, Credentials, Keys};
@@ -77,7 +77,7 @@ impl Operator {
         let mut others = self.standing().operators;
         others.retain(|_, it| it.key != own && it.generation >= authority.generation());
         let mut lines = self.sign_revocations(others.into_keys().map(Revoked::Operator))?;
-        lines.extend(self.sign_again(self.standing(), true)?);
+        lines.extend(self.sign_again()?);
         self.tell_most(&status, lines)?;
         for node in &members {
             self.give_key(&authority, node, status.era)
@@ -100,14 +100,19 @@ impl Operator {
             self.wait(ORDER_TIMEOUT, |it| (!is_as_before(it)).then(|| it.summary())).ok();
         }
         // Other operators have counted until now.
-        self.tell_most(&now, self.sign_again(self.standing(), true)?)?;
+        let mut lines = self.sign_again()?;
+        if now.has_settings() {
+            let (end, _) = self.sign_setting((SettingName::Succession, String::new()))?;
+            lines.push(Entry::Setting(end).line());
+        }
+        self.tell_most(&now, lines)?;
         self.keys.drop_outgoing(&self.dir)
     }
 
-    /// Signs the revocations and settings of `earlier` that would not count under this folder's own
-    /// authority. It replaces a setting of that authority only if the earlier one `still_counts`.
-    pub(super) fn sign_again(&self, earlier: Standing, still_counts: bool) -> Result<Vec<String>> {
-        let credentials = self.keys.credentials();
+    /// Signs the revocations and settings that this folder's own authority inherits, and under which
+    /// they would not count.
+    pub(super) fn sign_again(&self) -> Result<Vec<String>> {
+        let (earlier, credentials) = (self.inherited_standing()?, self.keys.credentials());
         let own = credentials.public_key()?.to_string();
         let keys = Keys::new(credentials.clone())?;
         let later = Standing::of(&self.known(), &keys);
@@ -119,7 +124,7 @@ impl Operator {
         let mut lines =
             self.sign_revocations(nodes.map(|it| Revoked::Node(it.0, it.1)).chain(operators))?;
         for (name, setting) in earlier.settings {
-            if later.settings.get(&name).is_none_or(|it| still_counts && setting.is_after(it)) {
+            if later.settings.get(&name).is_none_or(|it| setting.is_after(it)) {
                 lines.push(Entry::Setting(setting.signed_by(&credentials)?).line());
             }
         }
@@ -131,7 +136,7 @@ impl Operator {
 
     /// Every node that stays. One that missed its new key would be shut out.
     fn members_to_rotate<'a>(&self, status: &'a ClusterStatus) -> Result<Vec<&'a NodeStatus>> {
-        let revoked = self.standing().revoked_in(status.era);
+        let revoked = self.inherited_standing()?.revoked_in(status.era);
         let members = status.nodes.iter().filter(|it| it.is_in_cluster());
         let members = Vec::from_iter(members.filter(|it| !revoked.contains(&it.info.id)));
         if let Some(node) = members.iter().find(|it| it.audit().is_none()) {

@@ -39,8 +39,14 @@ impl ClusterStatus {
             ));
         }
         let fronts = Vec::from_iter(self.unrecorded(&SettingName::FrontKey));
-        (self.has_settings() && fronts.windows(2).any(|it| it[0] != it[1])).then(|| {
-            "The nodes differ in the fronts' key; run `cluster front URL --new-key`.".into()
+        if !self.has_settings() || fronts.iter().all(Option::is_none) {
+            return None;
+        }
+        Some(match fronts.windows(2).any(|it| it[0] != it[1]) {
+            true => "The nodes differ in the fronts' key; run `cluster front URL --new-key`.".into(),
+            false => "The fronts' key is not recorded, so a restore would bring the first one back; \
+                      run `cluster status` with the folder that replaced it, or `cluster front URL --new-key`."
+                .into(),
         })
     }
 }
@@ -69,10 +75,14 @@ impl Operator {
         Ok(())
     }
 
-    fn sign_setting(&self, (name, text): (SettingName, String)) -> Result<(Setting, Keyring)> {
+    /// Its number is the time, if that is higher, so it also outranks a failed command's that no one has seen.
+    pub(super) fn sign_setting(
+        &self,
+        (name, text): (SettingName, String),
+    ) -> Result<(Setting, Keyring)> {
         let last = self.standing().settings.get(&name).map_or(0, |it| it.number);
-        let (setting, key) =
-            Setting::new(name, last.saturating_add(1), &text, &self.keys.credentials())?;
+        let number = last.saturating_add(1).max(std::time::UNIX_EPOCH.elapsed()?.as_secs());
+        let (setting, key) = Setting::new(name, number, &text, &self.keys.credentials())?;
         Ok((setting, Keyring(Vec::from_iter(key))))
     }
 
@@ -134,9 +144,12 @@ impl Operator {
         Ok(())
     }
 
-    /// Records the keys that this folder gave the nodes before version 7. Returns whether there were any.
+    /// Records the link that this folder named, and the keys that it gave the nodes, before version 7.
+    /// Returns whether there were any.
     pub(super) fn record_earlier_keys(&self, status: &ClusterStatus) -> bool {
-        if !status.has_settings() || status.logs().all(|(_, it)| it.unrecorded_keys.is_empty()) {
+        let link = self.unrecorded_link().map(|it| (SettingName::Link, it.to_string()));
+        let has_keys = status.logs().any(|(_, it)| !it.unrecorded_keys.is_empty());
+        if !status.has_settings() || !has_keys && link.is_none() {
             return false;
         }
         let front = front_key::load(&self.dir).ok().map(|it| front_key::setting(&it));
@@ -148,7 +161,8 @@ impl Operator {
                 && theirs.all(|it| *it == own)
                 && !self.standing().settings.contains_key(name)
         };
-        let due = buckets.iter().filter_map(Access::setting).chain(front).filter(is_in_use);
+        let due =
+            buckets.iter().filter_map(Access::setting).chain(front).filter(is_in_use).chain(link);
         let lines = Vec::from_iter(
             due.flat_map(|it| self.prepare(status, it)).map(|it| Entry::Setting(it).line()),
         );

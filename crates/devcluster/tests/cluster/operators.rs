@@ -94,7 +94,7 @@ fn is_refused_by(cluster: &Cluster, operator: &Operator, index: usize) -> bool {
     wait_until("the node answers", || {
         let answer = operator.report(&cluster.nodes()[index].addr);
         is_refused = answer.as_ref().is_err_and(|it| it.to_string().contains("no longer counts"));
-        is_refused || answer.is_ok()
+        answer.as_ref().inspect_err(|error| eprintln!("{error:#}")).is_ok() || is_refused
     });
     is_refused
 }

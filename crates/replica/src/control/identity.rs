@@ -31,7 +31,7 @@ pub(crate) struct Identity {
     missed_meetings: u32,
     /// The counter showed at this start that the disk has all of the last process's writes.
     pub(super) is_vouched_for: bool,
-    /// See [`TimesOld`](super::TimesOld).
+    /// See [`TimesOld`](crate::lane::TimesOld).
     pub(super) times_old: u64,
 }
 

@@ -20,7 +20,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use self::cluster::OpenRequests;
 use self::healing::Hold;
 use self::identity::Identity;
-pub(crate) use self::old_disks::TimesOld;
 use crate::frame::{Claim, Heartbeat, Restored};
 use crate::incarnation::Incarnations;
 use crate::links::Links;

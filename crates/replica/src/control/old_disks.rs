@@ -6,16 +6,9 @@
 
 use super::{Context, NodeControl};
 use crate::disk::LogOp;
+use crate::lane::TimesOld;
 use crate::stored::{self, NODE_SLOT, TIMES_OLD_KEY};
 use crate::{DiskError, Machine};
-
-/// How often a node's lanes have found its disk old.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct TimesOld {
-    all: u64,
-    /// The same, but for what [this start](Witness::ThisStart) has found.
-    binding: u64,
-}
 
 /// What shows that a disk is old.
 #[derive(Clone, Copy, PartialEq, Eq)]

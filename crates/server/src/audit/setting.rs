@@ -27,6 +27,8 @@ pub enum SettingName {
     FrontKey,
     /// The [way](crate::ledger::Access) to the bucket with this URL, in JSON. It is secret.
     BucketKey(String),
+    /// The signer's authority has finished replacing those before it. It has no value.
+    Succession,
 }
 
 impl std::fmt::Display for SettingName {
@@ -35,6 +37,7 @@ impl std::fmt::Display for SettingName {
             Self::Link => f.write_str("the link"),
             Self::FrontKey => f.write_str("the fronts' key"),
             Self::BucketKey(url) => write!(f, "the key to {url:?}"),
+            Self::Succession => f.write_str("the new authority"),
         }
     }
 }
@@ -76,7 +79,8 @@ impl Setting {
         signer: &Credentials,
     ) -> Result<(Self, Option<Secret>)> {
         let rng = &mut rand::rng();
-        let key = (name != SettingName::Link).then(|| Secret::generate(rng));
+        let is_secret = matches!(name, SettingName::FrontKey | SettingName::BucketKey(_));
+        let key = is_secret.then(|| Secret::generate(rng));
         let value = match &key {
             None => Value::Plain(text.into()),
             Some(key) => {

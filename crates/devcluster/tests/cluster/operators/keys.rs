@@ -29,6 +29,20 @@ fn every_folder_invites_to_the_front_that_was_named_last() {
     assert!(run(&cluster, "operator", "invite --link").starts_with("https://moved.example.org"));
 }
 
+#[test]
+fn a_link_ends_with_the_revocation_of_whoever_named_it() {
+    let cluster = Cluster::with(1, |it| it.invitations = true);
+    run(&cluster, "operator", FRONT);
+    add(&cluster, "eve");
+    run(&cluster, "eve", &format!("{FRONT} --app https://eve.example.net"));
+    for line in ["operator revoke eve", "authority rotate"] {
+        run(&cluster, "operator", line);
+        fails(&cluster, "operator", "invite --link", "has been revoked");
+    }
+    run(&cluster, "operator", FRONT);
+    assert!(run(&cluster, "operator", "invite --link").starts_with("https://chat.example.org"));
+}
+
 fn key_in(cluster: &Cluster, folder: &str) -> FrontKey {
     front_key::load(&cluster.dir().join(folder)).unwrap()
 }
@@ -116,9 +130,42 @@ fn a_key_that_was_copied_to_the_nodes_by_hand_is_recorded_by_the_folder_that_has
     (0..3).for_each(|node| await_change(&cluster, node, (&leaked, &new)));
 }
 
+#[test]
+fn the_status_tells_of_a_fronts_key_that_all_nodes_have_and_nothing_records() {
+    let mut cluster = Cluster::new(1);
+    cluster.kill(0).unwrap();
+    front_key::save(&node_dir(&cluster, 0), &FrontKey([7; 32])).unwrap();
+    cluster.revive(0);
+    cluster.wait_for_status("it says so", |it| it.key_trouble().is_some());
+    fails(&cluster, "operator", "status", "is not recorded");
+}
+
+#[test]
+fn a_link_that_only_one_folder_has_is_recorded_for_all() {
+    let (cluster, other) = (Cluster::with(1, |it| it.invitations = true), Cluster::new(1));
+    add(&cluster, "ada");
+    run(&other, "operator", &format!("{FRONT} --app https://app.example.net"));
+    let file = |cluster: &Cluster| cluster.dir().join("operator/link.txt");
+    std::fs::copy(file(&other), file(&cluster)).unwrap();
+    cluster.status().unwrap();
+    run(&cluster, "ada", &format!("{FRONT} --new-key"));
+    assert!(run(&cluster, "ada", "invite --link").starts_with("https://app.example.net"));
+}
+
 mod bucket {
     use super::*;
     use crate::s3_server::S3Server;
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_node_that_is_off_holds_up_no_key_to_a_bucket() {
+        let (mut cluster, server) = (Cluster::new(3), S3Server::minio());
+        let (url, key) = (server.access().url(), server.s3.credentials.display());
+        let line = format!("ledger {url} --region here --credentials {key}");
+        run(&cluster, "operator", &line);
+        cluster.kill(2).unwrap();
+        run(&cluster, "operator", &line);
+    }
 
     #[test]
     #[ignore = "it needs the program `minio`, which .ci/run installs"]

@@ -72,3 +72,26 @@ fn the_newest_key_and_any_folder_restore_a_cluster_that_was_lost_in_a_replacemen
     }
     run(&cluster, "from-ada", &restore);
 }
+
+fn copy_folder(cluster: &Cluster, from: &str, to: &str) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.current_dir(cluster.dir()).args(["-a", from, to]).status().unwrap().success());
+}
+
+fn invited_to(cluster: &Cluster, folder: &str) -> String {
+    run(cluster, folder, "invite --link").split('/').nth(2).unwrap().into()
+}
+
+#[test]
+fn a_new_authority_takes_no_setting_over_from_a_rival() {
+    let cluster = Cluster::with(1, |it| it.invitations = true);
+    run(&cluster, "operator", "front https://first.example.org");
+    copy_folder(&cluster, "operator", "thief");
+    let obstacle = node_dir(&cluster, 0).join("outgoing-authority.crt");
+    std::fs::create_dir(&obstacle).unwrap();
+    fails(&cluster, "thief", "authority rotate", "still counts at n1");
+    std::fs::remove_dir(&obstacle).unwrap();
+    run(&cluster, "thief", "front https://thief.example.org");
+    run(&cluster, "operator", "authority rotate");
+    assert_eq!(invited_to(&cluster, "operator"), "first.example.org");
+}
