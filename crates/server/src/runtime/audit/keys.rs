@@ -81,7 +81,9 @@ pub(super) async fn keep(shared: Arc<Shared>) -> Result<()> {
     let (audit, mut in_use) = (&shared.audit, BTreeMap::new());
     let mut changes = audit.watch();
     loop {
-        let (standing, keyring) = (changes.borrow_and_update().clone(), audit.present_keys());
+        // The borrow must end before the state is locked, since a review takes them in the other order.
+        let standing = changes.borrow_and_update().clone();
+        let keyring = audit.present_keys();
         for (name, setting) in &standing.settings {
             if let (SettingName::BucketKey(_), Some(text)) = (name, setting.open(&keyring))
                 && in_use.insert(name.clone(), text.clone()).as_ref() != Some(&text)
