@@ -1,0 +1,66 @@
+# Tests that changed after 0.6.0, and whether each is as strict
+
+This is a model review. A model that wrote none of the changes read those to existing tests, judges and harnesses between `07d14557` and `f006c7d9`. It only read, and ran nothing.
+It left out `check/procedures`, which is new. [The earlier reviews](replaced-tests.md) end at 0.6.0.
+
+## Looser
+
+| Test | Change | Verdict |
+|---|---|---|
+| The judge of bars, for a device | A bar is now also excused if its author was removed before its target. If the device that was told of the bar had not asked for it, everyone who ever asked counts as an author beside that device. | **Looser.** One author whose bar has ended excuses all, although another's bar may stand. The excuse begins at the first request against that author, even a refused one, and not when the bar ends. So it could hide a bar that is lifted too early. It should count only those who asked before the promise, and begin once the cluster lists that author as barred or out. |
+| The judge of bars, for a member who had no seat at the offer | All that it lacks is excused, from the next change to the group until it is out. Nothing was excused there before. | **Looser.** It needs no marker, and no answer that names a bar. It could hide messages that a new member never got. It should demand an `Unwritten` that names that account in that group. |
+| `a_follower_copies_old_history_and_puts_back_what_the_bucket_loses` | Its restore now has `--give-up-messages`. | **Looser, and it hides a fault.** No message is sent after the copy, and the test finds every saved one in the end. The restore is refused because `is_outrun_in` counts all commands, and not messages. With the option, it also reads no old history first, and may fall back from damage unnoticed. It should pass with no option. Until then, the test should verify the other bucket and assert the refusal first. |
+| `nodes_back_up_to_*_and_are_restored_from_there` | The second restore now has that option. | **Looser,** but the option is due, since the copy lacks a message. The `verify` that follows makes up for the reading. Neither test shows that "is later than this one" is the only refusal, or that it comes at all. Both should try with no option first. |
+| `a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger` | Both leavings now have the admin away. The two removals wait 20 s more, and then demand the edit itself. | **One case is gone:** a leaving while the admin is connected. `(true, false, false)` would bring it back. The removals ask for more. |
+| The two checks of an upgrade in CI | They start from 0.6.0, and no longer from 0.5.0. | **Looser.** Nodes still speak version 5, and the manual promises an upgrade from 0.5.0 while the cluster serves. Only its stored data is tested now. The run with no follower now has a ledger, so no run is without one. One further run from `311860d9` would cover both. |
+
+## Turned round
+
+| Test | Change | Verdict |
+|---|---|---|
+| `known_issue_an_account_that_a_restore_has_lost_can_be_closed` | It must now pass, and the returning device must be refused. | Stricter. It is the only `known_issue_` test that has gone. |
+| `a_shard_that_opens_with_no_ledger_lifts_the_bars_…` | Its successor demands that the bar stays, and that the removal follows. | Stricter. The old one asserted the bug. |
+| `a_copy_counts_only_while_a_follower_runs` | Its successor also demands the follower that has the copy. | Stricter. |
+| `a_removal_is_not_confirmed_before_the_devices_prepared_facts_are_applied` | A chain end is saved while the ledger is down, where it was refused. | As strict about the confirmation, which must still wait. It follows the weaker promise below. |
+
+## As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| The judge of bars, otherwise | An outvoted author no longer excuses the whole story. A seated member is excused only behind a marker, and a marker does not end the check of what it was shown. | Stricter. |
+| `move_nodes` | It also writes the nodes' new ports into two backups' `addresses.json`. | As strict. The move is the harness's own, and no other byte of a backup changes. `a_restore_asks_about_every_node_that_its_backup_knows` demands the refusal that it avoids. |
+| The other tests of released data | They add 0.6.0, and expect each release's own version. | As strict. No archive was replaced. |
+| Three tests, `check`, the soak, the lab and `crowd.py` | They found clusters with `--without-ledger`. | As strict, since those are the clusters that they had. No rule of a judge in `check` or the lab changed. |
+| The simulated bucket | A request ends when its caller's patience does. | As strict. It follows the real one. |
+| `a_front_key_that_has_been_replaced_no_longer_counts` | It no longer copies the key, or restarts the node. | Stricter. |
+| `a_node_that_was_away_or_has_lost_its_log_…` | A lone node must refuse the revocation. The old assertion follows, with `--authority`. | Stricter. |
+| The tests that delete or put back an audit log | They do the same to `standing.list`. | As strict. |
+| `a_revocation_that_no_node_has_taken_…` | It calls the two steps of a revocation, and not the whole. | As strict about the folder. Tests on real processes demand the error. |
+| `a_ledger_that_a_restore_has_left_opens_only_if_that_came_to_nothing` | The order of a mark and a claim decides, in place of a list of eras. | As strict. It has both outcomes still. |
+| `a_bar_passes_a_full_queue_…` | The answer must name the accomplice too. | Stricter. |
+| `verify_dates_missing_files_…` | It also demands that a restore refuses. | Stricter. |
+| The rest | They follow new names, fields and arguments. | As strict. No existing browser test changed. |
+
+## Promises that are weaker
+
+| Where | What changed |
+|---|---|
+| `docs/promises.md`, a restore with a whole ledger | It has gained an exception: a new key that finished a removal during an outage can be lost. That is called the only one. But [a suspension, and the calling off of a resignation](../../docs/accounts.md#the-ledger), also take effect before the ledger has them. |
+| K1 and K3 of `check/promises.md`, and "Restores" in `docs/security.md` | They are unchanged, and have none of these exceptions. So they promise more than the product does. |
+| `docs/backups.md`, a backup that is behind | It can also lose files and old history that it has yet to copy. |
+| `docs/backups.md`, shards that wait | A shard now also waits beside a forked one on the same nodes, or if the bucket has damaged its newest object and that object's receipt. |
+| `docs/backups.md`, a damaged ledger | Another cluster's operator can cause that, by retiring it in a rehearsal. |
+| `docs/backups.md`, the store | It must also list in order, and heed `start-after`. |
+
+The other changes to those four files promise more. One line of `docs/old-history.md` is no longer true. It says that after a `verify`, `--give-up-messages` "gives up nothing that is there". The option now also gives up a later backup in the ledger's bucket.
+
+Two new tests are expected to fail, and the known issues have neither yet: `known_issue_a_ledger_that_was_retired_out_of_reach_…` and `known_issue_a_newest_pack_that_is_lost_with_its_receipt_…`.
+
+## New tests
+
+None asserts nothing. Two demand only that a command succeeds: `a_muted_group_is_accepted_by_its_id` and `a_node_that_is_off_holds_up_no_key_to_a_bucket`.
+
+| Test | How it waits |
+|---|---|
+| `a_suspended_watch_beside_another_command_swallows_no_wakeup` | **For a time.** It sends up to 20 messages, waits 3 s after each, and passes on any one wake-up. So 19 may be swallowed. It should wait until the cluster knows that no one looks, and then send one. |
+| `a_request_may_take_longer_than_its_patience_while_bytes_move` | Its mock sends a byte every 100 ms of real time, against a patience of 3 s. Time is its subject, but a stall of 3 s would fail it. |
