@@ -6,7 +6,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::limits::MAX_BALLOTS;
 use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, Pending, Request};
 
-use super::flow::{Env, Flow, call, done, sleep, synced_facts, try_call, unexpected};
+use super::flow::{Env, Flow, after, call, done, sleep, synced_facts, try_call, unexpected};
 use super::give_back::after_resubmitting;
 use super::given_up::next_lost;
 use super::held_ballots::{load, own, save};
@@ -266,4 +266,26 @@ pub(super) fn note_unanswered(cx: &mut Ctx, own: &mut OwnAccount, devices: &BTre
     all.extend(others.map(|&device| Unanswered { device, era, ballot }));
     cx.db.put(Table::Unanswered.key(), &all);
     (own.reviews_ballots, own.due.proposals) = (true, true);
+}
+
+/// A ballot counts where a fact can't: its device may be barred, or be out by a change that it can't see.
+pub(super) fn vote_meanwhile(env: &mut Env<'_>) -> Flow {
+    let mut targets = Vec::from_iter(std::mem::take(&mut env.own.due.unwritten_votes));
+    let (me, declines) = (env.cx.me().device, env.own.spared.len());
+    let cast = move |_: &mut Env<'_>| {
+        fetch_to_cast(move |env, pending| {
+            let own = pending.ballots.iter().filter(|it| it.signed.ballot.device == me);
+            let listed = Vec::from_iter(own.flat_map(|it| &it.votes).map(|(target, _)| *target));
+            targets.retain(|it| !listed.contains(it));
+            if targets.is_empty() {
+                return done(Reply::Done);
+            }
+            let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
+                check_not_declined(env, declines, &targets)?;
+                Ok(ballot.ask(&targets))
+            };
+            cast(env, &pending, edit, |_, _| done(Reply::Done))
+        })
+    };
+    after(cast, |_| done(Reply::Done))
 }

@@ -281,7 +281,7 @@ impl Running {
                 }
                 let obstacle = call.obstacle(env, &answer);
                 if obstacle.is_some() && !call.is_vote() {
-                    self.has_acted |= unwritten::plan_vote(env, call.removes());
+                    self.has_acted |= plan_vote(env, call.removes());
                 }
                 if obstacle.is_some() || !matches!(answer, Err(Lost::Link | Lost::NotSent)) {
                     self.obstacle.clone_from(&obstacle);
@@ -506,4 +506,13 @@ impl Call {
                 Err(lost) => lost.is_uncertain(),
             }
     }
+}
+
+/// Has this device vote against `targets` while their removal waits for the ledger, and says whether it will.
+fn plan_vote(env: &mut Env<'_>, targets: Vec<DeviceId>) -> bool {
+    let Some(me) = env.cx.member().map(|me| me.device) else { return false };
+    let votes = env.cx.session.versions.agreed() >= lanternpost_wire::BARS_VERSION
+        && matches!(&targets[..], all @ [_, ..] if !all.contains(&me));
+    env.own.due.unwritten_votes.extend(targets.into_iter().filter(|_| votes));
+    votes
 }

@@ -352,7 +352,7 @@ impl Account {
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
         let chores: [(Purpose, Begin); 11] = [
-            (Purpose::VoteMeanwhile, unwritten::vote),
+            (Purpose::VoteMeanwhile, ballots::vote_meanwhile),
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),

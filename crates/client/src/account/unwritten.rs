@@ -5,12 +5,9 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{BARS_VERSION, Ballot};
 
-use super::ballots;
-use super::flow::{Env, Flow, after, done};
 use crate::storage::Table;
-use crate::{Ctx, Error, Event, Reply, Warning};
+use crate::{Ctx, Error, Event, Warning};
 
 pub(super) fn load(cx: &Ctx) -> BTreeSet<DeviceId> {
     cx.db.get(&Table::UnwrittenRemovals.key()).unwrap_or_default()
@@ -42,37 +39,6 @@ pub(super) fn note(
         cx.emit(Event::Warning(Warning::Failed(error.clone())));
     }
     error
-}
-
-/// Has this device [`vote`] against `targets`, and says whether it will.
-pub(super) fn plan_vote(env: &mut Env<'_>, targets: Vec<DeviceId>) -> bool {
-    let Some(me) = env.cx.member().map(|me| me.device) else { return false };
-    let votes = env.cx.session.versions.agreed() >= BARS_VERSION
-        && matches!(&targets[..], all @ [_, ..] if !all.contains(&me));
-    env.own.due.unwritten_votes.extend(targets.into_iter().filter(|_| votes));
-    votes
-}
-
-/// A ballot counts where a fact can't: its device may be barred, or be out by a change that it can't see.
-pub(super) fn vote(env: &mut Env<'_>) -> Flow {
-    let mut targets = Vec::from_iter(std::mem::take(&mut env.own.due.unwritten_votes));
-    let (me, declines) = (env.cx.me().device, env.own.spared.len());
-    let cast = move |_: &mut Env<'_>| {
-        ballots::fetch_to_cast(move |env, pending| {
-            let own = pending.ballots.iter().filter(|it| it.signed.ballot.device == me);
-            let listed = Vec::from_iter(own.flat_map(|it| &it.votes).map(|(target, _)| *target));
-            targets.retain(|it| !listed.contains(it));
-            if targets.is_empty() {
-                return done(Reply::Done);
-            }
-            let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
-                ballots::check_not_declined(env, declines, &targets)?;
-                Ok(ballot.ask(&targets))
-            };
-            ballots::cast(env, &pending, edit, |_, _| done(Reply::Done))
-        })
-    };
-    after(cast, |_| done(Reply::Done))
 }
 
 pub(super) fn forget(cx: &mut Ctx, devices: impl IntoIterator<Item = DeviceId>) {

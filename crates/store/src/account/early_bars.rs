@@ -11,10 +11,10 @@ use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
 use super::dispute::{Dispute, Scene};
-use super::{Accounts, Preview, Terms};
+use super::{Accounts, Terms};
 use crate::keys::Space;
 use crate::rules::Rules;
-use crate::{Origin, Times, renewal};
+use crate::{Origin, Times};
 
 /// Devices, each with the device that has asked.
 #[derive(Clone, Default, PartialEq, Encode, Decode)]
@@ -107,15 +107,6 @@ impl Accounts {
         }
         let barred = free.iter().filter(|it| has_lost(&dispute, it));
         EarlyBars(barred.map(|&it| (it, dispute.barred_by(it).unwrap_or(by))).collect())
-    }
-
-    /// The account's barred members and joiners, once every shard that has its conversations knows of them.
-    pub(crate) fn barred_everywhere(&mut self, id: &AccountId, kv: &Kv) -> Vec<DeviceId> {
-        if self.outbox.untold(id) > 0 || renewal::may_lack_registrations(kv) {
-            return Vec::new();
-        }
-        let devices = [self.members(id, kv), Preview::load(id, kv).joiners].concat();
-        BarsInForce::load(id, kv).among(&devices).into_keys().collect()
     }
 }
 

@@ -13,6 +13,7 @@ use minicbor::{Decode, Encode};
 use super::dispute::{Dispute, load_ballots};
 use super::{Accounts, BarsInForce};
 use crate::keys::Space;
+use crate::renewal;
 
 #[derive(Clone, Default, PartialEq, Encode, Decode)]
 pub(crate) struct Preview {
@@ -90,6 +91,15 @@ impl Preview {
 }
 
 impl Accounts {
+    /// The account's barred members and joiners, once every shard that has its conversations knows of them.
+    pub(crate) fn barred_everywhere(&mut self, id: &AccountId, kv: &Kv) -> Vec<DeviceId> {
+        if self.outbox.untold(id) > 0 || renewal::may_lack_registrations(kv) {
+            return Vec::new();
+        }
+        let devices = [self.members(id, kv), Preview::load(id, kv).joiners].concat();
+        BarsInForce::load(id, kv).among(&devices).into_keys().collect()
+    }
+
     /// The account's ballots, with how their votes count.
     pub(crate) fn ballots(&mut self, id: &AccountId, kv: &Kv) -> Vec<HeldBallot> {
         let (dispute, holders) =

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use lanternpost_backup::Claim as LedgerClaim;
-use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::Version;
 
@@ -72,7 +71,7 @@ impl Shard {
                 let groups = BTreeSet::from_iter(groups.filter(|_| is_down));
                 changes.extend(self.bar_and_tell(groups, rules, kv));
                 let settling = self.queue.changes(kv).filter(|it| is_down && it.settles.is_some());
-                for account in Vec::from_iter(settling.filter_map(|it| account_of(&it))) {
+                for account in Vec::from_iter(settling.filter_map(|it| it.account())) {
                     changes.extend(self.settle_at_once(account, kv));
                 }
             }
@@ -117,7 +116,7 @@ impl Shard {
             sequel.going.iter().for_each(|it| self.unseat_later(*it, sequel.date.era, kv));
         }
         let shown = dropped.iter().filter(|it| !it.bars.is_empty() || it.preview.is_some());
-        shown.filter_map(account_of).for_each(|account| self.settle_later(account, kv));
+        shown.filter_map(Prepared::account).for_each(|account| self.settle_later(account, kv));
         if rules.keeps_bars() {
             set_aside::keep(dropped, kv);
         }
@@ -154,14 +153,14 @@ impl Shard {
                     written.replies.extend(reply.map(|reply| (count, reply)));
                 }
                 Some(change @ Prepared { sequel: Sequel::Closure(era), .. }) => {
-                    let account = account_of(&change);
+                    let account = change.account();
                     self.install(change, kv);
                     changes.extend(account.and_then(|it| self.heed_closure(it, era, kv)));
                 }
                 Some(
                     change @ Prepared { sequel: Sequel::Restriction(Restriction::Resume), .. },
                 ) if Rules::of(version).keeps_bars() => {
-                    let (account, resumed) = (account_of(&change), self.install(change, kv));
+                    let (account, resumed) = (change.account(), self.install(change, kv));
                     let suspended = account.and_then(|it| self.keep_suspended(it, kv));
                     changes.extend(suspended.map_or(resumed, |it| vec![it]));
                 }
@@ -196,7 +195,7 @@ impl Shard {
 
     /// Makes a change to an account or a claim. It leaves conversations alone, so it can be rehearsed.
     pub(super) fn install(&mut self, change: Prepared, kv: &mut Kv) -> Vec<Change> {
-        match (account_of(&change), change.part, change.sequel) {
+        match (change.account(), change.part, change.sequel) {
             (.., Sequel::Applied) => Vec::new(),
             (Some(account), _, Sequel::Restriction(restriction)) => {
                 vec![self.restrict(account, restriction, kv)]
@@ -230,8 +229,4 @@ pub(super) fn put_rows(rows: Vec<Row>, kv: &mut Kv) {
             None => kv.delete(&key),
         }
     }
-}
-
-pub(super) fn account_of(change: &Prepared) -> Option<AccountId> {
-    change.subject.as_ref().try_into().ok().map(AccountId)
 }

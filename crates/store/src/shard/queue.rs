@@ -141,6 +141,10 @@ impl Prepared {
         }
     }
 
+    pub fn account(&self) -> Option<AccountId> {
+        self.subject.as_ref().try_into().ok().map(AccountId)
+    }
+
     pub fn group(&self) -> Option<(ChatId, &GroupSequel)> {
         match (&self.part, &self.sequel) {
             (Part::Group(part), Sequel::Group(sequel)) => Some((part.chat, sequel)),

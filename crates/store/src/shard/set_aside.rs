@@ -11,7 +11,6 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
-use super::applying::account_of;
 use super::queue::{Prepared, Sequel};
 use super::{Shard, copying};
 use crate::keys::{Space, decode};
@@ -87,7 +86,7 @@ impl Shard {
             Space::SetAside.of(subject.0).delete(kv);
             let Tagged(SetAside { changes, written }) = decode(&row);
             changes.iter().skip(written).for_each(|it| _ = self.queue.push(it, kv));
-            let account = changes.first().and_then(account_of);
+            let account = changes.first().and_then(Prepared::account);
             suspensions.extend(account.and_then(|it| self.keep_suspended(it, kv)));
         }
         suspensions

@@ -2,16 +2,13 @@
 
 use lanternpost_group::Fact;
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{Answer, ChatId, Failure, HeldBar};
+use lanternpost_wire::{ChatId, HeldBar};
 
 use super::MemberState;
-use super::exchange::MAX_RETRY_MS;
-use crate::chat::calls;
+use super::roster::note_bars;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::Channel;
-use crate::chat::repair::missed;
 use crate::storage::Db;
-use crate::{Ctx, Lost};
 
 #[derive(Default)]
 pub(super) struct Bars {
@@ -32,7 +29,7 @@ impl MemberState {
         let facts = listed.iter().flat_map(|it| &it.facts);
         for fact in facts.filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok()) {
             let channel = Channel { chat: self.chat, generation: self.roster.generation };
-            missed::note_bars(db, channel, fact.losers());
+            note_bars(db, channel, fact.losers());
         }
         let mut lost = load(db, self.chat);
         lost.retain(|bar| {
@@ -47,23 +44,7 @@ impl MemberState {
         self.exchange.bars.lost = lost;
     }
 
-    /// Takes the answer to giving the last lost bar back. If it is in force again, the next list has it.
-    pub fn on_bar_returned(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
-        let it = &mut self.exchange;
-        it.is_asking = false;
-        let is_over = match &answer {
-            Err(Lost::Failed(Failure::Unwritten(barred))) => !barred.members.is_empty(),
-            answer => answer.is_ok() || calls::denial(answer).is_some(),
-        };
-        if !is_over {
-            return it.retry.back_off(cx, 1, MAX_RETRY_MS);
-        }
-        let (returned, mut all) = (it.bars.lost.pop(), load(&cx.db, self.chat));
-        all.retain(|bar| Some(bar) != returned.as_ref());
-        self.save_bars(&mut cx.db, all);
-    }
-
-    fn save_bars(&mut self, db: &mut Db, all: Vec<HeldBar>) {
+    pub(super) fn save_bars(&mut self, db: &mut Db, all: Vec<HeldBar>) {
         let key = Table::HeldBars.of(self.chat);
         self.exchange.bars.are_held = !all.is_empty();
         match all {

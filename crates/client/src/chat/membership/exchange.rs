@@ -8,7 +8,8 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_RETURNED_CHAIN_ENDS;
 use lanternpost_wire::{
-    Answer, Body, Entry, FactCursor, GroupFacts, HeldBar, HeldFact, Origin, Request, Stored,
+    Answer, Body, Entry, FactCursor, Failure, GroupFacts, HeldBar, HeldFact, Origin, Request,
+    Stored,
 };
 
 use super::bars::{self, Bars};
@@ -23,7 +24,7 @@ use crate::chat::log::Log;
 use crate::storage::Db;
 use crate::{Ctx, Error, Lost};
 
-pub(super) const MAX_RETRY_MS: u64 = 1_000;
+const MAX_RETRY_MS: u64 = 1_000;
 /// The longest pause before facts that the store has not taken are offered again.
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The first such pause is about a second.
@@ -102,6 +103,22 @@ impl Exchange {
 }
 
 impl MemberState {
+    /// Takes the answer to giving the last lost bar back. If it is in force again, the next list has it.
+    pub fn on_bar_returned(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        let it = &mut self.exchange;
+        it.is_asking = false;
+        let is_over = match &answer {
+            Err(Lost::Failed(Failure::Unwritten(barred))) => !barred.members.is_empty(),
+            answer => answer.is_ok() || calls::denial(answer).is_some(),
+        };
+        if !is_over {
+            return it.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        let (returned, mut all) = (it.bars.lost.pop(), bars::load(&cx.db, self.chat));
+        all.retain(|bar| Some(bar) != returned.as_ref());
+        self.save_bars(&mut cx.db, all);
+    }
+
     /// Whether nothing may be sent or verified until facts have been exchanged.
     pub fn is_behind(&self) -> bool {
         self.roster.view.as_ref().is_some_and(|view| view.is_behind)

@@ -17,7 +17,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::tracked::Tracked;
 use crate::chat::keys::cipher::Channel;
 use crate::chat::keys::generation::Generation;
-use crate::storage::Db;
+use crate::storage::{Db, Key};
 
 /// The fields about leavings, unratified changes and spans serve only records that name no facts.
 #[derive(Default, Serialize, Deserialize)]
@@ -536,4 +536,19 @@ fn sorted_accounts(seats: &[RosterEntry]) -> Arc<[AccountId]> {
     let mut accounts: Vec<_> = seats.iter().map(|seat| seat.account).collect();
     accounts.sort_unstable();
     accounts.into()
+}
+
+/// Notes that the store gives these members nothing more of a generation, for now.
+pub fn note_bars(db: &mut Db, channel: Channel, accounts: &[AccountId]) {
+    let mut all = barred(db, channel);
+    all.extend(accounts);
+    db.put(bars_key(channel), &all);
+}
+
+pub fn barred(db: &Db, channel: Channel) -> BTreeSet<AccountId> {
+    db.get(&bars_key(channel)).unwrap_or_default()
+}
+
+fn bars_key(Channel { chat, generation }: Channel) -> Key {
+    Table::BarredMembers.of(chat).u64(generation)
 }

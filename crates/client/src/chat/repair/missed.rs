@@ -4,7 +4,6 @@
 //! Every member keeps such an entry until it has seen that done. A member that is barred keeps its seat,
 //! so only those who connect meanwhile know of that absence.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +22,7 @@ use crate::chat::keys::cipher::Channel;
 use crate::chat::keys::generation::Generation;
 use crate::chat::log::Log;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::roster::Roster;
+use crate::chat::membership::roster::{Roster, barred};
 use crate::storage::{Db, Key};
 
 /// The time that each member gets before the next takes its turn.
@@ -296,21 +295,6 @@ pub fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec
     let mut absent = roster.readers(read_in).to_vec();
     drop_readers(db, roster, Channel { chat: on.chat, generation }, &mut absent);
     absent
-}
-
-/// Notes that the store gives these members nothing more of a generation, for now.
-pub fn note_bars(db: &mut Db, channel: Channel, accounts: &[AccountId]) {
-    let mut all = barred(db, channel);
-    all.extend(accounts);
-    db.put(bars_key(channel), &all);
-}
-
-fn barred(db: &Db, channel: Channel) -> BTreeSet<AccountId> {
-    db.get(&bars_key(channel)).unwrap_or_default()
-}
-
-fn bars_key(Channel { chat, generation }: Channel) -> Key {
-    Table::BarredMembers.of(chat).u64(generation)
 }
 
 /// Drops those who get every message of a generation.

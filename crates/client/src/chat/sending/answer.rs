@@ -16,7 +16,7 @@ use crate::chat::common::timing::Retry;
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::OwnText;
 use crate::chat::keys::cipher::Channel;
-use crate::chat::repair::missed;
+use crate::chat::membership::roster::note_bars;
 use crate::error::refusal;
 use crate::{Ctx, Error, Lost};
 
@@ -210,7 +210,7 @@ impl Sender<'_> {
             StaleReason::Attempt | StaleReason::Generation | StaleReason::SenderSession { .. } => {}
             StaleReason::Barred(accounts) => {
                 let channel = Channel { chat: self.chat, generation: stale.generation };
-                missed::note_bars(&mut cx.db, channel, &accounts);
+                note_bars(&mut cx.db, channel, &accounts);
                 store.barred = accounts;
             }
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
