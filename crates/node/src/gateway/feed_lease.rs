@@ -14,7 +14,7 @@ use super::Leaders;
 
 /// A lease outlasts a renewal that waits in vain for a node that has just died.
 const RENEW_EVERY_MS: u64 = 300;
-/// The same while no worker wants leases. Its answers still show which links are far behind.
+/// The same once workers have wanted leases, while none does. Its answers still show which links are far behind.
 const IDLE_RENEW_EVERY_MS: u64 = 2_000;
 
 /// When a ReadIndex batch began, by both clocks. The steady one stands still while a machine is
@@ -56,7 +56,7 @@ impl Renewal {
     /// Whether a ReadIndex batch is to begin for the leases, which some worker wants until `wanted_ms`.
     pub fn begins(&mut self, now_ms: u64, wanted_ms: u64) -> bool {
         let gap_ms = if now_ms < wanted_ms { RENEW_EVERY_MS } else { IDLE_RENEW_EVERY_MS };
-        let is_due = now_ms >= self.began_ms + gap_ms;
+        let is_due = wanted_ms > 0 && now_ms >= self.began_ms + gap_ms;
         if is_due {
             self.began_ms = now_ms;
         }

@@ -20,15 +20,15 @@ use crate::{
 const STAND_IN_SWEEPS: u32 = 10;
 /// After this many with no leader and no progress, a shard counts as silent. A failover takes fewer.
 const SILENT_SWEEPS: u32 = 30;
-/// So it does once its source has taken this many to answer the next ReadIndex batch, which is up to 2 s
-/// in coming. No call outlasts the rest, so no device can become current meanwhile.
-const LATE_SWEEPS: u32 = 80;
+/// So it does once its source has taken this many to answer a ReadIndex batch. No call lasts that long, so
+/// no device can become current meanwhile.
+const LATE_SWEEPS: u32 = 60;
 
 /// Whether what a source sends comes far too late. Its answers to ReadIndex batches queue behind that.
 #[derive(Debug, Default)]
 struct Lateness {
-    /// The last batch that had begun when the present wait did.
-    after: u64,
+    /// The last batch that had begun when the present wait did, once a sweep has looked.
+    after: Option<u64>,
     sweeps: u32,
     /// It lasts until an answer comes in time.
     is_late: bool,
@@ -36,10 +36,12 @@ struct Lateness {
 
 impl Lateness {
     fn sweep(&mut self, last_batch: u64, answered: u64) {
-        self.sweeps = self.sweeps.saturating_add(1);
+        let after = *self.after.get_or_insert(last_batch);
+        // Until a device has wanted a lease here, a batch begins only for a call.
+        self.sweeps = self.sweeps.saturating_add(u32::from(last_batch > after));
         let is_late = self.sweeps >= LATE_SWEEPS;
-        if answered > self.after {
-            *self = Self { after: last_batch, sweeps: 0, is_late };
+        if answered > after {
+            *self = Self { after: Some(last_batch), sweeps: 0, is_late };
         }
         self.is_late |= is_late;
     }
@@ -197,6 +199,7 @@ impl Follower {
             None => {}
         }
         (following.passed_over, following.quiet_sweeps) = (None, 0);
+        following.lateness = Lateness::default();
         following.id = following.id.wrapping_add(1);
         following.joined = None;
         let &mut Following { id, cursor: since, index_jump, hash, .. } = following;
@@ -287,5 +290,12 @@ mod tests {
                 _ => {}
             }
         }
+    }
+
+    #[test]
+    fn a_source_that_is_asked_nothing_is_not_late() {
+        let mut lateness = Lateness::default();
+        (0..1_000).for_each(|_| lateness.sweep(7, 0));
+        assert!(!lateness.is_late);
     }
 }
