@@ -1,0 +1,123 @@
+"""Sound clusters with one thin line."""
+
+import os
+import time
+
+from check.drive.program import spawn
+from check.known_issues.case import expect
+from check.known_issues.lines import PEER, ThinLine, Way
+from check.known_issues.scene import BEHIND_FRONT, PATIENCE_S, Running, Scene, need, port_of
+from check.procedures.fronts import PORT
+from check.procedures.waiting import until
+from check.record import now
+
+
+def _flood(sender: Running, texts_per_s: int) -> None:
+    """Writes texts of 2,000 bytes for two minutes."""
+
+    def write() -> None:
+        for _ in range(texts_per_s * 120):
+            sender.write("x" * 2000)
+            time.sleep(1 / texts_per_s)
+
+    spawn(write)
+
+
+def _line_to_front(scene: Scene, home: str, way: Way, bytes_per_s: int) -> ThinLine:
+    """In the control it leads to the only node instead."""
+    if scene.is_control:
+        line = ThinLine(port_of("n1"), scene.move(scene.nodes[0]), way, bytes_per_s)
+        scene.start_nodes()
+    else:
+        line = ThinLine(PORT, BEHIND_FRONT, way, bytes_per_s)
+        scene.run(home, "device", "use-cluster", scene.open_front())
+    return line
+
+
+def a_removal_gets_past_a_flood_through_a_front(scene: Scene) -> None:
+    """A thief writes to the own chat, well within the limit, and the owner has 240 kbit/s.
+
+    In the control her line leads to the node itself.
+    """
+    scene.found()
+    scene.sign_up("ada", "bo")
+    stolen = scene.link("stolen", "ada")
+    line = _line_to_front(scene, "ada", "down", 30_000)
+    line.takes_new, line.is_slow = False, True
+    thief = scene.start("stolen", "send", "@ada", "--lines")
+    thief.say("hello")
+    line.takes_new = True
+    scene.watch("ada")
+    _flood(thief, 40)
+    need(until(lambda: len(thief.answers) > 480, PATIENCE_S), "the thief got too few answers")
+    for _ in range(2):
+        if (removal := scene.attempt("ada", "device", "remove", stolen)).code == 0:
+            break
+    sent = scene.attempt("stolen", "send", "@bo", "from the thief")
+    expect(sent.code != 0, f"a second removal exited {removal.code}, and the thief still sends")
+
+
+def a_slow_uplink_sends_a_file_through_a_front(scene: Scene) -> None:
+    """The file has 200 kB, and the line 48 kbit/s. In the control it leads to the node itself."""
+    scene.found(nodes=1 if scene.is_control else 3)
+    scene.sign_up("ada", "bo")
+    scene.run("ada", "send", "@bo", "hello")
+    scene.run("bo", "send", "@ada", "hello")
+    line = _line_to_front(scene, "ada", "up", 6000)
+    file = scene.folder / "notes.bin"
+    file.write_bytes(os.urandom(200_000))
+    line.is_slow = True
+    for _ in range(2):
+        if (sent := scene.attempt("ada", "send", "@bo", "--file", str(file))).code == 0:
+            break
+    expect(sent.code == 0, f"two sends failed, though the line carried {line.carried} bytes")
+
+
+def a_device_sends_past_one_thin_link_between_nodes(scene: Scene) -> None:
+    """Ada's node is at one end of a link that others fill, and her group is led at the other.
+
+    The control leaves the link fast.
+    """
+    feeding, fed = 4, 5  # A node is dialled only by those with higher numbers.
+    scene.found(nodes=5, shards=30)
+    node = scene.nodes[feeding - 1]
+    link = ThinLine(port_of(node.name), scene.move(node), "down", 100_000, only=PEER)
+    scene.start_nodes()
+    status = scene.program.operate(scene.operator, "status").last
+    placement: list[list[int]] = status["nodes"][0]["report"]["map"]["placement"]
+
+    def nodes_of(id_: str) -> list[int]:
+        """The first of them leads."""
+        return placement[int(id_[:8], 16) * len(placement) >> 32]
+
+    def person(homes: set[int]) -> str:
+        while True:
+            scene.sign_up(name := scene.fresh("user"))
+            if nodes_of(scene.run(name, "status").last["account"])[0] in homes:
+                own_chat = scene.run(name, "send", f"@{name}", "note").last["chat"]
+                if nodes_of(own_chat)[0] != feeding:
+                    return name
+
+    def group(founder: str, member: str) -> str:
+        while True:
+            made = scene.run(founder, "group", "create", scene.fresh("group"), f"@{member}")
+            chat: str = made.last["chat"]
+            if nodes_of(chat)[0] == feeding and fed not in nodes_of(chat):
+                return chat
+
+    ada, cy, bo, di = person({fed}), person({fed}), person({1, 2, 3}), person({1, 2, 3})
+    chat, busy_chat = group(bo, ada), group(di, cy)
+    scene.watch(ada)
+    sender, other = (
+        scene.start(bo, "send", chat, "--lines"),
+        scene.start(di, "send", busy_chat, "--lines"),
+    )
+    other.say("hello")
+    link.is_slow = not scene.is_control
+    _flood(other, 100)
+    time.sleep(20)
+    ends, until_t = list[str](), now() + 45
+    while now() < until_t and "saved" not in ends:
+        need(sender.say("from bo")["status"] == "saved", "Bo's text was not saved either")
+        ends.append(scene.attempt(ada, "send", chat, "from ada").last.get("status", "nothing"))
+    expect("saved" in ends, f"Ada's sends ended as {ends}, while all of Bo's were saved")
