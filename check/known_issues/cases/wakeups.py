@@ -34,14 +34,20 @@ def _found_with_pushes(scene: Scene) -> list[bytes]:
     return posts
 
 
+def _order(scene: Scene, verb: str) -> None:
+    """It need only hold on the account's own shard, which decides about wake-ups."""
+    result = scene.program.operate(scene.operator, "account", verb, "ann")
+    need(result.ok or "the order is saved" in result.said, f"`account {verb}` {result}")
+
+
 def a_message_from_a_suspension_wakes_when_that_ends(scene: Scene) -> None:
     """The control sends it just after the suspension."""
     posts = _found_with_pushes(scene)
-    scene.operate("account", "suspend", "ann")
+    _order(scene, "suspend")
     if not scene.is_control:
         scene.run("bob", "send", "@ann", "urgent")
     time.sleep(3)
-    scene.operate("account", "resume", "ann")
+    _order(scene, "resume")
     if scene.is_control:
         scene.run("bob", "send", "@ann", "urgent")
     expect(until(lambda: posts, 30), "no wake-up came, in the suspension or in 30 s after it")
