@@ -416,7 +416,7 @@ impl Change {
     pub fn is_of_account(&self) -> bool {
         match self {
             Self::Several(all) => all.iter().any(Self::is_of_account),
-            change => matches!(change, Self::Account(_)),
+            change => matches!(change, Self::Account(_) | Self::Restricted(..)),
         }
     }
 }

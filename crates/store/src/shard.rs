@@ -869,11 +869,7 @@ impl Shard {
                     Renewal::load(kv).with_holders(some).map_or(Outcome::InDoubt, Outcome::Shards)
                 }
             },
-            Query::Progress { account } => {
-                let mut progress = accounts.progress(account, kv)?;
-                progress.untold += u32::from(self.has_unwritten_rotation(account, kv));
-                Outcome::Progress(progress)
-            }
+            Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             // A chain end names its device's last fact, and the removal is confirmed only after that.
             Query::MissingChainEnds { caller, .. }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use lanternpost_client::{
-    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, GroupEvent, GroupUndoing,
+    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, GroupAct, GroupEvent, GroupUndoing,
 };
 use lanternpost_identity::DeviceId;
 
@@ -18,6 +18,7 @@ use crate::{Act, App, ContactStatus, Event, Out};
 /// The most acts that are listed of one device. Those that still stand in groups come first.
 const MAX_LISTED: usize = 200;
 const UPHELD: &str = "a later change by an admin has the same effect";
+const OWN_PLACE: &str = "only an admin of the group can give you your place back";
 
 /// Why a group is not as it was.
 pub(super) type Obstacles = BTreeMap<ChatId, String>;
@@ -66,7 +67,7 @@ impl Acts<'_> {
         complete: bool,
         out: &Out,
     ) -> Result<(), Error> {
-        let chats = self.app.chat_infos().await?;
+        let (chats, me) = (self.app.chat_infos().await?, self.app.me().await?.account);
         let named = self.stolen.iter().map(|it| (*it, None, self.are_reported));
         let (approved, settings) =
             (Approved::by(self.app, &self.stolen, Ask::Links).await?, self.app.settings().await?);
@@ -80,15 +81,20 @@ impl Acts<'_> {
             for group in chats.iter().filter(|it| it.group) {
                 let done = self.in_group(group.chat, vec![(device, since_ms)]).await?.acts;
                 acts.extend(done.into_iter().map(|(event, stands)| {
+                    let otherwise = match &event.act {
+                        GroupAct::Left => OWN_PLACE,
+                        GroupAct::Demoted(who) if who.account == me => OWN_PLACE,
+                        _ => UPHELD,
+                    };
                     Act {
                         at_ms: event.at_ms,
                         chat: Some(group.chat),
                         text: format!("in {}, {event}", title(group)),
                         is_of_group: true,
                         undone: !stands,
-                        obstacle: obstacles
-                            .filter(|_| stands && is_reported)
-                            .map(|all| all.get(&group.chat).map_or(UPHELD, String::as_str).into()),
+                        obstacle: obstacles.filter(|_| stands && is_reported).map(|all| {
+                            all.get(&group.chat).map_or(otherwise, String::as_str).into()
+                        }),
                     }
                 }));
             }

@@ -60,10 +60,6 @@ impl Order {
         let limit_ms = if self.was_pending { SPARED_AFTER_MS } else { HOUR_MS };
         self.stage != Stage::Over && now_ms.saturating_sub(self.first_ms) <= limit_ms
     }
-
-    pub(super) fn has_lapsed(&self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.first_ms) > SPARED_AFTER_MS
-    }
 }
 
 impl Orders {

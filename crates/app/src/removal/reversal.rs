@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lanternpost_client::{
     ChatCommand, ChatInfo, Command as Ask, Error, GroupAct, GroupUndoing, Person,
 };
-use lanternpost_identity::DeviceId;
+use lanternpost_identity::{AccountId, DeviceId};
 
 use crate::App;
 use crate::device::ask_chat;
@@ -13,6 +13,7 @@ use crate::device::ask_chat;
 /// Other admins and other runs can change the group meanwhile, so a run looks again when it is through.
 const MAX_ROUNDS: usize = 5;
 const IN_DOUBT: &str = "another device that the stolen one approved had added that person; add them again if that was you";
+const POST_IN_DOUBT: &str = "another device that the stolen one approved had made that person an admin; do so again if that was you";
 
 pub(super) struct Reversal<'a> {
     pub app: &'a App,
@@ -42,8 +43,8 @@ impl Reversal<'_> {
                     people.retain(|it| knows_all_thefts || added.contains(it));
                     !people.is_empty()
                 });
-            } else if self.leave_out_doubtful(&mut steps).await? {
-                obstacle = Some(IN_DOUBT.to_owned());
+            } else {
+                obstacle = self.leave_out_doubtful(&mut steps).await?.map(str::to_owned);
             }
             if steps.is_empty() {
                 return Ok(obstacle);
@@ -53,21 +54,27 @@ impl Reversal<'_> {
         obstacle.map(Some).ok_or(Error::Unconfirmed)
     }
 
-    /// Adds no one who may have had that seat from the thief alone. Returns whether there is such a one.
-    async fn leave_out_doubtful(&self, steps: &mut Vec<ChatCommand>) -> Result<bool, Error> {
-        let due = returning(steps);
-        if due.is_empty() || self.suspects.is_empty() {
-            return Ok(false);
+    /// Gives no one a seat or a post that may have come from the thief alone. Says so if there is such a one.
+    async fn leave_out_doubtful(
+        &self,
+        steps: &mut Vec<ChatCommand>,
+    ) -> Result<Option<&'static str>, Error> {
+        let due = Gains::of(steps);
+        if due.seats.is_empty() && due.posts.is_empty() || self.suspects.is_empty() {
+            return Ok(None);
         }
-        let doubtful = &due - &returning(&mut self.plan(self.suspects).await?.steps);
-        steps.retain_mut(|step| match change(step) {
-            ChatCommand::AddToGroup { people, .. } | ChatCommand::AppointAdmins { people, .. } => {
-                people.retain(|it| !matches!(it, Person::Account(it) if doubtful.contains(it)));
-                !people.is_empty()
-            }
-            _ => true,
+        let sure = Gains::of(&mut self.plan(self.suspects).await?.steps);
+        let (seats, posts) = (&due.seats - &sure.seats, &due.posts - &sure.posts);
+        steps.retain_mut(|step| {
+            let (people, doubtful) = match change(step) {
+                ChatCommand::AddToGroup { people, .. } => (people, seats.clone()),
+                ChatCommand::AppointAdmins { people, .. } => (people, &seats | &posts),
+                _ => return true,
+            };
+            people.retain(|it| !matches!(it, Person::Account(it) if doubtful.contains(it)));
+            !people.is_empty()
         });
-        Ok(!doubtful.is_empty())
+        Ok((!seats.is_empty()).then_some(IN_DOUBT).or((!posts.is_empty()).then_some(POST_IN_DOUBT)))
     }
 
     /// Returns the first refusal.
@@ -100,16 +107,28 @@ fn change(step: &mut ChatCommand) -> &mut ChatCommand {
     }
 }
 
-/// Those whom `steps` add.
-fn returning(steps: &mut [ChatCommand]) -> BTreeSet<lanternpost_identity::AccountId> {
-    let mut all = BTreeSet::new();
-    for step in steps {
-        if let ChatCommand::AddToGroup { people, .. } = change(step) {
+/// Those whom some steps add, and those whom they make admins.
+struct Gains {
+    seats: BTreeSet<AccountId>,
+    posts: BTreeSet<AccountId>,
+}
+
+impl Gains {
+    fn of(steps: &mut [ChatCommand]) -> Self {
+        let [mut seats, mut appointed, mut demoted]: [BTreeSet<_>; 3] = Default::default();
+        for step in steps {
+            let (all, people) = match change(step) {
+                ChatCommand::AddToGroup { people, .. } => (&mut seats, people),
+                ChatCommand::AppointAdmins { people, .. } => (&mut appointed, people),
+                ChatCommand::DemoteAdmins { people, .. } => (&mut demoted, people),
+                _ => continue,
+            };
             let account = |it: &Person| if let Person::Account(it) = it { Some(*it) } else { None };
             all.extend(people.iter().filter_map(account));
         }
+        // An admin who is demoted and appointed again only changes rank.
+        Self { seats, posts: &appointed - &demoted }
     }
-    all
 }
 
 /// The same step for one person at a time, since one who can't be added or removed fails them all.

@@ -59,7 +59,8 @@ impl Undoings<'_> {
                             || it.was_pending && it.stage != Stage::Over
                             || it.is_resumed_at(now_ms)
                     }),
-                    None => {}
+                    // The list that follows leads to the question of how many hours ago the theft was.
+                    None => all.0.retain(|other, it| other != id || it.stage != Stage::Over),
                 }
             }
         };
@@ -226,8 +227,9 @@ impl Undoings<'_> {
                 live.extend((!is_asking(&order)).then_some((id, order, fate)));
                 continue;
             }
-            // A request that had no answer may be waiting for the ledger, where no list shows it.
-            if !is_asking(&order) && (order.was_pending || order.has_lapsed(now_ms())) {
+            // A request that had no answer may be waiting for the ledger, where no list shows it. Later
+            // than that, its order must not lie in wait for a removal that meant no undoing.
+            if !is_asking(&order) && (order.was_pending || !order.is_resumed_at(now_ms())) {
                 self.app.read_settings().await?;
                 self.tell(id, None).await?;
                 self.warn(id, CALLED_OFF).await?;

@@ -72,6 +72,19 @@ fn a_repeat_finishes_a_request_that_stands_and_begins_none() {
     }
 }
 
+/// As that of a device of 0.6.0.
+#[test]
+fn an_unmarked_repeat_is_refused_after_a_withdrawal_although_it_would_need_no_wait() {
+    let mut club = club(false);
+    club.leave(None).unwrap_err();
+    club.world.sync(club.laptop);
+    club.world.call(club.laptop, Command::WithdrawResignation(club.chat)).unwrap();
+    club.wait_it_out();
+    let refusal = club.leave(None).unwrap_err().to_string();
+    assert!(refusal.contains("called this off"), "{refusal}");
+    club.leave(None).unwrap();
+}
+
 #[test]
 fn a_new_heir_ends_a_request_even_if_the_old_one_is_next_in_line_again() {
     let mut club = club(true);

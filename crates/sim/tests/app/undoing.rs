@@ -223,3 +223,58 @@ async fn a_removal_whose_undoing_fails_is_not_called_refused() {
     let lines = stage.run_to(Outcome::Unconfirmed, &app, removal(&[&stolen], 1)).await;
     assert!(lines.iter().any(|it| it["status"] == "confirmed"), "{lines:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn someone_whom_the_thiefs_other_device_appointed_is_not_appointed_again() {
+    let mut world = World::new(11, 3);
+    let [phone, ..] = ["ada", "bob", "mal"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob", "mal"]);
+    let planted = world.link(&[tablet]);
+    let people = vec![Person::Name("mal".into())];
+    world.sync(planted);
+    world.chat(planted, ChatCommand::AppointAdmins { chat: chat.into(), people: people.clone() });
+    world.sync(tablet);
+    world.chat(tablet, ChatCommand::DemoteAdmins { chat: chat.into(), people });
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    let lines = stage.run(&app, removal(&[&stolen], 1)).await;
+    assert_eq!(lines[0]["acts"][0]["undone"], false);
+    assert!(lines[0]["acts"][0]["obstacle"].as_str().is_some_and(|it| it.contains("approved")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thiefs_leaving_is_not_blamed_on_an_admin() {
+    let mut world = World::new(12, 3);
+    let [phone, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(bob, "club", &["ada"]);
+    world.sync(tablet);
+    world.chat(tablet, ChatCommand::LeaveGroup(chat.into()));
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    let lines = stage.run(&app, removal(&[&stolen], 1)).await;
+    assert!(lines[0]["acts"][0]["obstacle"].as_str().is_some_and(|it| it.contains("your place")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hours_that_follow_a_list_of_acts_count_from_then() {
+    let mut world = World::new(13, 3);
+    let [phone, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob"]);
+    change(&mut world, tablet, chat, (true, "cyd"));
+    world.skip(50 * HOUR_MS);
+    world.run_for(5_000);
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    stage.run(&app, removal(&[&stolen], 1)).await;
+    stage.world.skip(48 * HOUR_MS);
+    stage.run_for(5_000).await;
+    stage.run(&app, json!({"device": {"remove": {"devices": [stolen]}}})).await;
+    stage.run(&app, removal(&[&stolen], 51)).await;
+    assert!(reads_on(&mut stage, bob, cyd).await);
+}

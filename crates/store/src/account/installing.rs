@@ -56,11 +56,6 @@ impl Accounts {
         self.journals.open(id, kv).members()
     }
 
-    /// Whether it has an epoch to send under (K2).
-    pub(crate) fn is_settled(&mut self, id: &AccountId, kv: &Kv) -> bool {
-        self.journals.open(id, kv).sending_epoch().is_some()
-    }
-
     pub(crate) fn before(&mut self, id: &AccountId, kv: &Kv) -> Before {
         let journal = self.journals.open(id, kv);
         Before {

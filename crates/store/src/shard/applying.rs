@@ -70,10 +70,6 @@ impl Shard {
                 let groups = self.queue.changes(kv).filter_map(|it| Some(it.group()?.0));
                 let groups = BTreeSet::from_iter(groups.filter(|_| is_down));
                 changes.extend(self.bar_and_tell(groups, rules, kv));
-                let settling = self.queue.changes(kv).filter(|it| is_down && it.settles.is_some());
-                for account in Vec::from_iter(settling.filter_map(|it| it.account())) {
-                    changes.extend(self.settle_at_once(account, kv));
-                }
             }
             (LedgerStep::End { drops: true, .. }, Phase::Recording | Phase::Ending) => {
                 self.take_up(claim, rules, kv);

@@ -37,8 +37,6 @@ struct Verdict {
     bars: EarlyBars,
     preview: Preview,
     crosses: Option<()>,
-    /// Whether the account has an epoch to send under afterwards.
-    is_settled: bool,
     dispute_ends_ms: Option<u64>,
 }
 
@@ -173,14 +171,12 @@ impl Shard {
         let unseen =
             account.filter(|it| rules.keeps_a_device() && self.queue.has_changes_of(it, kv));
         let published = unseen.map(|it| self.accounts.publication(&it, kv));
-        let is_settling = rules.keeps_bars() && self.is_settling(&command, kv);
-        let Verdict { reply, change, bars, mut preview, crosses, is_settled, dispute_ends_ms } =
+        let Verdict { reply, change, bars, mut preview, crosses, dispute_ends_ms } =
             self.rehearse(&subject, account, kv, |shard, seen, kv| {
                 shard.judge((version, command, bytes), account.zip(asker), (seen, published), kv)
             });
         let (mut news, is_new) = (None, change.is_some());
         if let Some((part, sequel)) = change {
-            let settles = (is_settling && is_settled).then_some(());
             let has_own_room = match &vote {
                 Some(vote) => self.queue.has_room_to_vote(&subject, vote, kv),
                 None => returner.is_some() || self.queue.has_room_to_sign(&subject, &sequel, kv),
@@ -188,7 +184,6 @@ impl Shard {
             if let Some(refusal) = self.obstacle(&subject, kv)
                 && bars.is_empty()
                 && !has_own_room
-                && settles.is_none()
             {
                 let work = match is_repeat {
                     true => self.hold(&subject, account, Ok(refusal), false, kv),
@@ -201,23 +196,13 @@ impl Shard {
             let preview = Some(preview).filter(|it| !it.is_empty());
             let has_preview = preview.is_some();
             self.queue.push(
-                &Prepared {
-                    bars,
-                    preview,
-                    vote,
-                    crosses,
-                    settles,
-                    ..Prepared::new(&subject, part, sequel)
-                },
+                &Prepared { bars, preview, vote, crosses, ..Prepared::new(&subject, part, sequel) },
                 kv,
             );
             if let Some(((_, times), until_ms)) = asker.zip(dispute_ends_ms) {
                 self.note_time(times, until_ms, rules, kv);
             }
             match account {
-                Some(account) if settles.is_some() && self.queue.is_down => {
-                    return Ok((Work::Ready(reply), Change::all(self.settle_at_once(account, kv))));
-                }
                 Some(account) if is_news => news = self.renew_early_bars(&account, kv),
                 Some(account) if has_preview => self.save_early_bars(&account, kv),
                 _ => {}
@@ -293,9 +278,8 @@ impl Shard {
             let ran = self.execute(version, command, (bytes, Stage::Final), kv);
             let has_changed = matches!(ran, Ok((_, Some(_))));
             let reply = ran.and_then(|(work, _)| work.into_reply());
-            let (change, bars, preview, crosses, is_settled, dispute_ends_ms) = Default::default();
-            let mut verdict =
-                Verdict { reply, change, bars, preview, crosses, is_settled, dispute_ends_ms };
+            let (change, bars, preview, crosses, dispute_ends_ms) = Default::default();
+            let mut verdict = Verdict { reply, change, bars, preview, crosses, dispute_ends_ms };
             if let Some(((account, (by, times)), free)) = asker.zip(free).filter(|_| has_changed) {
                 let when = self.watch.date(times, rules);
                 verdict.bars = self.accounts.bar_early((&account, by), (&free, seen), when, kv);
@@ -307,7 +291,6 @@ impl Shard {
                 cast.retain(|new| ballots.iter().all(|old| old.signed != new.signed));
                 *joiners = self.accounts.members(&account, kv);
                 joiners.retain(|it| !members.contains(it));
-                verdict.is_settled = self.accounts.is_settled(&account, kv);
             }
             if let Some(((account, (by, _)), published)) = asker.zip(published)
                 && !verdict.preview.joiners.is_empty()

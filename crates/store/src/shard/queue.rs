@@ -55,9 +55,6 @@ pub(super) struct Prepared {
     /// only together with it.
     #[n(6)]
     pub crosses: Option<()>,
-    /// Set if it is a rotation without which its account can't send.
-    #[n(7)]
-    pub settles: Option<()>,
 }
 
 /// A device's request for the removal of some others.
@@ -128,7 +125,7 @@ pub(super) struct GroupSequel {
 impl Prepared {
     /// One that bars no device.
     pub fn new(subject: &[u8], part: Part, sequel: Sequel) -> Self {
-        let (bars, preview, vote, crosses, settles) = Default::default();
+        let (bars, preview, vote, crosses) = Default::default();
         Self {
             subject: Bytes::copy_from_slice(subject),
             part,
@@ -137,7 +134,6 @@ impl Prepared {
             preview,
             vote,
             crosses,
-            settles,
         }
     }
 

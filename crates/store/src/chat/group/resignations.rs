@@ -190,15 +190,17 @@ impl Step {
         let has_acted = self.after.acted_ms.as_ref().is_some_and(|it| it.contains_key(&account));
         let must_wait = heir.is_some() || rank.is_some() && has_acted;
         let is_repeat = rules.ends_resignations() && fact.cause() == Some(Cause::Repeat);
-        if !must_wait && !is_repeat {
+        let key = Space::Resignations.of(self.chat).and(account);
+        let Tagged::<Requests>(mut earlier) = key.get(kv).unwrap_or_default();
+        let is_withdrawn = rules.ends_resignations()
+            && earlier.withdrawn.as_ref().is_some_and(|it| it.contains(&asker.device));
+        if !must_wait && !is_repeat && !is_withdrawn {
             return Ok(());
         }
 
         let Resigner { say, times } =
             resigner.ok_or(Denial::ResignsLater { wait_ms: REMOVAL_WAIT_MS })?;
-        let key = Space::Resignations.of(self.chat).and(account);
-        let Tagged::<Requests>(mut earlier) = key.get(kv).unwrap_or_default();
-        // A device of 0.6.0 does not mark its repeat, which would otherwise begin a new wait.
+        // A device of 0.6.0 does not mark its repeat, which would otherwise begin a new wait, or need none.
         if let Some(all) = earlier.withdrawn.as_mut().filter(|it| it.contains(&asker.device)) {
             all.retain(|it| *it != asker.device);
             key.put(kv, &Tagged(earlier));
