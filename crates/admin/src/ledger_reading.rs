@@ -1,7 +1,9 @@
 //! The one reading of a ledger, by which `verify` and `restore` say whether it is whole.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lanternpost_backup::{Chain, Halt, Intent, LedgerId, Place, Reading, Recovery, Sealed};
+use lanternpost_server::audit::objects::Folder;
+use lanternpost_server::audit::{AuditLog, objects};
 use lanternpost_store::ledger::check_record;
 
 use crate::ledger_store::LedgerStore;
@@ -64,4 +66,28 @@ pub(crate) fn records(
     (0..).zip(&sealed.histories).flat_map(move |(shard, history)| {
         history.places(first(shard)).map(move |it| (Chain { ledger: sealed.ledger, shard }, it))
     })
+}
+
+/// Adds the lines that a ledger's store has. A damaged one might be a revocation, so it is an error.
+pub(crate) fn read_store(store: &LedgerStore, log: &mut AuditLog) -> Result<()> {
+    let mut damaged = Vec::new();
+    for folder in [Folder::Standing, Folder::Log] {
+        let mut ids = objects::ids_in(&store.run(folder.list())?);
+        log.lines().for_each(|(id, _)| _ = ids.remove(id));
+        let replies = store.run_all(ids.iter().map(|id| folder.get(*id)))?;
+        for (id, reply) in ids.into_iter().zip(replies) {
+            match objects::line_in(id, reply) {
+                Some(line) => drop(log.add([line])),
+                None => damaged.push((id, folder)),
+            }
+        }
+    }
+    // The other folder may have had it.
+    match damaged.into_iter().find(|(id, _)| log.lines().all(|it| it.0 != id)) {
+        None => Ok(()),
+        Some((id, folder)) => bail!(
+            "the object {} is damaged; delete it, and afterwards check `cluster operator list`",
+            folder.name(id)
+        ),
+    }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lanternpost_backup::{Op, Reply};
-use lanternpost_bucket::{Failure, Link, Objects, SILENT, SLOW_DOWN, persist};
+use lanternpost_bucket::{Failure, Link, Objects, SILENT, SLOW_DOWN, pause_ms, persist};
 use lanternpost_server::ledger::Store;
 use tokio::runtime::{Builder, Runtime};
 
@@ -51,6 +51,19 @@ impl Line {
         };
         persist(self, op, goes_on).await.inspect(|_| *answered_at() = Instant::now())
     }
+
+    async fn probe(&self) -> Result<(), Failure> {
+        let (began, mut failures) = (Instant::now(), 0);
+        loop {
+            match self.store.probe().await {
+                Err(cause) if cause == SLOW_DOWN && began.elapsed() < LONG_PATIENCE => {
+                    self.sleep(pause_ms(failures, &cause)).await;
+                    failures += 1;
+                }
+                outcome => return outcome.map_err(Failure::Unanswered),
+            }
+        }
+    }
 }
 
 impl LedgerStore {
@@ -72,9 +85,9 @@ impl LedgerStore {
 
     /// Fails unless the store takes objects, and lists them as a backup and a ledger need.
     pub fn probe(&self) -> Result<()> {
+        self.run_all(self.line.store.probe_writes())?;
         let line = self.line.clone();
-        let probe = async move { line.store.probe().await.map_err(Failure::Unanswered) };
-        Ok(futures_executor::block_on(self.spawn(probe))?)
+        Ok(futures_executor::block_on(self.spawn(async move { line.probe().await }))?)
     }
 
     fn begin(&self, op: Op) -> BoxFuture<'static, Result<Reply, Failure>> {
@@ -106,3 +119,6 @@ impl Drop for LedgerStore {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,7 +7,7 @@ use lanternpost_bucket::{Cut, Error, Findings, Scope};
 use lanternpost_server::audit::AuditLog;
 
 use crate::archive::{self, Backup, BackupSummary, LedgerFolder, STILL_COPYING, read_latest};
-use crate::audit_copy::read_store;
+use crate::ledger_reading::read_store;
 use crate::ledger_store::LedgerStore;
 use crate::source::Source;
 
@@ -74,10 +74,9 @@ fn read_folder(backup: &Backup, purpose: Purpose) -> Result<BackupSummary> {
     let ledgers = LedgerFolder::all(dir)?;
     if purpose.is_check() && !ledgers.is_empty() {
         let records = read_latest(dir, Backup::last_records)?;
-        let original = LedgerFolder::original(dir)?.map(|it| it.identity);
+        let original = LedgerFolder::original(dir)?;
         for ledger in ledgers {
-            // A follower that runs on a copy goes on, while the copy of the ledger stands still.
-            let is_outrun = original.is_some_and(|it| it != ledger.identity);
+            let is_outrun = ledger.is_outrun_beside(original.as_ref());
             let records = if is_outrun { &[][..] } else { &records };
             ledger.verify()?;
             read_ledger(&ledger.open()?, backup.cut.points.len() as u16, records)

@@ -142,9 +142,12 @@ impl Source {
     pub fn extent(&self) -> Extent {
         match self {
             Self::Follower(backup) => Extent {
-                era: backup.latest_era(),
+                era: backup.held_era(),
                 at_ms: backup.summary().taken_at_s * 1_000,
-                commands: backup.cut.points.iter().map(|it| it.until).collect(),
+                // A copy from before shards had trails is not known to have any.
+                commands: Vec::from_iter(
+                    backup.cut.points.iter().map(|it| it.moment.map_or(0, |it| it.commands)),
+                ),
             },
             Self::Objects(it) => it.cut.extent(),
         }

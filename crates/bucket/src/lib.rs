@@ -39,6 +39,6 @@ use contents::Contents;
 pub use cut::{Cut, Extent, Findings, Import, Scope, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
-pub use retry::{Failure, Link, SILENT, SLOW_DOWN, persist};
+pub use retry::{Failure, Link, SILENT, SLOW_DOWN, pause_ms, persist};
 pub use service::{BucketService, BucketStatus, Config, Pace, Site, Upkeep};
 pub use trimming::Hold;

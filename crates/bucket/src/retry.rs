@@ -66,8 +66,8 @@ pub(crate) fn patience_ms(failures: u32) -> u64 {
     doubled(PATIENCE_MS, failures)
 }
 
-/// The pause after such a try has failed too.
-pub(crate) fn pause_ms(failures: u32, cause: &str) -> u64 {
+/// The pause before the next try, when one has failed after so many `failures`.
+pub fn pause_ms(failures: u32, cause: &str) -> u64 {
     doubled(if cause == SLOW_DOWN { SLOW_PAUSE_MS } else { PAUSE_MS }, failures)
 }
 

@@ -12,6 +12,7 @@ use lanternpost_server::audit::{self, AuditLog};
 use lanternpost_server::files;
 
 use super::{Backup, BackupSummary, LedgerFolder, MANIFEST, Manifest, Pieces, log};
+use crate::ledger_reading::read_store;
 
 /// Copies the latest cut in `from` to the new folder `to`, and has `verify` read the copy.
 pub(crate) fn copy_backup(
@@ -77,8 +78,14 @@ impl Backup {
         let first =
             (self.manifest.version == 1).then(|| files::read_text(&self.dir.join(MANIFEST)));
         // After the messages, so that it has every change that they depend on.
-        LedgerFolder::all(&self.dir)?.iter().try_for_each(|ledger| ledger.copy_into(to))?;
-        let log = AuditLog::load(&self.dir)?;
+        let original = LedgerFolder::original(&self.dir)?;
+        let mut log = AuditLog::load(&self.dir)?;
+        for ledger in LedgerFolder::all(&self.dir)? {
+            match ledger.is_outrun_beside(original.as_ref()) {
+                true => read_store(&ledger.open()?, &mut log)?,
+                false => ledger.copy_into(to)?,
+            }
+        }
         audit::append(to, &Vec::from_iter(log.lines().map(|(_, line)| line.clone())))?;
         let (era, from) = (self.latest_era(), self.dir.clone());
         let copy = Self { dir: to.into(), ..self };

@@ -73,6 +73,12 @@ impl LedgerFolder {
         Ok(entries.into_iter().filter_map(identity).map(|it| Self::of(backup, it)).collect())
     }
 
+    /// A follower that runs on a copy goes on, while the copy of the ledger stands still. `original` is
+    /// that of the same backup.
+    pub fn is_outrun_beside(&self, original: Option<&Self>) -> bool {
+        original.is_some_and(|it| it.identity != self.identity)
+    }
+
     pub fn open(&self) -> Result<LedgerStore> {
         LedgerStore::new(Store::in_folder(&self.path)?)
     }

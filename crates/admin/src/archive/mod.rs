@@ -283,9 +283,14 @@ impl Backup {
         self.manifest.catalog.era
     }
 
-    /// The latest era that it holds, with the count of the last restore that has been noted in its folder.
+    /// The latest era that it holds.
+    pub fn held_era(&self) -> u64 {
+        self.manifest.catalog.trusted_era.unwrap_or(self.era())
+    }
+
+    /// The same, with the count of the last restore that has been noted in its folder.
     pub fn latest_era(&self) -> u64 {
-        let held = self.manifest.catalog.trusted_era.unwrap_or(self.era());
+        let held = self.held_era();
         let eras = (1..=MOST_NOTED).map(|later| held.saturating_add(later << ERA_SHIFT));
         eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(held)
     }

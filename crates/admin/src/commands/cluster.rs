@@ -396,6 +396,7 @@ impl ClusterArgs {
                     begins_quarantine,
                     unused_ledger,
                     has_old_authority,
+                    replaces_later_backup,
                 } = open()?.restore_from(&place, nodes, &options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
@@ -406,6 +407,12 @@ impl ClusterArgs {
                     remark(
                         "Without a whole ledger this backup may lack removals, so the restore begins a \
                          quarantine of up to three days. Ask everyone to connect all their devices.",
+                    );
+                }
+                if replaces_later_backup {
+                    remark(
+                        "The backup in the ledger's bucket may have later messages, and the new nodes will \
+                         replace it. To keep them, start no node, and restore from that bucket's URL.",
                     );
                 }
                 if let Some(place) = unused_ledger {

@@ -53,7 +53,9 @@ impl BucketKey {
         ledger: &mut LedgerHint,
     ) -> Result<BackupPlace> {
         ledger.url.iter().try_for_each(|url| ensure_no_secret(Path::new(url)))?;
-        if ledger.url.is_none() && bucket_url(place).is_some() {
+        let is_only_one =
+            |url| ledger.url.as_deref().is_none_or(|it| bucket_url(Path::new(it)) == Some(url));
+        if bucket_url(place).is_some_and(is_only_one) {
             return self.find(place, operator_dir);
         }
         let key = self.credentials.as_deref().map(AccessKey::read).transpose()?;

@@ -14,7 +14,7 @@ use lanternpost_server::ledger::Access;
 
 use super::line::Line;
 use super::{ORDER_TIMEOUT, Operator};
-use crate::audit_copy::read_store;
+use crate::ledger_reading::read_store;
 use crate::ledger_store::LedgerStore;
 use crate::source::Source;
 

@@ -1,7 +1,7 @@
 //! Finding the ledger for a restore.
 //!
 //! The backup says which ledger its cluster had, and a ledger that has moved says where to. The operator's
-//! folder is only one more witness. A ledger is known by its id, at whatever address it is found.
+//! folder is only one more witness. A ledger is known by its id, but so is a copy of it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -52,6 +52,8 @@ pub(super) struct Search<'a> {
     hint: &'a LedgerHint,
     /// The backup's own folder or bucket, and a bucket that the operator has named.
     at_hand: Vec<Shelf>,
+    /// That bucket.
+    vouched: Option<Shelf>,
 }
 
 impl Shelf {
@@ -81,7 +83,7 @@ impl Shelf {
 
 impl<'a> Search<'a> {
     pub fn begin(operator: &'a Operator, backup: &Source, hint: &'a LedgerHint) -> Result<Self> {
-        let mut search = Self { operator, hint, at_hand: Vec::new() };
+        let mut search = Self { operator, hint, at_hand: Vec::new(), vouched: None };
         if let Some(dir) = backup.folder().map(Backup::dir)
             && let Some(folder) = LedgerFolder::original(dir)?
         {
@@ -95,7 +97,8 @@ impl<'a> Search<'a> {
         if let Some(url) = &hint.url {
             let url =
                 bucket_url(Path::new(url)).context("write a bucket as https://HOST/BUCKET")?;
-            search.at_hand.extend(search.reach(&Place::Bucket(url.into()))?);
+            search.vouched = search.reach(&Place::Bucket(url.into()))?;
+            search.at_hand.extend(search.vouched.clone());
         }
         Ok(search)
     }
@@ -139,13 +142,18 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    /// Where `ledger` is, which was last known to be at `place`. That comes first, since another
-    /// address may lead to a copy.
+    /// Where `ledger` is, which was last known to be at `place`. Another address may lead to an
+    /// outdated copy, so it counts only if the operator has named it.
     pub fn locate(&self, ledger: LedgerId, place: &Place) -> Result<Option<Shelf>> {
-        match (self.reach(place), self.near(ledger)) {
-            (Ok(Some(named)), _) if named.has(ledger) => Ok(Some(named)),
-            (_, Some(other)) => Ok(Some(other)),
-            (named, None) => named,
+        let vouched = self.vouched.as_ref().filter(|it| it.has(ledger));
+        match (self.reach(place), vouched, self.near(ledger)) {
+            (Ok(Some(known)), ..) if known.has(ledger) => Ok(Some(known)),
+            (_, Some(vouched), _) => Ok(Some(vouched.clone())),
+            (Err(error), _, Some(Shelf { place: other, .. })) => Err(error.context(format!(
+                "if {other} is the ledger's own bucket at another address, and no copy of it, repeat this \
+                 with --ledger {other}"
+            ))),
+            (known, ..) => known,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_server::audit::STANDING_PART;
 use lanternpost_server::ledger::Place;
 use lanternpost_server::token::{Restore, Token, TokenLedger};
 use lanternpost_wire::era_rank;
@@ -52,6 +53,8 @@ pub struct Restoring {
     pub unused_ledger: Option<String>,
     /// Whether the authority is known to have been replaced since the operator's folder was copied.
     pub has_old_authority: bool,
+    /// Whether the ledger's bucket has a later backup, or may have, which the new nodes will replace.
+    pub replaces_later_backup: bool,
 }
 
 impl Operator {
@@ -102,6 +105,8 @@ impl Operator {
             give_up_messages: *give_up_messages,
             give_up_files: *give_up_files,
         })?;
+        // It may have the key to the ledger's bucket.
+        self.learn(backup.audit_log()?.lines_in(&[STANDING_PART]))?;
         let followed = backup.ledger_word()?;
         let word = roster.later_word(followed.as_ref());
         let ledger = match without_ledger {
@@ -118,14 +123,17 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        if let Some(ledger) = ledger.as_ref().filter(|_| !give_up_messages) {
-            // The new nodes' backup would take the place of that one.
-            ensure!(
-                !backup.extent().is_outrun_in(ledger.store())?,
-                "the backup in the bucket of the cluster's ledger is later than this one; \
-                 restore from that bucket's URL, or give its later messages up for good with --give-up-messages"
-            );
-        }
+        // The new nodes' backup would take the place of that one.
+        let is_outrun = ledger.as_ref().map(|it| backup.extent().is_outrun_in(it.store()));
+        let replaces_later_backup = match is_outrun.transpose() {
+            Err(_) if *give_up_messages => true,
+            is_outrun => is_outrun? == Some(true),
+        };
+        ensure!(
+            !replaces_later_backup || *give_up_messages,
+            "the backup in the bucket of the cluster's ledger is later than this one; \
+             restore from that bucket's URL, or give its later messages up for good with --give-up-messages"
+        );
         let audit = self.audit_log_for(&backup, ledger.iter().flat_map(|it| it.stores()))?;
         if let Some(by) = self.revoked_by()? {
             bail!(
@@ -165,6 +173,7 @@ impl Operator {
         Ok(Restoring {
             tokens: founders.iter().map(issue).collect::<Result<_>>()?,
             is_noted,
+            replaces_later_backup,
             has_old_authority: standing.operators.values().any(|it| it.generation > generation),
             begins_quarantine: !is_whole,
             unused_ledger: word

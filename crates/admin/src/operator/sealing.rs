@@ -91,7 +91,11 @@ impl Operator {
             || word.is_some_and(|it| it.has_backup && latest.shelf.access.is_some());
         let (claimed_era, (founded, last)) =
             (latest_era(latest.eras.1, previous.as_ref()), backup.eras());
-        let is_left = era_rank(roster.era).max(era_rank(founded)) > era_rank(claimed_era);
+        let last_founded = era_rank(roster.era).max(era_rank(founded));
+        // A restored cluster goes on with the ledger that it has claimed, unless that is in a follower's folder.
+        let stays_behind = place.identity().is_some() && era_rank(latest.eras.0) < last_founded;
+        let is_left = last_founded > era_rank(claimed_era)
+            || stays_behind && last_founded == era_rank(claimed_era);
         // A restore between the backup and the ledger's beginning may have lost what the backup has.
         let leads_up_to_it = followed.is_some_and(|it| line.contains(&it.id))
             || era_rank(last) >= era_rank(latest.eras.0)

@@ -19,7 +19,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 
 use crate::s3;
-use crate::s3::listing::Folder;
+use crate::s3::listing::{Folder, probe_names};
 use crate::s3::progress::{Progress, while_moving};
 
 /// How long a store may be silent, unless the caller says.
@@ -74,7 +74,13 @@ impl Store {
         while_moving(patience, attempt).await.map_err(|error| cause(&error))
     }
 
-    /// Fails unless a bucket takes objects, and lists them as S3 does.
+    /// What must be stored before a [probe](Self::probe).
+    pub fn probe_writes(&self) -> Vec<Op> {
+        let names = self.bucket.iter().flat_map(|_| probe_names()).rev();
+        names.map(|name| Op::Put { name: format!("{PROBES}{name}"), bytes: Bytes::new() }).collect()
+    }
+
+    /// Fails unless a bucket lists those objects as S3 does.
     pub async fn probe(&self) -> Result<(), String> {
         let Some(folder) = self.in_bucket_at(PROBES) else { return Ok(()) };
         while_moving(PATIENCE, folder.probe()).await.map_err(|error| cause(&error))

@@ -3,8 +3,6 @@
 
 use std::io;
 
-use futures_util::future::try_join_all;
-use object_store::ObjectStoreExt;
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 
@@ -77,13 +75,9 @@ impl Folder<'_> {
         Ok(names)
     }
 
-    /// Stores a few empty objects, and fails unless they are listed as S3 would.
+    /// Fails unless the [`probe_names`], which have been stored, are listed as S3 would.
     pub async fn probe(&self) -> io::Result<()> {
-        let all = Vec::from_iter((0..PROBE_NAMES).map(|number| format!("{number:02}")));
-        let put = async |name| {
-            self.bucket.put(&format!("{}{name}", self.prefix).into(), Vec::new().into()).await
-        };
-        try_join_all(all.iter().rev().map(put)).await?;
+        let all = probe_names();
         for (after, expected) in [("", &all[..]), (&all[1], &all[2..])] {
             let names = self.pages(after, usize::MAX).await?;
             let gap = (names != expected).then_some("leaves stored objects out of its listings");
@@ -91,6 +85,10 @@ impl Folder<'_> {
         }
         Ok(())
     }
+}
+
+pub(crate) fn probe_names() -> Vec<String> {
+    Vec::from_iter((0..PROBE_NAMES).map(|number| format!("{number:02}")))
 }
 
 fn flaw(names: &[String], after: &str) -> Option<&'static str> {

@@ -126,6 +126,25 @@ fn a_follower_that_began_on_a_copy_of_the_ledgers_folder_verifies() {
     ada.remove_stolen();
     super::operating::follow_too(&cluster, &copy);
     shell.run("cluster verify copy");
+    shell.run("cluster copy-backup copy monday");
+}
+
+#[test]
+fn a_ledger_that_was_away_at_the_founding_is_left_for_a_folder_that_has_met_the_new_nodes() {
+    let ((mut cluster, _ada), shell) = (followed(1), Shell::new());
+    let (dir, away) = (cluster.backup_dir(), cluster.dir().join("away"));
+    let other = copy_operator(&cluster, &shell.path("other"));
+    cluster.kill(0).unwrap();
+    cluster.kill_follower().unwrap();
+    let token = begin_restore(&cluster, cluster.operator(), &dir).unwrap().tokens.remove(0);
+    files::copy_dir(&dir, &shell.path("sent")).unwrap();
+    std::fs::rename(&dir, &away).unwrap();
+    let new = join(&shell, &token, "new", "--backup sent");
+    cluster.operator().vouch_for_founding().unwrap();
+    cluster.wait_settled(PATIENCE).unwrap();
+    other.status().unwrap();
+    drop(new);
+    assert!(begin_restore(&cluster, &other, &away).unwrap().begins_quarantine);
 }
 
 #[test]
@@ -143,6 +162,10 @@ fn known_issue_a_ledger_that_was_retired_out_of_reach_is_known_by_a_folder_from_
 }
 
 mod bucket {
+    use lanternpost_backup::{Op, Reply};
+    use lanternpost_server::ledger::Store;
+    use lanternpost_server::token::InvitationKey;
+
     use super::*;
 
     fn key(server: &S3Server) -> String {
@@ -219,5 +242,63 @@ mod bucket {
         let output = shell.output(&format!("cluster --operator other {restore} {}", key(&server)));
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && !said.contains("quarantine"), "{said}");
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_bucket_at_another_address_passes_for_the_ledgers_only_on_the_operators_word() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        let mirror = S3Server::minio();
+        let (url, other) = (server.access().url(), mirror.access().url());
+        shell.run(&command(&cluster, &format!("backup {url} --follow {}", key(&server))));
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        cluster.kill(0).unwrap();
+        let open = |it: &S3Server| {
+            let key = InvitationKey::load(&cluster.dir().join("operator")).unwrap();
+            Store::in_bucket(&it.access(), &key.0).unwrap()
+        };
+        super::super::runtime().block_on(async {
+            let (from, to) = (open(&server), open(&mirror));
+            let all = from.run(Op::List { folder: String::new(), after: String::new() }).await;
+            for name in all.unwrap().names().unwrap() {
+                let object = from.run(Op::Get { name: name.into() }).await;
+                let Ok(Reply::Object(Some(bytes))) = object else { panic!("{name} is gone") };
+                to.run(Op::Put { name: name.into(), bytes }).await.unwrap();
+            }
+        });
+        drop(server);
+        let restore = format!("restore {other} new={} {}", cluster.nodes()[0].addr, key(&mirror));
+        shell.fails(&command(&cluster, &restore), &format!("--ledger {other}"));
+        let output = shell.output(&command(&cluster, &format!("{restore} --ledger {other}")));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !said.contains("quarantine"), "{said}");
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_folder_is_outrun_only_by_a_bucket_that_has_more_commands() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        let (url, stale) = (server.access().url(), shell.path("stale"));
+        shell.run(&command(&cluster, &format!("backup {url} --follow {}", key(&server))));
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        back_up(&cluster, &stale);
+        // After a restore, a log's indexes and its count of commands are far apart.
+        cluster.kill(0).unwrap();
+        let node = cluster.restore_from(url.as_ref()).unwrap()[0];
+        cluster.wait_ready(PATIENCE).unwrap();
+        wait_for(&cluster, LedgerState::Whole);
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        // Backups that end within 3 s of each other are not compared, and no event marks that.
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        cluster.follow(PATIENCE).unwrap();
+        cluster.kill(node).unwrap();
+        cluster.kill_follower().unwrap();
+        let current = begin_restore(&cluster, cluster.operator(), &cluster.backup_dir()).unwrap();
+        assert!(!current.replaces_later_backup);
+        let restore = format!("restore {} new={}", stale.display(), cluster.nodes()[0].addr);
+        shell.fails(&command(&cluster, &restore), "is later than this one");
+        let output = shell.output(&command(&cluster, &format!("{restore} --give-up-messages")));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("may have later messages"), "{said}");
     }
 }

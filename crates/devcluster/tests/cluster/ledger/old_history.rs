@@ -120,8 +120,7 @@ mod bucket {
         std::fs::remove_file(file).unwrap();
         shell.fails(&format!("cluster verify {}", copy.display()), "lacks old history");
         cut_power(&mut cluster);
-        // The first bucket has got further since the copy was made.
-        cluster.restore_giving_up(other.access().url().as_ref(), true).unwrap();
+        cluster.restore_from(other.access().url().as_ref()).unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
         cluster.wait_for_status("history is read from the other bucket", |status| {
             status.old_history.iter().any(|it| it.place == other.access().url())

@@ -1,0 +1,9 @@
+# An offsite bucket could not be restored with the ledger
+
+A model that tested the fixes to backups found it, with `offsite_bucket_cannot_be_given_the_ledgers_key`. `--credentials` takes one key, and the operator's folder had neither bucket's.
+
+**Cause.** The backup has the ledger's recorded key, but a restore learnt that only after it had looked for the ledger.
+
+**Fix.** It learns the backup's recorded keys first. That costs one more reading of the audit log.
+
+**Test.** Only the script shows it.
