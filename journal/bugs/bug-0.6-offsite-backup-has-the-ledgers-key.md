@@ -6,4 +6,4 @@ A model that tested the fixes to backups found it, with `offsite_bucket_cannot_b
 
 **Fix.** It learns the backup's recorded keys first. That costs one more reading of the audit log.
 
-**Test.** Only the script shows it.
+**Test.** `a_folder_that_knows_nothing_of_the_ledger_takes_its_key_from_the_backup`. Two tests that need a folder with no key now delete the backup's audit log first. One of them had asserted that this restore is refused.

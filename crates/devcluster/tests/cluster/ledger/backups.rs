@@ -10,7 +10,7 @@ mod bucket {
     use lanternpost_server::{ledger::Store, token::InvitationKey};
 
     use super::super::churn::Churn;
-    use super::super::{cut_power, wait_for};
+    use super::super::{cut_power, let_backups_part, wait_for};
     use crate::commands::Shell;
     use crate::files::flip_a_bit;
     use crate::s3_server::S3Server;
@@ -74,8 +74,15 @@ mod bucket {
         server.start();
         await_backup(&cluster, BackupState::Following);
 
-        cut_power(&mut cluster);
-        // The bucket has a message that the copy lacks.
+        let_backups_part();
+        uploader.say(&cluster, node, None);
+        shell.run(&command(&cluster, &format!("backup {url}")));
+        let old = cut_power(&mut cluster);
+        // The bucket has messages that the copy lacks.
+        let sites =
+            Vec::from_iter(old.iter().map(|it| format!("new{it}={}", cluster.nodes()[*it].addr)));
+        let plain = format!("restore {} {}", copy.display(), sites.join(" "));
+        shell.fails(&command(&cluster, &plain), "is later than this one");
         let node = cluster.restore_giving_up(&copy, true).unwrap()[0];
         cluster.wait_ready(PATIENCE).unwrap();
         uploader.check(&cluster, node).unwrap();

@@ -166,10 +166,31 @@ mod bucket {
     use lanternpost_server::ledger::Store;
     use lanternpost_server::token::InvitationKey;
 
+    use super::super::let_backups_part;
     use super::*;
 
     fn key(server: &S3Server) -> String {
         format!("--region here --credentials {}", server.s3.credentials.display())
+    }
+
+    /// The recorded keys are in the audit log.
+    fn back_up_without_keys(cluster: &Cluster, dir: &std::path::Path) {
+        back_up(cluster, dir);
+        for file in ["audit.jsonl", "standing.list"] {
+            std::fs::remove_file(dir.join(file)).unwrap();
+        }
+    }
+
+    #[test]
+    #[ignore = "it needs the program `minio`, which .ci/run installs"]
+    fn a_folder_that_knows_nothing_of_the_ledger_takes_its_key_from_the_backup() {
+        let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
+        let other = copy_operator(&cluster, &shell.path("other"));
+        keep_ledger_in(&cluster, &server);
+        back_up(&cluster, &shell.path("nightly"));
+        cluster.kill(0).unwrap();
+        let restoring = begin_restore(&cluster, &other, &shell.path("nightly")).unwrap();
+        assert!(!restoring.begins_quarantine);
     }
 
     #[test]
@@ -178,7 +199,7 @@ mod bucket {
         let (mut cluster, server, shell) = (lone(), S3Server::minio(), Shell::new());
         copy_operator(&cluster, &shell.path("other"));
         keep_ledger_in(&cluster, &server);
-        back_up(&cluster, &shell.path("nightly"));
+        back_up_without_keys(&cluster, &shell.path("nightly"));
         cluster.kill(0).unwrap();
         let restore =
             format!("cluster --operator other restore nightly new={}", cluster.nodes()[0].addr);
@@ -235,7 +256,7 @@ mod bucket {
         // It has no key to the known address, which is then as good as gone.
         copy_operator(&cluster, &shell.path("other"));
         keep_ledger_in(&cluster, &server);
-        back_up(&cluster, &shell.path("nightly"));
+        back_up_without_keys(&cluster, &shell.path("nightly"));
         cluster.kill(0).unwrap();
         let other = server.access().url().replace("http://", "HTTP://");
         let restore = format!("restore nightly new={} --ledger {other}", cluster.nodes()[0].addr);
@@ -268,7 +289,7 @@ mod bucket {
         });
         drop(server);
         let restore = format!("restore {other} new={} {}", cluster.nodes()[0].addr, key(&mirror));
-        shell.fails(&command(&cluster, &restore), &format!("--ledger {other}"));
+        shell.fails(&command(&cluster, &restore), &format!("--ledger {other:?}"));
         let output = shell.output(&command(&cluster, &format!("{restore} --ledger {other}")));
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && !said.contains("quarantine"), "{said}");
@@ -282,14 +303,14 @@ mod bucket {
         shell.run(&command(&cluster, &format!("backup {url} --follow {}", key(&server))));
         shell.run(&command(&cluster, &format!("backup {url}")));
         back_up(&cluster, &stale);
+        let_backups_part();
         // After a restore, a log's indexes and its count of commands are far apart.
         cluster.kill(0).unwrap();
         let node = cluster.restore_from(url.as_ref()).unwrap()[0];
         cluster.wait_ready(PATIENCE).unwrap();
         wait_for(&cluster, LedgerState::Whole);
         shell.run(&command(&cluster, &format!("backup {url}")));
-        // Backups that end within 3 s of each other are not compared, and no event marks that.
-        std::thread::sleep(std::time::Duration::from_secs(5));
+        let_backups_part();
         cluster.follow(PATIENCE).unwrap();
         cluster.kill(node).unwrap();
         cluster.kill_follower().unwrap();

@@ -43,6 +43,11 @@ fn cut_power(cluster: &mut Cluster) -> Vec<usize> {
     all
 }
 
+/// A restore does not compare backups that end within 3 s of each other, and no event marks that time.
+fn let_backups_part() {
+    std::thread::sleep(Duration::from_secs(5));
+}
+
 fn runtime() -> Runtime {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
 }

@@ -119,8 +119,10 @@ mod bucket {
         shell.run(&format!("{operator} copy-backup {} {}", copy.display(), way_to(&other)));
         std::fs::remove_file(file).unwrap();
         shell.fails(&format!("cluster verify {}", copy.display()), "lacks old history");
+        shell.run(&format!("{operator} verify {}", other.access().url()));
         cut_power(&mut cluster);
-        cluster.restore_from(other.access().url().as_ref()).unwrap();
+        // The first bucket has applied further commands since the copy was made, though no message.
+        cluster.restore_giving_up(other.access().url().as_ref(), true).unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
         cluster.wait_for_status("history is read from the other bucket", |status| {
             status.old_history.iter().any(|it| it.place == other.access().url())
