@@ -11,7 +11,7 @@ It left out `check/procedures`, which is new. [The earlier reviews](replaced-tes
 | The judge of bars, for a member who had no seat at the offer | All that it lacks is excused, from the next change to the group until it is out. Nothing was excused there before. | **Looser.** It needs no marker, and no answer that names a bar. It could hide messages that a new member never got. It should demand an `Unwritten` that names that account in that group. |
 | `a_follower_copies_old_history_and_puts_back_what_the_bucket_loses` | Its restore now has `--give-up-messages`. | **Looser, and it hides a fault.** No message is sent after the copy, and the test finds every saved one in the end. The restore is refused because `is_outrun_in` counts all commands, and not messages. With the option, it also reads no old history first, and may fall back from damage unnoticed. It should pass with no option. Until then, the test should verify the other bucket and assert the refusal first. |
 | `nodes_back_up_to_*_and_are_restored_from_there` | The second restore now has that option. | **Looser,** but the option is due, since the copy lacks a message. The `verify` that follows makes up for the reading. Neither test shows that "is later than this one" is the only refusal, or that it comes at all. Both should try with no option first. |
-| `a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger` | Both leavings now have the admin away. The two removals wait 20 s more, and then demand the edit itself. | **One case is gone:** a leaving while the admin is connected. `(true, false, false)` would bring it back. The removals ask for more. |
+| `a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger` | Both leavings now have the admin away. The two removals wait 20 s more, and then demand the edit itself. | **One case is gone:** a leaving while the admin is connected. `(true, false, false)` has since brought it back. The removals ask for more. |
 | The two checks of an upgrade in CI | They start from 0.6.0, and no longer from 0.5.0. | **Looser.** Nodes still speak version 5, and the manual promises an upgrade from 0.5.0 while the cluster serves. Only its stored data is tested now. The run with no follower now has a ledger, so no run is without one. One further run from `311860d9` would cover both. |
 
 ## Turned round
@@ -45,7 +45,7 @@ It left out `check/procedures`, which is new. [The earlier reviews](replaced-tes
 
 | Where | What changed |
 |---|---|
-| `docs/promises.md`, a restore with a whole ledger | It has gained an exception: a new key that finished a removal during an outage can be lost. That is called the only one. But [a suspension, and the calling off of a resignation](../../docs/accounts.md#the-ledger), also take effect before the ledger has them. |
+| `docs/promises.md`, a restore with a whole ledger | It has gained an exception: a new key that finished a removal during an outage can be lost. That is called the only one. But [a suspension, and the calling off of a resignation](../../docs/accounts.md#the-ledger), also take effect before the ledger has them. The exception for the key has since been [taken out](../decisions/finishing-without-the-ledger.md), and the page names the others. |
 | K1 and K3 of `check/promises.md`, and "Restores" in `docs/security.md` | They are unchanged, and have none of these exceptions. So they promise more than the product does. |
 | `docs/backups.md`, a backup that is behind | It can also lose files and old history that it has yet to copy. |
 | `docs/backups.md`, shards that wait | A shard now also waits beside a forked one on the same nodes, or if the bucket has damaged its newest object and that object's receipt. |

@@ -557,9 +557,13 @@ fn an_updated_home_is_current_only_once_it_has_read_a_group_again_even_if_it_is_
 #[test]
 fn a_member_gets_what_was_changed_while_her_departure_waited_for_the_ledger() {
     use lanternpost_client::Command;
-    for (has_left, is_author_gone, is_admin_away) in
-        [(false, false, false), (false, true, false), (true, false, true), (true, true, true)]
-    {
+    for (has_left, is_author_gone, is_admin_away) in [
+        (false, false, false),
+        (false, true, false),
+        (true, false, false),
+        (true, false, true),
+        (true, true, true),
+    ] {
         let (mut world, [ada, bob, cyd], chat) = club(61);
         world.use_bucket_ledger();
         world.say(bob, "club", "at 5");
