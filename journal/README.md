@@ -7,7 +7,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 |---|---|---|
 | `decisions/` | One file for each design decision | [The architecture](../docs/architecture.md), and then the twelve entries under [Start here](#start-here) |
 | `measurements/` | Runs and profiles, with their methods | [Where the time goes](measurements/where-the-time-goes.md) at full size, [crowds on one machine](measurements/crowds-measured.md), [how we measure](measurements/measuring.md), and [the figures of earlier code](measurements/earlier-figures.md) |
-| `bugs/` | Bugs, and the checks and model reviews that found them | [The bugs by subsystem](bugs/bugs.md), [where each stands](bugs/where-each-bug-stands.md), [the checks of the promises](bugs/promise-checks.md), [the tests that were replaced](bugs/replaced-tests.md), and [those that stand for scripts](bugs/scripts-with-no-verdict.md) |
+| `bugs/` | Bugs, and the checks and model reviews that found them | [The bugs by subsystem](bugs/bugs.md), [where each stands](bugs/where-each-bug-stands.md), [the checks of the promises](bugs/promise-checks.md), the tests that were replaced [up to 0.6.0](bugs/replaced-tests.md) and [since](bugs/replaced-tests-0.7.md), and [those that stand for scripts](bugs/scripts-with-no-verdict.md) |
 
 ## Start here
 
@@ -31,6 +31,10 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [One ballot for each device](decisions/ballots.md). Each device's votes and signatures are one numbered record, which outlasts a restore.
 - [The rules of a dispute, and a search of them](decisions/searching-disputes.md). The rules for outvoting a thief, and a test that searches them for a way round.
 - [Undoing a theft](decisions/undoing-a-theft.md). Every device skips what a stolen one did.
+- [Facts name their cause](decisions/facts-name-their-cause.md). A device marks the changes that it makes by itself, so that they can be repeated safely.
+- [Bars that outlast an outage and a recovery](decisions/bars-that-last.md). A thief is shut out while the ledger is down, and stays out.
+- [Finishing a removal while the ledger is down](decisions/finishing-without-the-ledger.md). What an account can send after a device has removed itself.
+- [A recovery in one batch](decisions/a-recovery-in-one-batch.md). The old devices go and the new one joins in one step.
 - [Renewing device sets at every opening](decisions/renewing-device-sets.md). Shards compare their lists of devices after any possible loss.
 - [Who replaces a stale key, and when](decisions/who-replaces-a-stale-key.md). Keeping changes of keys from slowing messages.
 - [What a new key stores](decisions/what-a-new-key-stores.md). Making changes of keys take less room.
@@ -46,6 +50,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [An admin's resignation waits](decisions/resignations-wait.md). Why one device can't give a group away at once.
 - [Passing on missed edits and deletions](decisions/missed-edits.md). A member who returns learns of edits and deletions from the others.
 - [What a group's name means](decisions/what-a-name-means.md). Why a group's name reaches only a group that you have accepted.
+- [A name is pinned to its group](decisions/pinned-titles.md). Where a name leads while a shard is down.
 - [What proves a group's signer once a restore has lost it](decisions/what-proves-a-signer.md). Checking a change whose author a restore has lost.
 - [Groups and places after a restore](decisions/groups-after-a-restore.md). Replaced. The first way in which groups outlasted a restore, and why `seq`s jump.
 - [Lost changes of groups that are older than facts](decisions/lost-changes-of-old-groups.md). Replaced. How devices repeated lost changes from before 0.4.0.
@@ -138,9 +143,14 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [A further backup that adds only what is new](decisions/backup-increments.md). A backup that has fallen behind copies only what it lacks.
 - [Backups in a bucket](decisions/backups-in-a-bucket.md). The nodes write their own backup, side by side.
 - [Keeping a bucket: trimming, the scrub and the second copy](decisions/keeping-a-bucket.md). Deleting what is no longer needed, and mending what is lost.
+- [A store that is not trusted](decisions/an-untrusted-store.md). Listings are checked, and what can't be read is not taken for absent.
+- [One reading of a backup](decisions/one-reading-of-a-backup.md). `verify`, `restore` and `copy-backup` share their checks.
+- [Whose word lets history leave the disks](decisions/whose-word-lets-history-go.md). Only the follower that has the copy counts.
 - [The backup as a witness](decisions/backup-as-witness.md). Rebooted nodes ask the backup whether their disks are old.
 - [Preparing a change, and applying it once the ledger has it](decisions/prepare-then-apply.md). What a shard does with a change until the ledger has it.
 - [Operating the ledger](decisions/operating-the-ledger.md). Where the ledger is kept, and how it is moved.
+- [How a restore finds its ledger](decisions/finding-the-ledger.md). The backup names its ledger by an id.
+- [No sign-up before a backup](decisions/no-sign-up-before-a-backup.md). A new cluster waits for its ledger.
 - [The operator's word begins an era](decisions/eras.md). Every recovery is announced, so that no number is used twice.
 - [Skipping places after a power cut](decisions/skipping-places.md). Why `seq`s jump after a power cut.
 - [Facts after a restore](decisions/facts-after-a-restore.md). Devices give back the changes that a restore has lost.
@@ -152,6 +162,8 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 
 - [Certificates, and joining with one token](decisions/certificates-and-tokens.md). One file sets up a node.
 - [Operators that can be revoked](decisions/operators.md). Named operators, an audit log, and keys that can be replaced.
+- [A node hears of revocations before it obeys](decisions/hearing-before-obeying.md). What a node that is cut off does for an operator.
+- [The keys of fronts and buckets are recorded in the cluster](decisions/recorded-settings.md). No node depends on one operator's folder for a key.
 - [A status that can be acted on](decisions/true-status.md). "Healthy" means that you may stop a node.
 - [Reaching a node](decisions/reaching-a-node.md). One dialler for hosts with several addresses.
 - [Limits for each account](decisions/limits-for-accounts.md). No account can fill the disks or flood another.
@@ -191,5 +203,6 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Crowds in the lab](decisions/crowds-in-the-lab.md). Playing very many connections.
 - [Cheaper generators, and quicker runs](decisions/cheaper-generators.md). Making the lab itself take less CPU.
 - [Taking the outside check into the project](decisions/soak-run.md). A check that shares no code with the product.
+- [Checking the operator's procedures](decisions/checking-procedures.md). The manual's steps are played in random order, amid faults.
 - [Fuzzing past the signatures](decisions/fuzzing.md). Getting random input past the signatures.
 - [A shorter manual, ordinary names, and no import cycles](decisions/manual-and-names.md). How the manual is divided, and which words were replaced.

@@ -1,6 +1,7 @@
 # The bugs, by subsystem
 
 [Where each bug stands](where-each-bug-stands.md) gives a verdict on each. Those with a number were found by model reviews of 0.2.0, and the lowest was judged the worst.
+The bugs that were fixed for 0.7.0 are in the files `bug-0.6-*.md`, and not in either list.
 
 ## Accounts, devices and shares
 - [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md)

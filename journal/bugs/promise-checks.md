@@ -673,3 +673,22 @@ We repeated the first three soaks once, with the same set-up and faults, and new
 
 Together they exercised 71 of the 75 promises, and left out B7, L2, U1 and U2. After a heal, devices disagreed for 2.1 s at most. The faults of seed 104 and the scripted cases were not repeated.
 The open bug of [a deletion that a barred member never gets](#a-deletion-that-a-barred-member-never-gets) did not come up, though seeds 102 and 202 had the ledger's outage.
+
+## The first checks on the way to 0.7.0
+
+Models that had written none of the code tested on real processes. Three took 0.6.0, and four took the first fixes. Each ran its finds again with the trigger left out.
+
+| Part | Build | New finds |
+|---|---|---|
+| A record of clients' requests, judged against the promises | 0.6.0 | 7 |
+| Devices, files and wake-ups | 0.6.0 | 11 |
+| The operator's procedures | 0.6.0 | 4 |
+| Operators' keys and lanes | The fixes | 12 |
+| Backups, restores and the ledger | The fixes | 8 |
+| Bars and recoveries | The fixes | 3 |
+| Undoings and leavings | The fixes | 10 |
+
+The record had eight runs on five nodes, with 29,308 commands and 26,266 saved messages. It lost no saved message, and let no removed device read. Of 268 promises, 118 held, 11 broke in staged cases, and 139 were not exercised.
+Its author loosened one judgement, on how soon a lost object is put back, and no one has checked that. The record has not been taken again since the fixes.
+
+Many finds on the fixes were caused by them, and two of those showed in plain use: a restore from a current follower was refused, and a resumed account stayed suspended. The fixes for these finds have had no new tester.
