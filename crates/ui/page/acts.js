@@ -65,7 +65,12 @@ async function review(device, name, hours) {
 /** @type {(device: string, name: string) => void} */
 function askWhen(device, name) {
   const [hours, when] = hoursField(true);
-  ask(`Undo what ${name} did?`, "Undo", () => review(device, name, hours.valueAsNumber), when);
+  const undo = async () => {
+    // Without a listing first, the hours would count from an earlier undoing.
+    await all({ device: { remove: { devices: [device] } } }, []);
+    await review(device, name, hours.valueAsNumber);
+  };
+  ask(`Undo what ${name} did?`, "Undo", undo, when);
 }
 
 /** @param {{device: string, name: string}} removed */
