@@ -10,6 +10,7 @@ use lanternpost_server::control::{LedgerOrder, Order};
 use lanternpost_server::ledger::{Access, Place, Store};
 use lanternpost_server::token::{InvitationKey, TokenLedger};
 
+use super::ledger_leaving::LeftFolder;
 use super::{ClusterStatus, LedgerState, LedgerSummary, ORDER_TIMEOUT, Operator, Roster, lock};
 use crate::archive::LedgerFolder;
 use crate::ledger_store::LedgerStore;
@@ -43,6 +44,7 @@ impl Operator {
         lock(&self.dir).and_then(|_lock| access.save(&self.dir))?;
         let status = self.status_for_naming()?;
         let word = self.word_for(&status, (&place, &found), adds_backup)?;
+        let left = LeftFolder::open(&status.ledger)?;
         for node in status.nodes.iter().filter(|it| it.is_in_cluster()) {
             let (name, is_dead) = (&node.info.name, node.state == Some(NodeState::Dead));
             // A recorded key reaches a silent node when that is back.
@@ -58,8 +60,9 @@ impl Operator {
         self.order_ledger(status.best_addr()?, LedgerOrder::Learn(word.clone()))?;
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
-        roster.see_ledger(word);
-        self.save(&roster)
+        roster.see_ledger(word.clone());
+        self.save(&roster)?;
+        left.into_iter().try_for_each(|it| it.point_to(&word))
     }
 
     /// What the nodes are to be told, if anything, so that the ledger is at `place`, where these were `found`.
@@ -96,8 +99,15 @@ impl Operator {
         self.ensure_history_stays("")?;
         let path = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
         self.ensure_may_move(&status)?;
+        let left = match LeftFolder::open(&status.ledger) {
+            // Between two machines with one path, the nodes take the order only once the first follower has stopped.
+            Err(_) if status.ledger.place.as_deref() == path.to_str() => None,
+            left => left?,
+        };
         let order = LedgerOrder::NameFollower(path.to_string_lossy().into());
-        self.order_ledger(status.best_addr()?, order)
+        self.order_ledger(status.best_addr()?, order)?;
+        let Some(left) = left else { return Ok(()) };
+        left.point_to(&self.status()?.ledger.choice.context("the nodes name no ledger")?)
     }
 
     fn status_for_naming(&self) -> Result<ClusterStatus> {

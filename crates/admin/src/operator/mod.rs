@@ -22,6 +22,7 @@ mod init;
 mod invitations;
 mod lanes;
 mod ledger;
+mod ledger_leaving;
 mod ledger_links;
 mod ledger_search;
 mod ledger_status;

@@ -2,7 +2,6 @@
 //! founding ends one that stays behind.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_backup::{Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Recovery, Sealed};
@@ -11,10 +10,10 @@ use lanternpost_server::token::{SealedLedger, TokenLedger};
 use lanternpost_store::ROLL_CALL_VERSION;
 use lanternpost_wire::era_rank;
 
+use super::ledger_leaving::open_original;
 use super::ledger_search::{LedgerHint, Search, Shelf, Trail};
 use super::roster::PendingRestore;
 use super::{Operator, Roster};
-use crate::archive::LedgerFolder;
 use crate::ledger_reading::records;
 use crate::ledger_store::LedgerStore;
 use crate::source::Source;
@@ -139,9 +138,7 @@ impl Operator {
             return claimed.into_iter().flatten().try_for_each(ensure_own);
         }
         let advice = || OutOfReach(place.clone());
-        let folder = LedgerFolder::original(Path::new(place.name())).with_context(advice)?;
-        let folder = folder.filter(|it| Some(it.identity) == place.identity());
-        let store = folder.with_context(advice)?.open().with_context(advice)?;
+        let store = open_original(&place).with_context(advice)?;
         // The mark counts for nothing under a later claim, which in turn has either seen it or is seen here.
         ensure_own(claimed_eras(&store, word.id, shards)?)?;
         store.run(Mark::Ended(era).put(word.id)).with_context(advice)?;

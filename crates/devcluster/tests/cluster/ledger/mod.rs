@@ -5,6 +5,7 @@ mod churn;
 mod disasters;
 mod finding;
 mod first_backup;
+mod leaving;
 mod old_history;
 mod operating;
 mod returns;
