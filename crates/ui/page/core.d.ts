@@ -138,7 +138,7 @@ export interface InitOutput {
     readonly sqlite3_os_init: () => number;
     readonly wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959: (a: number, b: number, c: any) => [number, number];
-    readonly wasm_bindgen__convert__closures_____invoke__h919ed16594108e8a: (a: number, b: number, c: any) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__h15cb395467127ac9: (a: number, b: number, c: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412: (a: number, b: number) => void;
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;

@@ -372,7 +372,7 @@ function __wbg_get_imports() {
             const ret = arg0.decrypt(arg1, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_deleteRecords_19859903879ef1dd: function() { return handleError(function () {
+        __wbg_deleteRecords_5c483bf35641c870: function() { return handleError(function () {
             const ret = deleteRecords();
             return ret;
         }, arguments); },
@@ -391,7 +391,7 @@ function __wbg_get_imports() {
         __wbg_flush_e2ecc2f464543952: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
-        __wbg_folder_b8605889195a6bc5: function(arg0, arg1) {
+        __wbg_folder_50e7d437456c9859: function(arg0, arg1) {
             const ret = arg1.folder;
             const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             const len1 = WASM_VECTOR_LEN;
@@ -517,7 +517,7 @@ function __wbg_get_imports() {
             const ret = arg0.navigator;
             return ret;
         },
-        __wbg_newRecord_2b7408ab23c577b6: function(arg0, arg1, arg2, arg3, arg4, arg5) {
+        __wbg_newRecord_8b29680182dfefea: function(arg0, arg1, arg2, arg3, arg4, arg5) {
             const ret = newRecord(arg0 >>> 0, getStringFromWasm0(arg1, arg2), arg3, arg4, arg5);
             return ret;
         },
@@ -621,7 +621,7 @@ function __wbg_get_imports() {
             const ret = Array.of(arg0);
             return ret;
         },
-        __wbg_outer_fd47b02a030ebe78: function(arg0) {
+        __wbg_outer_2cf3dbd48bffbe2c: function(arg0) {
             const ret = arg0.outer;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
@@ -661,11 +661,11 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_readPiece_90a9d92622951a68: function(arg0, arg1, arg2) {
+        __wbg_readPiece_a0122aabea3ef935: function(arg0, arg1, arg2) {
             const ret = readPiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0);
             return ret;
         },
-        __wbg_readRecord_ca7237859d675632: function() { return handleError(function (arg0) {
+        __wbg_readRecord_c0d939559c7122b4: function() { return handleError(function (arg0) {
             const ret = readRecord(arg0 !== 0);
             return ret;
         }, arguments); },
@@ -677,7 +677,7 @@ function __wbg_get_imports() {
             const ret = arg0.removeEntry(getStringFromWasm0(arg1, arg2));
             return ret;
         },
-        __wbg_removePieces_ac7a487247a695f6: function(arg0, arg1) {
+        __wbg_removePieces_86cc86ed29bb4f13: function(arg0, arg1) {
             const ret = removePieces(getStringFromWasm0(arg0, arg1));
             return ret;
         },
@@ -689,7 +689,7 @@ function __wbg_get_imports() {
             const ret = Promise.resolve(arg0);
             return ret;
         },
-        __wbg_salt_06eb03584d8c066b: function(arg0) {
+        __wbg_salt_edb788790768e19e: function(arg0) {
             const ret = arg0.salt;
             return ret;
         },
@@ -793,7 +793,7 @@ function __wbg_get_imports() {
             const ret = arg0.value;
             return ret;
         },
-        __wbg_version_0c27577e0f732a12: function(arg0) {
+        __wbg_version_8d78d2cad8509385: function(arg0) {
             const ret = arg0.version;
             return ret;
         },
@@ -805,15 +805,15 @@ function __wbg_get_imports() {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wrapped_03e5dc7c34ce363e: function(arg0) {
+        __wbg_wrapped_93dfe13749b658f8: function(arg0) {
             const ret = arg0.wrapped;
             return ret;
         },
-        __wbg_writePiece_ddd56f39641816eb: function(arg0, arg1, arg2, arg3) {
+        __wbg_writePiece_96db281312e8c424: function(arg0, arg1, arg2, arg3) {
             const ret = writePiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0, arg3);
             return ret;
         },
-        __wbg_writeRecord_251a785da9b4d139: function() { return handleError(function (arg0, arg1) {
+        __wbg_writeRecord_7d2aa270d387510f: function() { return handleError(function (arg0, arg1) {
             const ret = writeRecord(arg0, arg1 !== 0);
             return ret;
         }, arguments); },
@@ -833,11 +833,11 @@ function __wbg_get_imports() {
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
             // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 5, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h919ed16594108e8a);
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h15cb395467127ac9);
             return ret;
         },
         __wbindgen_generic_0000000000000004: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 306, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 309, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },
@@ -847,7 +847,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000006: function(arg0) {
-            // Cast intrinsic for `Option(RustStruct { name: "Device", unique_crate_identifier: "lanternpost-web-eb173039eb9f19d9" }) -> Externref`.
+            // Cast intrinsic for `Option(RustStruct { name: "Device", unique_crate_identifier: "lanternpost-web-b9d38ed8ccacfad0" }) -> Externref`.
             const ret = arg0 === 0 ? undefined : Device.__wrap(arg0);
             return ret;
         },
@@ -872,7 +872,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_000000000000000a: function(arg0) {
-            // Cast intrinsic for `RustStruct { name: "Store", unique_crate_identifier: "lanternpost-web-eb173039eb9f19d9" } -> Externref`.
+            // Cast intrinsic for `RustStruct { name: "Store", unique_crate_identifier: "lanternpost-web-b9d38ed8ccacfad0" } -> Externref`.
             const ret = Store.__wrap(arg0);
             return ret;
         },
@@ -908,8 +908,8 @@ function wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg
     wasm.wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1);
 }
 
-function wasm_bindgen__convert__closures_____invoke__h919ed16594108e8a(arg0, arg1, arg2) {
-    wasm.wasm_bindgen__convert__closures_____invoke__h919ed16594108e8a(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__h15cb395467127ac9(arg0, arg1, arg2) {
+    wasm.wasm_bindgen__convert__closures_____invoke__h15cb395467127ac9(arg0, arg1, arg2);
 }
 
 function wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2) {
