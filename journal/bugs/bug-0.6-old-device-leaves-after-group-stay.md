@@ -5,4 +5,4 @@
 - **Cause:** Its repeat is unmarked and by then needed no wait, so the store never looked for a withdrawal.
 - **Fix:** From version 7 the store looks for one first.
 - **Cost:** None.
-- **Test:** `an_unmarked_repeat_is_refused_after_a_withdrawal_although_it_would_need_no_wait`. It came after the fix, and was not run without it. The finder's script fails without it.
+- **Test:** `an_unmarked_repeat_is_refused_after_a_withdrawal_although_it_would_need_no_wait`. It fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The fix that tells conversations' shards of a suspension filled the shard's outbox, but the leader looked there only after other changes to accounts.
 - **Fix:** A restriction counts as a change to its account.
 - **Cost:** None.
-- **Test:** `an_account_that_has_rotated_while_suspended_sends_once_it_is_resumed`. It came after the fix, and was not run without it. The finder's script fails without it.
+- **Test:** `an_account_that_has_rotated_while_suspended_sends_once_it_is_resumed`. It fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** That was the reason for every act that stood with no refusal, and an undoing never tries to mend the account's own place.
 - **Fix:** A leaving and a stepping down have a reason of their own.
 - **Cost:** None.
-- **Test:** `a_thiefs_leaving_is_not_blamed_on_an_admin`. It came after the fix, and was not run without it. The finder's script fails without it.
+- **Test:** `a_thiefs_leaving_is_not_blamed_on_an_admin`. It fails without the fix.

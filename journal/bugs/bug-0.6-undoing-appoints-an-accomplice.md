@@ -5,4 +5,4 @@
 - **Cause:** Only seats were checked for doubt.
 - **Fix:** Posts are checked in the same way.
 - **Cost:** One more reading of a group's facts, if the undoing appoints someone.
-- **Test:** `someone_whom_the_thiefs_other_device_appointed_is_not_appointed_again`. It came after the fix, and was not run without it. The finder's script fails without it.
+- **Test:** `someone_whom_the_thiefs_other_device_appointed_is_not_appointed_again`. It fails without the fix.
