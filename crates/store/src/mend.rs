@@ -47,10 +47,11 @@ impl Mend {
                     .collect(),
             ),
             Command::Told { at, .. } => dropped(behind.contains(&at)),
-            Command::Confirmed { .. }
-            | Command::Renew { .. }
-            | Command::Reconciled { .. }
-            | Command::Assured { .. } => dropped(true),
+            Command::Confirmed { .. } | Command::Reconciled { .. } | Command::Assured { .. } => {
+                dropped(true)
+            }
+            // The entries after it were saved only because of it, and a restore begins a new renewal anyway.
+            Command::Renew { .. } => Self::default(),
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
             | Command::Wakeups(..)
