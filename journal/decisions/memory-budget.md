@@ -32,7 +32,7 @@ of 75, 62 and 65 MiB, and rebuilt 1,371 MiB in 12 s.
 Two smaller causes came from a test of connections that never finish a frame, which once reached 134 MiB
 of 128. Their buffers were counted by length, though they grow by doubling. And a small node on a large
 machine started a thread, each with its own heap, for every few CPUs. It now uses one CPU for each
-32 MiB of budget, and that test peaks at 87 MiB or less.
+32 MiB of budget, and that test then peaked at 87 MiB or less.
 
 ## At full size
 With [two million accounts](../measurements/full-size.md), nodes took 1,400 to 1,800 MiB of a budget of 1,024. Decoded rows were kept in hash tables that could be a quarter full, and the row cache counted too little for each row.

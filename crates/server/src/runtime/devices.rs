@@ -657,6 +657,7 @@ impl Sockets {
             kept > budget / 4 * 3
         });
         self.drop_all(|device| too_large.is_some_and(|size| device.held_bytes >= size));
+        super::memory::give_back(&self.shared.settings.limits);
     }
 
     fn drop_all(&mut self, doomed: impl Fn(&Device) -> bool) {

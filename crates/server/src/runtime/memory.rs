@@ -49,6 +49,14 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
     })
 }
 
+/// Returns what this thread has just freed, unless the budget has room to keep it.
+pub(super) fn give_back(limits: &Limits) {
+    if limits.memory_mib < ROOMY_MIB {
+        // SAFETY: any thread may call it at any time.
+        unsafe { mi_collect(true) };
+    }
+}
+
 /// One is resident as a whole while any part of it is in use. See `journal/decisions/memory-budget.md`.
 fn forgo_huge_pages() {
     #[cfg(target_os = "linux")]
