@@ -1,6 +1,6 @@
 # Tests that changed after 0.6.0, and whether each is as strict
 
-This is a model review. A model that wrote none of the changes read those to existing tests, judges and harnesses between `07d14557` and `f006c7d9`. It only read, and ran nothing.
+This is a model review. A model that wrote none of the changes read those to existing tests, judges and harnesses between `07d14557` and `4fa56b70`. It only read, and ran nothing.
 It left out `check/procedures`, which is new. [The earlier reviews](replaced-tests.md) end at 0.6.0.
 
 ## Looser

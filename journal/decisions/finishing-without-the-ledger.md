@@ -9,7 +9,7 @@ The options were reasoned through, and only the last two were built.
 | Refuse a self-removal until another device has rotated. | That device may be off for weeks, and a lost answer has the same effect. |
 | Keep a spare epoch for each device that might leave. | It changes the format of facts, for a rare case. |
 | Let the store sign chain ends. | A store that lies could then add a removed device's messages. |
-| Apply the rotation and the chain ends at once, and write them afterwards. | Built first, in `42b7b83f`, and taken out again for the reason below. |
+| Apply the rotation and the chain ends at once, and write them afterwards. | Built first, in `bd1e08b3`, and taken out again for the reason below. |
 | **Save only the chain ends at once.** | Chosen. The account still sends nothing until the ledger is back. |
 
 A rotation changes no holder, so losing it lets no one in: the account is unsettled again, and sends nothing. But it is the only carrier of its epoch's secret, and it lives in the account's shard, while the messages under it live in others.
