@@ -657,7 +657,9 @@ impl Sockets {
             kept > budget / 4 * 3
         });
         self.drop_all(|device| too_large.is_some_and(|size| device.held_bytes >= size));
-        super::memory::give_back(&self.shared.settings.limits);
+        if !super::allocator::is_roomy(&self.shared.settings.limits) {
+            super::allocator::give_back();
+        }
     }
 
     fn drop_all(&mut self, doomed: impl Fn(&Device) -> bool) {

@@ -8,23 +8,21 @@ use std::ffi::c_long;
 use std::io;
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
-use super::process;
+use super::{allocator, process};
 use crate::measure;
 use crate::settings::Limits;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings don't name.
 const PURGE_DELAY: mi_option_t = 15;
-/// Below this budget, huge pages and kept memory would take most of it.
-const ROOMY_MIB: u64 = 1024;
 const ROOMY_KEEP_MS: c_long = 120_000;
 const TIGHT_KEEP_MS: c_long = 100;
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
 /// To be called before the node starts any thread.
 pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
-    let is_roomy = limits.memory_mib >= ROOMY_MIB;
+    let is_roomy = allocator::is_roomy(limits);
     // SAFETY: this stores an integer in a static table that no other thread is using yet.
     unsafe {
         mi_option_set_default(PURGE_DELAY, if is_roomy { ROOMY_KEEP_MS } else { TIGHT_KEEP_MS })
@@ -40,21 +38,12 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
         while let Some(usage) = measure(std::process::id()) {
             if usage.memory_bytes > most_bytes {
                 forgo_huge_pages();
-                // SAFETY: any thread may call it at any time.
-                unsafe { mi_collect(true) };
+                allocator::give_back();
             }
             std::thread::sleep(WATCH_EVERY);
         }
         Ok(())
     })
-}
-
-/// Returns what this thread has just freed, unless the budget has room to keep it.
-pub(super) fn give_back(limits: &Limits) {
-    if limits.memory_mib < ROOMY_MIB {
-        // SAFETY: any thread may call it at any time.
-        unsafe { mi_collect(true) };
-    }
 }
 
 /// One is resident as a whole while any part of it is in use. See `journal/decisions/memory-budget.md`.

@@ -15,6 +15,7 @@
 //! keep a beat instead: see the module `pace`.
 
 mod acceptor;
+mod allocator;
 mod audit;
 mod backup;
 mod bad_link;
