@@ -20,6 +20,9 @@ pub enum Query {
         account: AccountId,
         #[n(1)]
         key: PublicKey,
+        /// No welcome follows, so [`Session::bare`](crate::Session::bare) is left out, which is most of the reading.
+        #[n(2)]
+        is_check: Option<bool>,
     },
     /// Answered `Done` if the device is a member at that epoch and contacts can fetch it, and else
     /// denied `WrongEpoch`.

@@ -784,8 +784,12 @@ impl Shard {
                 return Err(Denial::NoSuchChat);
             }
             Query::MayRead { .. } => Outcome::Answer(Answer::Done),
-            Query::SignIn { account, key } => {
+            Query::SignIn { account, key, is_check } => {
                 let mut session = accounts.session(account, key, self.roll_call, kv)?;
+                if *is_check != Some(true) {
+                    let bare = accounts.bare_facts(account, kv);
+                    session.bare = (!bare.is_empty()).then(|| Box::new(bare));
+                }
                 session.has_all_shards = (!self.opened.is_renewing).then_some(true);
                 Outcome::Session(session)
             }

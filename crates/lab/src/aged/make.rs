@@ -229,7 +229,7 @@ fn resume(
     let (account, device) = (writer.account, writer.device);
     let (chat, caller) = (ChatId::direct(&account, &reader.account), Caller { account, device });
     let (Outcome::Session(session), Outcome::Facts(page), Outcome::Answer(Answer::Chat(state))) = (
-        ask(Query::SignIn { account, key: device.key() })?,
+        ask(Query::SignIn { account, key: device.key(), is_check: None })?,
         ask(Query::Facts { account, after: 0, own: true })?,
         ask(Query::Open { asker: Default::default(), chat, caller })?,
     ) else {

@@ -1,29 +1,34 @@
-//! Reads of the tree that its block cache can answer, and no others.
+//! Reads of the tree that memory can answer, and no others.
 //!
 //! `lsm-tree` has no such read. So each table is opened a second time, on the same cache, but with a
-//! descriptor that can't be read from. A block that is not cached then fails at once.
+//! descriptor that can't be read from. A block that is not cached then fails at once. It is fetched from
+//! the system's page cache if that has it, and the read is repeated.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::iter;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::merge::Merger;
-use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::Table;
 use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{Cache, DescriptorTable, SeqNo, TreeId, UserKey};
+use lsm_tree::{Cache, DescriptorTable, InternalValue, SeqNo, TreeId, UserKey};
 
 use super::Miss;
 use super::fresh_keys::FreshKeys;
+use super::page_cache::PageCache;
 
 /// Far more descriptors than a tree has tables, since one that was evicted would be opened for real.
 const DESCRIPTORS: usize = 1 << 40;
 /// An open table's path, key range and other figures.
 const OPEN_TABLE_BYTES: usize = 1 << 10;
+/// How often one scan may fetch from the page cache. A longer one is left to a reader thread.
+const FETCHES_PER_SCAN: usize = 24;
 
 /// Opens tables for reading from the cache alone.
 pub(super) struct Opener {
@@ -31,6 +36,7 @@ pub(super) struct Opener {
     cache: Arc<Cache>,
     descriptors: Arc<DescriptorTable>,
     unreadable: Arc<File>,
+    page_cache: PageCache,
 }
 
 /// One version of the tree.
@@ -52,10 +58,14 @@ struct CachedTable {
 }
 
 impl Opener {
-    pub(super) fn new(tree: TreeId, cache: Arc<Cache>) -> io::Result<Arc<Self>> {
+    pub(super) fn new(
+        tree: TreeId,
+        cache: Arc<Cache>,
+        page_cache: PageCache,
+    ) -> io::Result<Arc<Self>> {
         let unreadable = Arc::new(File::options().write(true).open("/dev/null")?);
         let descriptors = Arc::new(DescriptorTable::new(DESCRIPTORS));
-        Ok(Arc::new(Self { tree, cache, descriptors, unreadable }))
+        Ok(Arc::new(Self { tree, cache, descriptors, unreadable, page_cache }))
     }
 
     /// Opens `runs`, but for the tables that `earlier` has already.
@@ -96,6 +106,45 @@ impl Opener {
     }
 }
 
+impl CachedTable {
+    fn get(&self, key: &[u8], hash: u64) -> Result<Option<InternalValue>, Miss> {
+        let (table, page_cache) = (&self.table, &self.opener.page_cache);
+        let get = || table.get(key, SeqNo::MAX, hash).map_err(|_| Miss);
+        get()
+            .or_else(|Miss| page_cache.fetch_filter(table, key).and_then(|()| get()))
+            .or_else(|Miss| page_cache.fetch_pairs(table, key, 1).and_then(|()| get()))
+    }
+
+    fn range<'a>(
+        &'a self,
+        (mut from, to): (Bound<UserKey>, Bound<UserKey>),
+        fetches_left: &'a Cell<usize>,
+    ) -> impl Iterator<Item = lsm_tree::Result<InternalValue>> + 'a {
+        let mut items = self.table.range((from.clone(), to.clone()));
+        iter::from_fn(move || {
+            // The block that `from` lies in may have no later key, and then the next one is needed.
+            for blocks in 1.. {
+                let error = match items.next()? {
+                    Ok(item) => {
+                        from = Bound::Excluded(item.key.user_key.clone());
+                        return Some(Ok(item));
+                    }
+                    Err(error) => error,
+                };
+                let left = fetches_left.replace(fetches_left.get().saturating_sub(1));
+                let first = first_key(from.as_ref().map(|key| &**key));
+                if left == 0
+                    || self.opener.page_cache.fetch_pairs(&self.table, first, blocks).is_err()
+                {
+                    return Some(Err(error));
+                }
+                items = self.table.range((from.clone(), to.clone()));
+            }
+            None
+        })
+    }
+}
+
 impl Drop for CachedTable {
     fn drop(&mut self) {
         self.opener.descriptors.remove_for_table(&(self.opener.tree, self.table.id()).into());
@@ -111,7 +160,7 @@ impl CachedTables {
             }
             let Some(holder) = from_key(run, key).first() else { continue };
             if holder.table.metadata.key_range.contains_key(key)
-                && let Some(item) = holder.table.get(key, SeqNo::MAX, hash).map_err(|_| Miss)?
+                && let Some(item) = holder.get(key, hash)?
             {
                 // A copy, so that a value that a machine keeps doesn't hold its whole block in memory.
                 return Ok((!item.is_tombstone()).then(|| Bytes::copy_from_slice(&item.value)));
@@ -128,20 +177,23 @@ impl CachedTables {
     ) -> Result<(), Miss> {
         let bounds = (keys.0.as_ref().map(Vec::as_slice), keys.1.as_ref().map(Vec::as_slice));
         let owned = (bounds.0.map(UserKey::from), bounds.1.map(UserKey::from));
-        let first = match bounds.0 {
-            Bound::Included(key) | Bound::Excluded(key) => key,
-            Bound::Unbounded => &[],
-        };
+        let fetches_left = Cell::new(FETCHES_PER_SCAN);
         let read_run = |run| {
-            let tables = from_key(run, first).iter().map(|it| &it.table);
-            let overlaps = |table: &&Table| table.metadata.key_range.overlaps_with_bounds(&bounds);
-            let tables: Vec<_> = tables.filter(overlaps).collect();
-            tables.into_iter().flat_map(|table| table.range(owned.clone()))
+            let overlaps =
+                |it: &&Arc<CachedTable>| it.table.metadata.key_range.overlaps_with_bounds(&bounds);
+            let tables = from_key(run, first_key(bounds.0)).iter().filter(overlaps);
+            tables.flat_map(|it| it.range(owned.clone(), &fetches_left))
         };
         let runs = self.runs()?.iter().map(|run| read_run(run.as_slice()));
-        for item in MvccStream::new(Merger::new(runs.collect())) {
+        let mut last = None;
+        for item in Merger::new(runs.collect()) {
             let item = item.map_err(|_| Miss)?;
-            if !item.is_tombstone() && !visit(item.key.user_key.into(), item.value.into()) {
+            // A key's newest version comes first.
+            let is_newest = last.replace(item.key.user_key.clone()) != last;
+            if is_newest
+                && !item.is_tombstone()
+                && !visit(item.key.user_key.into(), item.value.into())
+            {
                 break;
             }
         }
@@ -159,6 +211,13 @@ fn pinned_bytes(table: &Table) -> usize {
     2 * (OPEN_TABLE_BYTES + table.pinned_block_index_size() + filter_bytes)
 }
 
+fn first_key(from: Bound<&[u8]>) -> &[u8] {
+    match from {
+        Bound::Included(key) | Bound::Excluded(key) => key,
+        Bound::Unbounded => &[],
+    }
+}
+
 /// A run's tables from the first that may hold `key`.
 fn from_key<'a>(run: &'a [Arc<CachedTable>], key: &[u8]) -> &'a [Arc<CachedTable>] {
     &run[run.partition_point(|it| **it.table.metadata.key_range.max() < *key)..]
@@ -169,6 +228,7 @@ pub(super) type Keys = (Bound<Vec<u8>>, Bound<Vec<u8>>);
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::time::Duration;
 
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -184,11 +244,17 @@ mod tests {
         outcome.map(|()| pairs)
     }
 
+    fn use_page_cache(tree: &Tree, is_used: bool) {
+        let pause = if is_used { Duration::ZERO } else { Duration::from_secs(3_600) };
+        tree.version().cached.runs[0][0].opener.page_cache.pause(pause);
+    }
+
     #[test]
     fn it_misses_until_the_tree_has_read_the_block() {
         let dir = tempfile::tempdir().unwrap();
         let tree = Tree::open(dir.path(), 64 << 20).unwrap();
         tree.write(vec![(vec![1], Change::Put("one".into()))]).unwrap();
+        use_page_cache(&tree, false);
         let (version, all) = (tree.version(), (Bound::Unbounded, Bound::Unbounded));
         for _ in 0..2 {
             assert_eq!(version.cached.get(&[1]), Err(Miss));
@@ -204,7 +270,35 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let tree = Tree::open(dir.path(), 64 << 20).unwrap();
         tree.write([1, 3].map(|key| (vec![key], Change::Put("value".into()))).into()).unwrap();
+        use_page_cache(&tree, false);
         assert_eq!([[1], [2]].map(|key| tree.version().cached.get(&key)), [Err(Miss), Ok(None)]);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn it_reads_what_the_page_cache_has_unless_that_is_long_or_damaged() {
+        // The folder for temporary files may be of a kind that has no such reads.
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let tree = Tree::open(dir.path(), 64 << 20).unwrap();
+        let key = |number: u32| number.to_be_bytes().to_vec();
+        let value = |number: u32| Bytes::from(format!("{number:0200}"));
+        tree.write((0..40_000).map(|it| (key(2 * it), Change::Put(value(it)))).collect()).unwrap();
+        let (version, path) = (tree.version(), tree.version().cached.runs[0][0].table.path.clone());
+        let mut bytes = std::fs::read(&*path).unwrap();
+        let at = bytes.windows(200).position(|it| it == value(39_000)).unwrap();
+        bytes[at] ^= 1;
+        std::fs::write(&*path, bytes).unwrap();
+
+        for first in (0..30_000).step_by(97) {
+            assert_eq!(version.cached.get(&key(2 * first)), Ok(Some(value(first))));
+            assert_eq!(version.cached.get(&key(2 * first + 81)), Ok(None));
+            let keys = (Bound::Excluded(key(2 * first)), Bound::Included(key(2 * first + 120)));
+            let expected = (first + 1..=first + 60).map(|it| (key(2 * it).into(), value(it)));
+            assert_eq!(range(&version.cached, keys), Ok(expected.collect()));
+        }
+        let long = (Bound::Included(key(62_000)), Bound::Included(key(70_000)));
+        assert_eq!(range(&version.cached, long), Err(Miss));
+        assert_eq!(version.cached.get(&key(78_000)), Err(Miss));
     }
 
     #[test]
@@ -226,7 +320,8 @@ mod tests {
             while tree.compact().unwrap() {}
 
             let version = tree.version();
-            for _ in 0..200 {
+            for nth in 0..200 {
+                use_page_cache(&tree, nth % 4 == 0);
                 let first = rng.random_range(0..8_000);
                 let keys = (Bound::Excluded(key(first)), Bound::Excluded(key(first + 9)));
                 if rng.random() {

@@ -27,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::cached::{CachedTables, Keys, Opener};
 use super::fresh_keys::FreshKeys;
 use super::paced::TablePacer;
+use super::page_cache::PageCache;
 use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
 
@@ -197,10 +198,11 @@ impl Tree {
             entry.path().is_dir() || !entry.file_name().to_str().is_some_and(is_number)
         })?;
         let (seqno, turn) = (SequenceNumberCounter::default(), Turn::default());
+        let files = Arc::new(DescriptorTable::new(OPEN_FILES));
         let open = || {
             lsm_tree::Config::new(dir, seqno.clone(), seqno.clone())
                 .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
-                .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
+                .use_descriptor_table(Some(files.clone()))
                 // Indexes and filters live in the cache, in pieces. Only each table's top-level index
                 // stays in memory: about 0.7 MiB for each GiB of tables.
                 .index_block_pinning_policy(PinningPolicy::all(false))
@@ -210,13 +212,14 @@ impl Tree {
                 .with_compaction_filter_factory(Some(Arc::new(turn.clone())))
                 .open()
         };
-        let tree = catch_unwind(open).map_err(DiskError::from_recovery)??;
+        let tree = catch_unwind(AssertUnwindSafe(open)).map_err(DiskError::from_recovery)??;
         seqno.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
         let AnyTree::Standard(inner) = &tree else { unreachable!("no values are kept apart") };
         let pacer = TablePacer::new(dir.join("tables"), inner.table_id_counter.clone());
         turn.pace_by(pacer.clone());
         let no_cache = Arc::new(Cache::with_capacity_bytes(0));
-        let opener = Opener::new(tree.id(), tree.tree_config().cache.clone())
+        let page_cache = PageCache::new(tree.id(), files);
+        let opener = Opener::new(tree.id(), tree.tree_config().cache.clone(), page_cache)
             .map_err(|error| DiskError::Failed(format!("/dev/null: {error}")))?;
         let version =
             Version::of(&tree, no_cache.clone(), &opener, &CachedTables::default(), |_| None);

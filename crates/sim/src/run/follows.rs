@@ -383,7 +383,7 @@ impl Story {
     fn check_removals(&mut self) -> Checked {
         for (user, device) in self.removed_devices.clone() {
             let (account, key) = (self.users[user].caller.account, device.key());
-            match self.world.query(&Query::SignIn { account, key }) {
+            match self.world.query(&Query::SignIn { account, key, is_check: None }) {
                 Some(Ok(Outcome::Session(session))) if session.role == Role::Out => {}
                 other => return Err(format!("P6: a removed device is back, as {other:?}")),
             }
@@ -427,7 +427,11 @@ impl Story {
         for user in 0..self.users.len() {
             let User { name, caller: Caller { account, device }, .. } = &self.users[user];
             let (name, account, device) = (Claim::Name(name.clone()), *account, *device);
-            let session = match self.world.query(&Query::SignIn { account, key: device.key() }) {
+            let session = match self.world.query(&Query::SignIn {
+                account,
+                key: device.key(),
+                is_check: None,
+            }) {
                 Some(Ok(Outcome::Session(session))) => Some(session),
                 _ => None,
             };

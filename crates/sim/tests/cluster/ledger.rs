@@ -45,7 +45,11 @@ impl Cast {
         world.restart(self.laptop);
         let (account, keys) = world.keys(self.laptop);
         [self.phone, self.tablet, self.laptop, self.bob].into_iter().for_each(|it| world.crash(it));
-        move |world| match world.query(&Query::SignIn { account, key: keys.id().key() }) {
+        move |world| match world.query(&Query::SignIn {
+            account,
+            key: keys.id().key(),
+            is_check: None,
+        }) {
             Some(Ok(Outcome::Session(session))) => session.role == Role::Out,
             other => panic!("{other:?}"),
         }

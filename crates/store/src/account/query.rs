@@ -47,10 +47,8 @@ impl Accounts {
         let run = sender_sessions::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
         let ballots = Preview::load(id, kv).all_ballots(id, kv).digest();
-        let latest = journal.ids().rev().take(CHECKED_FACTS);
-        let bare = Vec::from_iter(latest.filter(|it| journal.lacks_secrets(&Reading(kv), *it)));
         Ok(Session {
-            bare: (!bare.is_empty()).then(|| Box::new(bare)),
+            bare: None,
             attendance: roll_call
                 .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv).into()),
             is_first: unconnected::contains(&Caller { account: journal.account(), device }, kv)
@@ -68,6 +66,13 @@ impl Accounts {
             shards,
             has_all_shards: None,
         })
+    }
+
+    /// The account's latest facts that lack their secrets.
+    pub(crate) fn bare_facts(&mut self, id: &AccountId, kv: &Kv) -> Vec<FactId> {
+        let journal = self.journals.open(id, kv);
+        let latest = journal.ids().rev().take(CHECKED_FACTS);
+        latest.filter(|it| journal.lacks_secrets(&Reading(kv), *it)).collect()
     }
 
     pub(crate) fn held_facts(

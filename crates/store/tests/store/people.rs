@@ -99,10 +99,12 @@ impl Person {
     }
 
     pub fn session(&self, world: &mut World, keys: &HolderKeys) -> Result<Session, Denial> {
-        world.query(Query::SignIn { account: self.id, key: keys.id().key() }).map(|outcome| {
-            let Outcome::Session(session) = outcome else { panic!("not a session") };
-            session
-        })
+        world.query(Query::SignIn { account: self.id, key: keys.id().key(), is_check: None }).map(
+            |outcome| {
+                let Outcome::Session(session) = outcome else { panic!("not a session") };
+                session
+            },
+        )
     }
 
     pub fn progress(&self, world: &mut World) -> Progress {

@@ -50,7 +50,7 @@ impl Gateway {
         // Presence goes first, so that a removal after the answer is pushed here.
         sessions.set_user(caller.conn, Some(user), cx.links);
         watchers.set_foreground(cx, sessions, caller.conn, background != Some(true));
-        let query = Query::SignIn { account, key };
+        let query = Query::SignIn { account, key, is_check: None };
         self.arrivals.push(Arrival { caller, query, nodes_version, shards, is_hurried });
     }
 
@@ -66,8 +66,10 @@ impl Gateway {
         user.is_standing_by = true;
         self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, false);
         self.sessions.set_user(caller.conn, Some(user), cx.links);
-        let (query, nodes_version) =
-            (Query::SignIn { account, key }, self.notices.addresses().version);
+        let (query, nodes_version) = (
+            Query::SignIn { account, key, is_check: Some(true) },
+            self.notices.addresses().version,
+        );
         self.arrivals.push(Arrival { caller, query, nodes_version, shards, is_hurried: false });
     }
 

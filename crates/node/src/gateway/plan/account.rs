@@ -250,13 +250,15 @@ pub(crate) fn submit_as_guest(mut facts: Vec<(Fact, FactSecrets)>, times: Times)
         facts.drain(..held.min(facts.len()));
         let Some((first, _)) = facts.first() else { return Ok(Plan::Answer(Answer::Done)) };
         let key = first.author().key();
-        Step::current(Query::SignIn { account, key }).then(move |outcome| match outcome {
-            Outcome::Session(session) if session.role != Role::Out => Ok(Plan::Charge(
-                Payer { account, key, facts: session.facts, is_absent: true },
-                Change::of_batch(&facts),
-                Box::new(move || submit(account, facts, times, Origin::New)),
-            )),
-            _ => Err(Denial::Removed.into()),
+        Step::current(Query::SignIn { account, key, is_check: Some(true) }).then(move |outcome| {
+            match outcome {
+                Outcome::Session(session) if session.role != Role::Out => Ok(Plan::Charge(
+                    Payer { account, key, facts: session.facts, is_absent: true },
+                    Change::of_batch(&facts),
+                    Box::new(move || submit(account, facts, times, Origin::New)),
+                )),
+                _ => Err(Denial::Removed.into()),
+            }
         })
     })
 }

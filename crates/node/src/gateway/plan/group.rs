@@ -153,10 +153,12 @@ impl Return {
         let (unproven, credentials, cuts) = Default::default();
         let take =
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts, seats };
-        Step::current(Query::SignIn { account, key: device.key() }).then(|outcome| match outcome {
-            Outcome::Session(it) if it.role == Role::Member => Step::Do(take).last(),
-            _ => Ok(Plan::Answer(Answer::Done)),
-        })
+        Step::current(Query::SignIn { account, key: device.key(), is_check: Some(true) }).then(
+            |outcome| match outcome {
+                Outcome::Session(it) if it.role == Role::Member => Step::Do(take).last(),
+                _ => Ok(Plan::Answer(Answer::Done)),
+            },
+        )
     }
 
     /// Those whom the facts add gave their leave then. An account that is lost is registered for when

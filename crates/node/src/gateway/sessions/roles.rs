@@ -242,7 +242,10 @@ impl Sessions {
             && std::mem::replace(&mut user.trust, Trust::Asking) != Trust::Asking
         {
             let (account, key) = (user.account, user.key);
-            let step = Step::Ask(Query::SignIn { account, key }, Freshness::BestEffort);
+            let step = Step::Ask(
+                Query::SignIn { account, key, is_check: Some(true) },
+                Freshness::BestEffort,
+            );
             let check = Check::Role { conn, whose: (account, key) };
             router.route_as(cx, Class::Recheck, step.task(shards), check);
         }

@@ -41,7 +41,7 @@ impl Story {
         }
         for who in self.removed() {
             let (account, key) = (self.keys[&who].0, self.keys[&who].1.id().key());
-            match self.world.query(&Query::SignIn { account, key }) {
+            match self.world.query(&Query::SignIn { account, key, is_check: None }) {
                 Some(Ok(Outcome::Session(session))) if session.role == Role::Out => {}
                 other => return Err(format!("P6: d{} was removed, and is {other:?}", who.0)),
             }
