@@ -347,3 +347,10 @@ From another machine it read only 40 to 60 MB a second, and we did not let that 
 3. **The state is cold.** A healthy second has 52,000 cache misses, and commands wait for the disk 27,000 times. That is more than twice for each send.
 4. **A storm is bound by the nodes' CPU,** at 33,000 devices a second. Messages of devices that are not yet back wait for them.
 5. **The restart of all nodes** had its worst seconds 40 s after it began, and a p99 of 8 s again in the second zone. We did not trace those.
+
+## The question for a fifth run
+
+With the changes of 0.7.0, what does the death of a node with its full share cost among 2 million devices, beside the limit on the same machines? Do fronts on machines of their own hold when all their devices return at once?
+Does the backup of 2 million accounts restore, and how long does that take? What do a storm and a restart by the manual cost? One machine holds an eighth of that crowd, and none of the links between machines.
+
+A rehearsal at a hundredth of the size, on eleven small machines, first checks the steps that only separate machines have: a bucket on several servers, distant fronts, and a restore.
