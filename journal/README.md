@@ -113,6 +113,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [History in the LSM tree, or in segments](decisions/history-in-segments.md). Why messages are kept in append-only files.
 - [Regrouping history, and copying only what is lacking](decisions/regrouping-history.md). Bringing each conversation's old messages together on the disk.
 - [Keeping reads of the disk off the core thread](decisions/reads-off-the-core.md). The thread that applies commands never waits for a read.
+- [A lane reads what the page cache has](decisions/reading-the-page-cache.md). A cold row costs microseconds, and no trip to another thread.
 - [A bad block in the tree](decisions/salvaging-the-tree.md). One bad block costs only the keys near it.
 - [A log that lost writes](decisions/a-log-that-lost-writes.md). Noticing that a flipped bit has taken back a vote.
 - [Rebuilding a node faster](decisions/rebuild-speed.md). Where the time of copying a shard went.
