@@ -244,10 +244,10 @@ impl App {
             Command::Sync(from) => for_scripts(|| background.sync(from)).await,
             Command::Watch(from) => {
                 let watching = || Box::pin(self.in_sight(self.join_and_watch(from, out)));
-                for_scripts(|| background.during(watching())).await
+                for_scripts(|| background.during(true, watching())).await
             }
             Command::WarningShown { message } => self.note_warning_shown(message).await,
-            Command::Follow => background.during(Box::pin(self.follow(out))).await,
+            Command::Follow => background.during(false, Box::pin(self.follow(out))).await,
             Command::InSight => self.note_sight().await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)

@@ -407,6 +407,7 @@ mod tests {
             creator: None,
             added_by: Some(AccountId([id; 32])),
             has_quit: false,
+            was_demoted: false,
             members: Vec::new(),
             left: false,
             answered,

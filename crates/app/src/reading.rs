@@ -505,6 +505,7 @@ mod tests {
             creator: None,
             added_by: None,
             has_quit: false,
+            was_demoted: false,
             members: [me, with]
                 .map(|account| ChatMember { account, name: "name".into(), admin: false })
                 .into(),

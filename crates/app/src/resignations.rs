@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanternpost_client::{
-    ChatCommand, ChatId, Command as Ask, DeviceId, Error, GroupAct, GroupEvent, Person, Reply,
+    AccountId, ChatCommand, ChatId, ChatInfo, Command as Ask, DeviceId, Error, GroupAct,
+    GroupEvent, Person, Reply,
 };
 use lanternpost_platform::{timeout, unix_time};
 use lanternpost_wire::{Cause, MAX_RESIGNATION_GROUPS, WaitingResignation};
@@ -33,6 +34,9 @@ pub(crate) struct Resignations<'a> {
     pub app: &'a App,
     pub out: &'a Out,
 }
+
+/// The groups and devices whose requests a command has warned of.
+pub(crate) type Told = BTreeSet<(ChatId, DeviceId)>;
 
 type Waiting = BTreeMap<ChatId, Resignation>;
 
@@ -88,7 +92,7 @@ impl App {
         for (chat, it) in Row::read::<Waiting>(&self.device, ROW).await?.1 {
             // A device that is being rebuilt may not have the group yet, and will still finish this.
             if listed.ended.get(&chat) != Some(&it)
-                && self.goings(chat, it.leaves).await.unwrap_or(0) <= it.goings
+                && !self.is_fulfilled(chat, it, &listed).await.unwrap_or(false)
             {
                 let wait_ms = it.due_ms.saturating_sub(now_ms());
                 all.insert(chat, Resigning::own(chat, self.me().await?.device, it.leaves, wait_ms));
@@ -108,8 +112,8 @@ impl App {
         let (me, mut notes) = (self.me().await?, Row::read::<Waiting>(&self.device, ROW).await?.1);
         let (mut row, before) = Row::read::<Listed>(&self.device, LISTED_ROW).await?;
         let groups = self.chat_infos().await?.into_iter().filter(|it| it.group && !it.left);
-        let led =
-            groups.filter(|it| it.members.iter().any(|it| it.admin && it.account == me.account));
+        // A request to leave outlasts the post.
+        let led = groups.filter(|it| it.was_demoted || is_admin(it, me.account));
         let known = notes.keys().chain(before.all.keys()).copied();
         let chats = Vec::from_iter(BTreeSet::from_iter(led.map(|it| it.chat).chain(known)));
         let Some(mut standing) = self.standing_resignations(&chats).await? else { return Ok(()) };
@@ -144,6 +148,17 @@ impl App {
             all.extend(more);
         }
         Ok(Some(all))
+    }
+
+    /// The cluster's list decides where it has the request, since an undoing's demotion fulfils none.
+    async fn is_fulfilled(
+        &self,
+        chat: ChatId,
+        it: Resignation,
+        listed: &Listed,
+    ) -> Result<bool, Error> {
+        let stands = listed.all.contains_key(&chat) && !listed.ended.contains_key(&chat);
+        Ok(!stands && self.goings(chat, it.leaves).await? > it.goings)
     }
 
     async fn goings(&self, chat: ChatId, leaves: bool) -> Result<usize, Error> {
@@ -206,11 +221,9 @@ impl Resignations<'_> {
         device.call(Ask::WithdrawResignation(chat)).await.map_err(after_acting)?;
         self.list(chat, None).await?;
         despite_held(device.call(Ask::Sync).await.map(drop)).map_err(after_acting)?;
-        let has_gone = match own {
-            Some(it) => self.app.goings(chat, it.leaves).await? > it.goings,
-            None => ask_chat!(device, ChatCommand::Info(chat.into()) => Info).await?.left,
-        };
-        if has_gone {
+        let info = ask_chat!(device, ChatCommand::Info(chat.into()) => Info).await?;
+        let account = self.app.me().await?.account;
+        if info.left || own.is_some_and(|it| !it.leaves && !is_admin(&info, account)) {
             return Err(Error::Refused(
                 "it is too late, since you are already out of that group or post; ask an admin to bring you back".into(),
             ));
@@ -237,19 +250,39 @@ impl Resignations<'_> {
             return Ok(());
         }
         self.app.look_for_resignations().await;
-        let ended = Row::read::<Listed>(&self.app.device, LISTED_ROW).await?.1.ended;
+        let listed = Row::read::<Listed>(&self.app.device, LISTED_ROW).await?.1;
         for (chat, it) in all {
-            if it.due_ms <= now_ms() || ended.get(&chat) == Some(&it) {
-                self.repeat(chat, it).await?;
+            if it.due_ms <= now_ms() || listed.ended.get(&chat) == Some(&it) {
+                match self.app.is_fulfilled(chat, it, &listed).await? {
+                    true => self.advance(chat, it, None).await?,
+                    false => self.repeat(chat, it).await?,
+                }
             }
         }
         Ok(())
     }
 
-    async fn repeat(self, chat: ChatId, it: Resignation) -> Result<(), Error> {
-        if self.app.goings(chat, it.leaves).await? > it.goings {
-            return self.advance(chat, it, None).await;
+    /// Warns of the requests of the account's other devices, but for those that have been `told`.
+    pub(crate) async fn tell_of_others(self, told: &mut Told) -> Result<(), Error> {
+        self.app.look_for_resignations().await;
+        let mut all = self.app.resignations().await?;
+        all.retain(|it| !it.finishes_here);
+        told.retain(|told| all.iter().any(|it| (it.chat, it.device) == *told));
+        for it in all.into_iter().filter(|it| told.insert((it.chat, it.device))) {
+            let message = format!("in {}: {}", self.title(it.chat).await, it.advice);
+            self.out.emit(Event::Warning { message }).await?;
         }
+        Ok(())
+    }
+
+    async fn title(self, chat: ChatId) -> String {
+        match ask_chat!(self.app.device, ChatCommand::Info(chat.into()) => Info).await {
+            Ok(info) => GroupEvent::quote(&info.title),
+            Err(_) => format!("group {chat}"),
+        }
+    }
+
+    async fn repeat(self, chat: ChatId, it: Resignation) -> Result<(), Error> {
         let people = vec![Person::Account(self.app.me().await?.account)];
         let (change, act) = match it.leaves {
             true => (ChatCommand::LeaveGroup(chat.into()), "leaving"),
@@ -265,11 +298,7 @@ impl Resignations<'_> {
             Err(error) if error.may_end() => return Err(error),
             Err(error) => (None, format!("is called off: {error}")),
         };
-        let group = match ask_chat!(self.app.device, ChatCommand::Info(chat.into()) => Info).await {
-            Ok(info) => GroupEvent::quote(&info.title),
-            Err(_) => format!("group {chat}"),
-        };
-        let message = format!("your {act} in {group} {fate}");
+        let message = format!("your {act} in {} {fate}", self.title(chat).await);
         self.out.deliver(vec![(Event::Warning { message }.into(), None)]).await?;
         if next.is_none() {
             self.list(chat, None).await?;
@@ -314,6 +343,10 @@ impl Resignations<'_> {
     }
 }
 
+fn is_admin(group: &ChatInfo, account: AccountId) -> bool {
+    group.members.iter().any(|it| it.admin && it.account == account)
+}
+
 fn now_ms() -> u64 {
     unix_time().as_millis() as u64
 }
@@ -323,7 +356,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use lanternpost_client::{AccountId, ChatReply, GroupEventStatus, Named, Reply};
+    use lanternpost_client::{ChatReply, GroupEventStatus, Named, Reply};
 
     use super::*;
 

@@ -121,6 +121,7 @@ fn with_team(command: Ask) -> Result<Reply, Error> {
         creator: None,
         added_by: None,
         has_quit: false,
+        was_demoted: false,
         members: Vec::new(),
         left: false,
         answered: true,

@@ -443,6 +443,7 @@ mod tests {
                     creator: None,
                     added_by: None,
                     has_quit: false,
+                    was_demoted: false,
                     members: Vec::new(),
                     left: false,
                     answered: true,

@@ -5,6 +5,9 @@
 //! one are then an admin's to sign, so they give no one a power. They don't move the goal either, so an
 //! undoing can be interrupted, repeated or widened. But whoever an undoing has removed stays out, since
 //! undoings that disagree leave that seat in doubt.
+//!
+//! Before version 7 an undoing did not mark its facts. So where the account has only given back what
+//! its thief had given and then taken, that is no decision either.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -34,6 +37,10 @@ struct Rightful {
     planted: BTreeSet<AccountId>,
     /// What the thief has done, and someone with the right has done too.
     upheld: Vec<(AccountId, Kind)>,
+    /// All that the thief has done so far.
+    stolen: Vec<(AccountId, Kind)>,
+    /// The seats and posts that the thief has taken, and that no one has given back or taken since.
+    taken: Vec<(AccountId, Kind)>,
 }
 
 impl Group {
@@ -53,12 +60,15 @@ impl Group {
                 rightful.skip(&events);
                 skipped.push(fact.change());
             } else {
-                rightful.take(fact, &events, is_undoing);
+                rightful.take(fact, &events, is_undoing, fact.author() == Some(owner));
             }
             for event in events.into_iter().filter(|it| it.effect != Effect::Void) {
                 match event.kind {
                     Kind::Succeeded => rightful.succeed(event.account),
-                    _ => acts.extend(is_thiefs.then_some(event)),
+                    _ => {
+                        rightful.note(&event, is_thiefs);
+                        acts.extend(is_thiefs.then_some(event));
+                    }
                 }
             }
         }
@@ -73,7 +83,7 @@ impl Group {
 
 impl Rightful {
     /// A fact counts even if it has no event, since the thief may only have come first.
-    fn take(&mut self, fact: &Fact, events: &[Event], is_undoing: bool) {
+    fn take(&mut self, fact: &Fact, events: &[Event], is_undoing: bool, is_owners: bool) {
         let effect = |account| events.iter().find(|it| it.account == account).map(|it| it.effect);
         let (kind, accounts) = match fact.change() {
             Change::Create { creator, .. } => return self.appoint(*creator),
@@ -91,6 +101,10 @@ impl Rightful {
             Change::Remove(_) | Change::Leave | Change::Close(_) => (Kind::Removed, fact.losers()),
         };
         for &account in accounts.iter().filter(|it| effect(**it) != Some(Effect::Void)) {
+            let is_thiefs_too = self.stolen.contains(&(account, kind));
+            if is_owners && is_thiefs_too && self.taken.contains(&(account, kind)) {
+                continue;
+            }
             let before = (self.members.len(), self.admins.len());
             match kind {
                 Kind::Added => self.seat(account),
@@ -105,11 +119,22 @@ impl Rightful {
             }
             let is_ended = |it: Kind| it != Kind::Added || kind == Kind::Removed;
             self.upheld.retain(|it| it.0 != account || !is_ended(it.1));
-            self.upheld
-                .extend((is_undoing || effect(account).is_none()).then_some((account, kind)));
+            let repeats = is_thiefs_too || effect(account).is_none();
+            self.upheld.extend((is_undoing || repeats).then_some((account, kind)));
             let is_seated = kind == Kind::Appointed && self.members.len() > before.0;
             self.upheld.extend(is_seated.then_some((account, Kind::Added)));
         }
+    }
+
+    fn note(&mut self, &Event { account, kind, .. }: &Event, is_thiefs: bool) {
+        self.stolen.extend(is_thiefs.then_some((account, kind)));
+        let lost: &[_] = match kind {
+            Kind::Removed => &[Kind::Added, Kind::Appointed],
+            Kind::Demoted => &[Kind::Appointed],
+            _ => &[],
+        };
+        self.taken.retain(|it| it.0 != account || it.1 != kind && !lost.contains(&it.1));
+        self.taken.extend(lost.iter().filter(|_| is_thiefs).map(|it| (account, *it)));
     }
 
     fn skip(&mut self, events: &[Event]) {

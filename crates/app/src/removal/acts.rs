@@ -20,8 +20,8 @@ const MAX_LISTED: usize = 200;
 const UPHELD: &str = "a later change by an admin has the same effect";
 const OWN_PLACE: &str = "only an admin of the group can give you your place back";
 
-/// Why a group is not as it was.
-pub(super) type Obstacles = BTreeMap<ChatId, String>;
+/// The groups that an undoing has gone through, each with why it is not as it was, if it is not.
+pub(super) type Mended = BTreeMap<ChatId, Option<String>>;
 
 pub(super) struct Acts<'a> {
     pub app: &'a App,
@@ -39,8 +39,8 @@ impl Acts<'_> {
         &self,
         thefts: &Thefts,
         are_all: bool,
-    ) -> Result<Obstacles, Error> {
-        let (mut obstacles, mut failure) = (Obstacles::new(), Ok(()));
+    ) -> Result<Mended, Error> {
+        let (mut mended, mut failure) = (Mended::new(), Ok(()));
         let approved = Approved::in_or_out(self.app, &self.stolen, Ask::Links).await?;
         let reported =
             approved.iter().filter_map(|it| Some((it.device, thefts.since_ms(&it.device)?)));
@@ -52,18 +52,18 @@ impl Acts<'_> {
             }
             let (app, thefts) = (self.app, thefts.all().collect());
             match (Reversal { app, group, thefts, suspects: &suspects }).run(are_all).await {
-                Ok(obstacle) => obstacles.extend(obstacle.map(|it| (group.chat, it))),
+                Ok(obstacle) => _ = mended.insert(group.chat, obstacle),
                 Err(error) => failure = Err(error),
             }
         }
-        failure.map(|()| obstacles)
+        failure.map(|()| mended)
     }
 
     /// Emits one event for each device that has done anything, and for each that they approved and that is out.
-    /// There are `obstacles` once the groups have been mended.
+    /// The groups that have been `mended` are rid of earlier thefts too, so those devices' acts there follow.
     pub(super) async fn list(
         &self,
-        obstacles: Option<&Obstacles>,
+        mended: Option<&Mended>,
         complete: bool,
         out: &Out,
     ) -> Result<(), Error> {
@@ -76,9 +76,20 @@ impl Acts<'_> {
                 settings.thefts.since_ms(&it.device).is_some_and(|ms| ms <= it.through.1);
             ((it.device, it.through.1), Some(it.through.0), is_reported)
         });
-        for ((device, since_ms), through, is_reported) in Vec::from_iter(named.chain(approved)) {
-            let mut acts = self.settings_of((device, since_ms), &chats).await?;
+        let meant = Vec::from_iter(named.chain(approved));
+        let is_meant = |device| meant.iter().any(|it| it.0.0 == device);
+        let earlier = settings.thefts.all().filter(|it| mended.is_some() && !is_meant(it.0));
+        let all = Vec::from_iter(meant.iter().copied().chain(earlier.map(|it| (it, None, true))));
+        for ((device, since_ms), through, is_reported) in all {
+            let mut acts = match is_meant(device) {
+                true => self.settings_of((device, since_ms), &chats).await?,
+                false => Vec::new(),
+            };
+            let is_mended = |chat| mended.is_some_and(|all| all.contains_key(chat));
             for group in chats.iter().filter(|it| it.group) {
+                if !is_meant(device) && !is_mended(&group.chat) {
+                    continue;
+                }
                 let done = self.in_group(group.chat, vec![(device, since_ms)]).await?.acts;
                 acts.extend(done.into_iter().map(|(event, stands)| {
                     let otherwise = match &event.act {
@@ -92,8 +103,9 @@ impl Acts<'_> {
                         text: format!("in {}, {event}", title(group)),
                         is_of_group: true,
                         undone: !stands,
-                        obstacle: obstacles.filter(|_| stands && is_reported).map(|all| {
-                            all.get(&group.chat).map_or(otherwise, String::as_str).into()
+                        obstacle: mended.filter(|_| stands && is_reported).map(|all| {
+                            let why = all.get(&group.chat).and_then(Option::as_deref);
+                            why.unwrap_or(otherwise).into()
                         }),
                     }
                 }));

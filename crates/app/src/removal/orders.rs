@@ -50,6 +50,11 @@ impl Order {
         Self { first_ms, dated_ms: None, hours, stage, was_pending: false }
     }
 
+    /// Whether its command may still be asking for the removal.
+    pub(super) fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Asking { until_ms } if super::now_ms() < until_ms)
+    }
+
     /// When the theft began, by the cluster's clock.
     pub(super) fn since_ms(&self) -> Option<u64> {
         Some(self.dated_ms?.saturating_sub(HOUR_MS * u64::from(self.hours)))

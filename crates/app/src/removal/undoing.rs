@@ -125,7 +125,7 @@ impl Undoings<'_> {
         let stolen = devices.iter().filter_map(|it| Some((*it, settings.thefts.since_ms(it)?)));
         let acts = Acts { app, stolen: stolen.collect(), are_reported: true };
         // An accomplice goes at once, whatever holds the settings back.
-        let obstacles = acts.reverse_in_groups(&settings.thefts, is_current).await?;
+        let mended = acts.reverse_in_groups(&settings.thefts, is_current).await?;
         if !is_current {
             return Err(app.why_settings_lag().await?);
         }
@@ -143,7 +143,7 @@ impl Undoings<'_> {
         }
         app.tell_stances().await?;
         app.tell_mutes().await?;
-        acts.list(Some(&obstacles), true, self.out).await?;
+        acts.list(Some(&mended), true, self.out).await?;
         self.edit(devices, |it| it.stage = Stage::Over).await
     }
 
@@ -166,6 +166,12 @@ impl Undoings<'_> {
         Ok(Orders::read(&self.app.device).await?.open().next().is_some())
     }
 
+    /// Whether a command has only just given an order, and so is likely to see it through itself.
+    pub(crate) async fn are_just_ordered(self) -> bool {
+        let orders = Orders::read(&self.app.device).await;
+        orders.is_ok_and(|all| all.open().any(|(_, it)| it.is_asking()))
+    }
+
     /// Takes each order as far as it can go. Returns whether it has undone anything.
     pub(crate) async fn carry_on(self) -> Result<bool, Error> {
         let (device, mut due) = (&self.app.device, Vec::new());
@@ -176,8 +182,11 @@ impl Undoings<'_> {
             due.extend((fate == Fate::Out).then_some(id));
         }
         let confirm = || ask!(device, Ask::ConfirmRemovals, Reply::Change(it) => it);
-        if due.is_empty() || !confirm().await?.is_confirmed() {
+        if due.is_empty() {
             return Ok(false);
+        }
+        if !confirm().await?.is_confirmed() {
+            return Err(Error::Unavailable("its removal is not confirmed yet".into()));
         }
         Box::pin(self.finish(&due)).await?;
         let settings = self.app.settings().await?;
@@ -212,8 +221,6 @@ impl Undoings<'_> {
     /// Calls off the orders whose removal has ended in nothing, and returns those that can go on.
     async fn review(self) -> Result<Vec<(DeviceId, Order, Fate)>, Error> {
         let (orders, mut live) = (self.dated().await?, Vec::new());
-        let is_asking =
-            |it: &Order| matches!(it.stage, Stage::Asking { until_ms } if now_ms() < until_ms);
         if orders.open().next().is_none() {
             return Ok(live);
         }
@@ -224,12 +231,13 @@ impl Undoings<'_> {
                 self.advance(id, order, Some(Order { was_pending: true, ..order })).await?;
             }
             if fate != Fate::Spared {
-                live.extend((!is_asking(&order)).then_some((id, order, fate)));
+                // Nothing tells a killed command from one that runs, and two undoings at once are safe.
+                live.extend((fate == Fate::Out || !order.is_asking()).then_some((id, order, fate)));
                 continue;
             }
             // A request that had no answer may be waiting for the ledger, where no list shows it. Later
             // than that, its order must not lie in wait for a removal that meant no undoing.
-            if !is_asking(&order) && (order.was_pending || !order.is_resumed_at(now_ms())) {
+            if !order.is_asking() && (order.was_pending || !order.is_resumed_at(now_ms())) {
                 self.app.read_settings().await?;
                 self.tell(id, None).await?;
                 self.warn(id, CALLED_OFF).await?;

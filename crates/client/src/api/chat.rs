@@ -533,6 +533,8 @@ pub struct ChatInfo {
     pub added_by: Option<AccountId>,
     /// Whether this account has left by its own act.
     pub has_quit: bool,
+    /// Whether this account has lost a post as an admin since it was last added.
+    pub was_demoted: bool,
     /// Its members, this account included unless it has left.
     pub members: Vec<ChatMember>,
     /// If this account is an admin, those who have been for longer. It can't remove or dismiss them.

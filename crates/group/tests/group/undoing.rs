@@ -48,6 +48,31 @@ fn a_wider_undoing_removes_an_accomplice_whom_a_narrower_one_brought_back() {
     assert_eq!(members(&group), [OWNER, HONEST]);
 }
 
+/// As an undoing of 0.6.0 makes it.
+#[test]
+fn an_unmarked_return_of_an_accomplice_is_no_decision_and_the_next_one_is() {
+    let mut group = founded(2);
+    let thefts = [Change::Add(vec![ACCOMPLICE]), Change::Remove(vec![ACCOMPLICE])]
+        .map(|it| make(&mut group, OWNER, None, it).unwrap());
+    for expected in [&[OWNER, HONEST][..], &[OWNER, HONEST, ACCOMPLICE]] {
+        make(&mut group, OWNER, None, Change::Add(vec![ACCOMPLICE])).unwrap();
+        undo(&mut group, &thefts, usize::MAX);
+        assert_eq!(members(&group), expected);
+        let added = group.undoing(OWNER, |it| thefts.contains(&it.id())).acts[0];
+        assert_eq!(added.1, expected.contains(&ACCOMPLICE));
+    }
+}
+
+#[test]
+fn a_member_whom_the_owner_has_brought_back_by_hand_keeps_a_later_post() {
+    let mut group = founded(2);
+    let stolen = make(&mut group, OWNER, None, Change::Remove(vec![HONEST])).unwrap();
+    for change in [Change::Add(vec![HONEST]), Change::Appoint(HONEST)] {
+        make(&mut group, OWNER, None, change).unwrap();
+    }
+    assert_eq!(group.undoing(OWNER, |it| it.id() == stolen).changes, []);
+}
+
 #[test]
 fn a_narrower_undoing_brings_no_accomplice_back() {
     let mut group = founded(3);

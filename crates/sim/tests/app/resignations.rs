@@ -1,6 +1,6 @@
 //! A waiting leaving belongs to the account: every device shows it, and a repeat only finishes it.
 
-use lanternpost_app::App;
+use lanternpost_app::{App, Outcome};
 use lanternpost_client::{ChatCommand, ChatId, Command, Error, Person};
 use lanternpost_sim::{Setup, Who, World};
 use lanternpost_wire::Cause;
@@ -154,4 +154,49 @@ async fn staying_finds_a_group_that_the_device_has_not_heard_of() {
     let laptop = stage.open(laptop);
     let lines = stage.run(&laptop, json!({"group": {"stay": {"chat": "club"}}})).await;
     assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["chat"])), [&json!(new.to_string())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_and_watch_tell_of_another_devices_request_even_after_a_demotion() {
+    for is_demoted in [false, true] {
+        let mut club = club(false);
+        club.leave(None).unwrap_err();
+        let Club { mut world, chat, laptop, bob, .. } = club;
+        if is_demoted {
+            world.sync(bob);
+            world.chat(bob, ChatCommand::DemoteAdmins { chat: chat.into(), people: named("ada") });
+        }
+        let mut stage = Stage::new(world);
+        let laptop = stage.open(laptop);
+        let tellings = |lines: Vec<Value>| format!("{lines:?}").matches("asked to leave").count();
+        assert_eq!(tellings(stage.run(&laptop, json!({"sync": {}})).await), 1);
+        assert_eq!(shown(&mut stage, &laptop).await, false);
+        let watching = start(&laptop, json!({"watch": {}}));
+        stage.run_for(5_000).await;
+        assert_eq!(tellings(watching.lines()), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undoing_that_restores_the_ranks_ends_no_stepping_down() {
+    let mut world = World::with(4, Setup { holds_resignations: true, ..Setup::default() });
+    let [phone, bob, ..] = ["ada", "bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(phone, "club", &["bob", "cyd"]);
+    for name in ["cyd", "bob"] {
+        world.chat(phone, ChatCommand::AppointAdmins { chat: chat.into(), people: named(name) });
+    }
+    world.sync(bob);
+    world.chat(bob, ChatCommand::AddToGroup { chat: chat.into(), people: named("dee") });
+    let stolen = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let [owner, admin] = [phone, bob].map(|who| stage.open(who));
+    let step_down =
+        json!({"group": {"admin": {"remove": {"chat": chat.to_string(), "people": ["@bob"]}}}});
+    stage.run_to(Outcome::Pending, &admin, step_down).await;
+    stage.world.sync(tablet);
+    stage.world.chat(tablet, ChatCommand::DemoteAdmins { chat: chat.into(), people: named("cyd") });
+    stage.run(&owner, json!({"device": {"remove": {"devices": [stolen], "undo_hours": 1}}})).await;
+    stage.run(&admin, json!({"sync": {}})).await;
+    assert_eq!(shown(&mut stage, &admin).await, true);
 }

@@ -278,3 +278,64 @@ async fn hours_that_follow_a_list_of_acts_count_from_then() {
     stage.run(&app, removal(&[&stolen], 51)).await;
     assert!(reads_on(&mut stage, bob, cyd).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_or_a_watch_finishes_an_undoing_whose_command_was_just_killed() {
+    for next in [json!({"sync": {}}), json!({"watch": {}})] {
+        let mut world = World::new(14, 3);
+        let [phone, bob, mal] = ["ada", "bob", "mal"].map(|name| world.sign_up(name).0);
+        let tablet = world.link(&[phone]);
+        let chat = world.create_group(phone, "club", &["bob"]);
+        change(&mut world, tablet, chat, (true, "mal"));
+        let stolen = world.status(tablet).device.to_string();
+        let (told, heard) = std::sync::mpsc::channel();
+        world.filter(move |_, frame| {
+            if let Frame::Down(_, Some(Request::Submit(_))) = frame {
+                told.send(()).ok();
+            }
+            Verdict::Pass
+        });
+        let mut stage = Stage::new(world);
+        let app = stage.open(phone);
+        let asking = start(&app, removal(&[&stolen], 1));
+        assert!(stage.run_until(60_000, |_| heard.try_recv().is_ok()).await);
+        asking.kill();
+        stage.run_for(1_000).await;
+        let _running = start(&app, next);
+        stage.run_for(5_000).await;
+        assert!(!reads_on(&mut stage, bob, mal).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undoing_lists_what_it_reverses_of_an_earlier_theft() {
+    let mut world = World::new(15, 3);
+    let [phone, bob, cyd, _] = ["ada", "bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
+    let tablet = world.link(&[phone]);
+    let chat = world.create_group(bob, "club", &["ada", "cyd"]);
+    let post = |world: &mut World, who, is_given, name: &str| {
+        let (chat, people) = (chat.into(), vec![Person::Name(name.into())]);
+        world.sync(who);
+        match is_given {
+            true => world.chat(who, ChatCommand::AppointAdmins { chat, people }),
+            false => world.chat(who, ChatCommand::DemoteAdmins { chat, people }),
+        };
+    };
+    post(&mut world, bob, true, "ada");
+    post(&mut world, tablet, true, "cyd");
+    post(&mut world, bob, false, "ada");
+    let first = world.status(tablet).device.to_string();
+    let mut stage = Stage::new(world);
+    let app = stage.open(phone);
+    stage.run(&app, removal(&[&first], 1)).await;
+    change(&mut stage.world, cyd, chat, (true, "dee"));
+    post(&mut stage.world, bob, true, "ada");
+    let laptop = stage.world.link(&[phone]);
+    let second = stage.world.status(laptop).device.to_string();
+    stage.world.sync(laptop);
+    stage.world.chat(laptop, ChatCommand::RenameGroup { chat: chat.into(), title: "x".into() });
+    let lines = stage.run(&app, removal(&[&second], 1)).await;
+    let earlier = lines.iter().find(|it| it["device"] == first).expect("it is listed");
+    let last = &earlier["acts"][1];
+    assert!(last["text"].to_string().contains("@dee") && last["undone"] == true, "{earlier}");
+}

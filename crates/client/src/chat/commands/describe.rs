@@ -27,6 +27,7 @@ pub fn info(
     let (creator, roster) = (creator(members.origin), &conversation.members.roster);
     let added_by = creator.map(|creator| roster.added_by(&cx.db, chat, &me).unwrap_or(creator));
     let has_quit = roster.has_quit(&me);
+    let was_demoted = roster.facts().is_some_and(|view| view.was_demoted == Some(true));
     let mut seniors = roster.facts().map(|view| view.state.admins()).unwrap_or_default();
     seniors.truncate(seniors.iter().position(|it| *it == me).unwrap_or(0));
     let named = |Member { account, admin }| ChatMember {
@@ -54,6 +55,7 @@ pub fn info(
         creator,
         added_by,
         has_quit,
+        was_demoted,
         members,
         seniors,
         left,

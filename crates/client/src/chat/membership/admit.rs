@@ -175,12 +175,14 @@ impl GroupView {
 
     /// Moves on to `group`, all but the first `known` of whose facts are new.
     fn follow(&mut self, group: &Group, known: usize, me: &AccountId) {
-        self.state = group.state().clone();
+        let before = std::mem::replace(&mut self.state, group.state().clone());
         for fact in group.facts().skip(known) {
             match fact.change() {
                 Change::Add(accounts) if accounts.contains(me) => {
                     (self.added_by, self.has_quit) = (fact.author(), false);
+                    self.was_demoted.take_if(|_| !before.is_member(me));
                 }
+                Change::Demote(_) if fact.losers().contains(me) => self.was_demoted = Some(true),
                 Change::Leave => self.has_quit |= fact.author() == Some(*me),
                 _ => {}
             }

@@ -39,6 +39,9 @@ pub struct GroupView {
     /// The key records up to this `seq` are left to the backfill.
     #[n(10)]
     pub deferred_to: u64,
+    /// Whether this account has been demoted since it was last added.
+    #[n(11)]
+    pub was_demoted: Option<bool>,
 }
 
 /// What the store's list of the facts says of its present log.

@@ -135,6 +135,9 @@ impl Step {
             .into_iter()
             .chain(state.admins().into_iter().take(1));
         let losers = Vec::from_iter(self.facts.iter().flat_map(|it| it.losers()).copied());
+        // An undoing demotes an admin and appoints it again, to restore the ranks.
+        let decided = self.facts.iter().filter(|it| it.cause() != Some(Cause::Undoing));
+        let demoted = Vec::from_iter(decided.flat_map(|it| it.losers()).copied());
         for account in BTreeSet::from_iter(seniors.chain(losers.iter().copied())) {
             let key = Space::Resignations.of(self.chat).and(account);
             let Some(Tagged::<Requests>(mut requests)) = key.get(kv) else { continue };
@@ -144,7 +147,7 @@ impl Step {
                 && heir != Summary::load(&self.chat, kv).state.successor_of(&account);
             let count = requests.all.len();
             requests.all.retain(|it| {
-                let is_met = losers.contains(&account) && it.leaves == Some(false);
+                let is_met = demoted.contains(&account) && it.leaves == Some(false);
                 state.is_member(&account) && !is_met && !is_displaced
             });
             if requests.all.is_empty() && requests.withdrawn.is_none() {

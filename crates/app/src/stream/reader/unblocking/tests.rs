@@ -35,6 +35,7 @@ fn group(chat: ChatId, founder: AccountId) -> ChatReply {
         creator: Some(founder),
         added_by: Some(founder),
         has_quit: false,
+        was_demoted: false,
         members: Vec::new(),
         left: false,
         answered: false,
