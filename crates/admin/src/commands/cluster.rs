@@ -296,6 +296,7 @@ impl ClusterArgs {
                     not_joined.iter().map(|it| format!("{it} has a token, but has not joined.")),
                 );
                 lines.extend(status.cost_of_a_loss());
+                open()?.repeat_suspensions()?.iter().for_each(remark);
                 let awaits_backup = status.ledger.awaits_backup;
                 lines.extend(awaits_backup.then(|| AWAITS_BACKUP.into()));
                 let result = json!({
@@ -461,6 +462,7 @@ impl ClusterArgs {
                     done(format!("{node} goes on from the disks that answer."))?;
                 } else {
                     operator.trust_disks(&status)?;
+                    operator.repeat_suspensions()?.iter().for_each(remark);
                     done("Every shard serves.".into())?;
                 }
             }

@@ -232,15 +232,17 @@ impl Operator {
                 && restriction == Restriction::Suspend
                 && desk.with_id(account)?.suspended
             {
+                self.note_unwritten_suspension(account, quota.index)?;
                 bail!(
-                    "@{name} is suspended, but the ledger is down, so a restore would undo that; the cluster writes it there by itself once the ledger is back"
+                    "@{name} is suspended, but the ledger is down, so a restore would undo that until `cluster wait` is run from this folder; the cluster writes it there by itself once the ledger is back"
                 );
             }
             if !matches!(outcome??, Outcome::Overtaken) {
-                if matches!(restriction, Restriction::Suspend | Restriction::Resume)
-                    && self.status()?.active_version >= Some(lanternpost_wire::BARS_VERSION)
-                {
-                    desk.await_telling(account)?;
+                if matches!(restriction, Restriction::Suspend | Restriction::Resume) {
+                    self.forget_suspension(account)?;
+                    if self.status()?.active_version >= Some(lanternpost_wire::BARS_VERSION) {
+                        desk.await_telling(account)?;
+                    }
                 }
                 return desk.with_id(account);
             }

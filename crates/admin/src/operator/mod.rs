@@ -39,6 +39,7 @@ mod sealing;
 mod settings;
 mod states;
 mod status;
+mod suspensions;
 mod trust;
 mod upgrade;
 mod wait;

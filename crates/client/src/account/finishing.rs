@@ -18,6 +18,8 @@ const RECHECK_MS: u64 = 3_600_000;
 /// How often a removal that waits for the ledger is asked for again.
 const REPEAT_MS: u64 = 2_000;
 
+const LOST_RECOVERY: &str = "the cluster has lost the removal that your recovery shares made while its ledger was down, and your other devices are still in; run `lanternpost shares use` again";
+
 type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
 
 /// Makes the changes that are due, and notes when to look again.
@@ -62,6 +64,10 @@ fn repeat_unwritten(env: &mut Env<'_>, then: Then) -> Flow {
                 env.cx,
                 format!("a removal that waited for the cluster's ledger has failed: {why}"),
             );
+        }
+        let is_in = |it: &_| env.journal().is_ok_and(|journal| journal.is_member(*it));
+        if unwritten::are_a_recovery(env.cx) && asked.iter().any(is_in) {
+            warn(env.cx, LOST_RECOVERY.into());
         }
         unwritten::forget(env.cx, asked);
         then(env)

@@ -458,7 +458,9 @@ impl Call {
     fn obstacle(&self, env: &mut Env<'_>, answer: &Result<Answer, Lost>) -> Option<Error> {
         match answer {
             Err(Lost::Failed(Failure::Unwritten(barred))) => {
-                // The recovery key will not be there to ask again.
+                if self.is_by_recovery_key(env) {
+                    unwritten::note_recovery(env.cx, self.removes());
+                }
                 let me = env.cx.member().map(|me| me.device).filter(|_| env.own.recovery.is_none());
                 let told = &mut env.own.barred_early;
                 let is_outnumbered = me.is_some()
@@ -473,6 +475,12 @@ impl Call {
             }
             _ => None,
         }
+    }
+
+    fn is_by_recovery_key(&self, env: &Env<'_>) -> bool {
+        let Request::Submit(facts) = &*self.request else { return false };
+        let key = env.journal().ok().and_then(|it| it.recovery_key());
+        facts.iter().any(|(fact, _)| fact.signers().any(|it| Some(it) == key))
     }
 
     fn is_vote(&self) -> bool {

@@ -41,11 +41,26 @@ pub(super) fn note(
     error
 }
 
+/// The recovery key will not be there to ask again, so a device that has shown the shares asks with its own.
+pub(super) fn note_recovery(cx: &mut Ctx, targets: Vec<DeviceId>) {
+    if cx.member().is_some() && !targets.is_empty() {
+        let all = BTreeSet::from_iter(load(cx).into_iter().chain(targets));
+        cx.db.put(Table::UnwrittenRemovals.key(), &all);
+        cx.db.put(Table::UnwrittenRecovery.key(), &true);
+    }
+}
+
+/// Whether the recovery key has asked for these removals. This device alone may lack the votes for them.
+pub(super) fn are_a_recovery(cx: &Ctx) -> bool {
+    cx.db.get(&Table::UnwrittenRecovery.key()) == Some(true)
+}
+
 pub(super) fn forget(cx: &mut Ctx, devices: impl IntoIterator<Item = DeviceId>) {
     let before = load(cx);
     let after = &before - &BTreeSet::from_iter(devices);
     if after.is_empty() && !before.is_empty() {
         cx.db.delete(Table::UnwrittenRemovals.key());
+        cx.db.delete(Table::UnwrittenRecovery.key());
     } else if after != before {
         cx.db.put(Table::UnwrittenRemovals.key(), &after);
     }

@@ -104,6 +104,8 @@ pub(crate) enum Table {
     Unanswered = 207,
     /// One row or none: the targets of removals that wait for the cluster's ledger.
     UnwrittenRemovals = 225,
+    /// One row or none: the recovery key has asked for those.
+    UnwrittenRecovery = 251,
     /// One row: the latest ballot of each of the account's devices, with its receipt.
     Ballots = 170,
     /// One row: the words with which links were lately given up.
@@ -137,6 +139,7 @@ impl Table {
                 | Self::Votes
                 | Self::Unanswered
                 | Self::UnwrittenRemovals
+                | Self::UnwrittenRecovery
                 | Self::Ballots
                 | Self::GivenUp
                 | Self::Subscribed

@@ -242,3 +242,31 @@ fn a_leaving_that_was_called_off_stays_off_after_a_restore() {
     let error = world.call(phone, leave).unwrap_err();
     assert!(error.to_string().contains("called this off"), "{error}");
 }
+
+#[test]
+fn a_device_asks_again_for_what_its_shares_barred_in_an_outage_or_says_that_it_cannot() {
+    for has_laptop in [false, true] {
+        let mut world = World::new(37, 3);
+        let ((ada, shares), bob) = (world.sign_up("ada"), world.sign_up("bob").0);
+        let stolen = world.link(&[ada]);
+        if has_laptop {
+            world.link(&[ada]);
+        }
+        world.follow();
+        world.use_bucket_ledger();
+        restore_after(&mut world, |world| {
+            // As a command does, which begins before its device is online.
+            world.crash(ada);
+            world.restart(ada);
+            let error = world.call(ada, Command::Recover { shares, label: String::new() }).err();
+            assert!(error.is_some_and(|it| it.is_unconfirmed()));
+            world.crash(ada);
+        });
+        world.restart(ada);
+        world.run_for(20_000);
+        world.say(bob, "@ada", "secret");
+        let is_told = format!("{:?}", world.events(ada)).contains("`lanternpost shares use` again");
+        assert_eq!(is_told, has_laptop);
+        assert!(is_told || !has_read(&mut world, stolen, "secret"));
+    }
+}
