@@ -12,4 +12,4 @@
 
 **Test.** `a_restore_from_a_following_backup_loses_no_confirmed_removal` failed at that seed before the fix. A later change of the stories may move it off this case.
 
-**What is left.** By our reading, the dropped receipt `Assured` can likewise make the replay deny a later claim of a name, in a restore with no ledger. No seed has shown that.
+**What is left.** The dropped receipt `Assured` was [the same mistake](bug-0.6-restore-drops-a-name.md).

@@ -47,9 +47,9 @@ impl Mend {
                     .collect(),
             ),
             Command::Told { at, .. } => dropped(behind.contains(&at)),
-            Command::Confirmed { .. } | Command::Reconciled { .. } | Command::Assured { .. } => {
-                dropped(true)
-            }
+            Command::Confirmed { .. } | Command::Reconciled { .. } => dropped(true),
+            // All that the other shards brought is earlier in this log, and names were claimed because of it.
+            Command::Assured { .. } => Self::default(),
             // The entries after it were saved only because of it, and a restore begins a new renewal anyway.
             Command::Renew { .. } => Self::default(),
             // These rest on nothing elsewhere, or on facts, which only devices can give back.

@@ -1,6 +1,6 @@
 //! Which files a shard's messages carry, read from a backup without loading it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_replica::INDEX_ERA_SHIFT;
 use lanternpost_wire::limits::UPLOAD_LIFE_MS;
@@ -15,6 +15,10 @@ use crate::{Command, FileCommand, Upload};
 pub struct SentFiles {
     unsent: BTreeMap<FileId, Found>,
     sent: BTreeMap<FileId, Found>,
+    /// Those whose messages the shard refuses for certain. In doubt a file counts as sent.
+    held: BTreeSet<FileId>,
+    /// Whether a follower has ever copied, so that each new file is held for it.
+    has_copiers: bool,
 }
 
 struct Found {
@@ -26,8 +30,13 @@ struct Found {
 impl SentFiles {
     /// Takes a row, or its deletion.
     pub fn see_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let id = key.strip_prefix(Space::File.key().bytes()).and_then(|id| id.try_into().ok());
-        let Some(id) = id.map(FileId) else { return };
+        let id_in =
+            |space: Space| key.strip_prefix(space.key().bytes())?.try_into().ok().map(FileId);
+        self.has_copiers |= key == Space::FileCopiers.key().bytes() && value.is_some();
+        if let Some(id) = id_in(Space::FileHold) {
+            _ = if value.is_some() { self.held.insert(id) } else { self.held.remove(&id) };
+        }
+        let Some(id) = id_in(Space::File) else { return };
         self.unsent.remove(&id);
         self.sent.remove(&id);
         if let Some((upload, whole_ms, is_sent)) = value.map(|it| decode::<File>(it).into_parts()) {
@@ -36,8 +45,8 @@ impl SentFiles {
         }
     }
 
-    /// Takes a command of this era or an earlier one. A message counts once it is logged for a whole file,
-    /// even if it was then refused, unless a later era may have ended the upload.
+    /// Takes a command of this era or an earlier one. A message counts once it is logged for a whole file
+    /// that is not held, even if it was then refused, unless a later era may have ended the upload.
     pub fn see_command(&mut self, bytes: &[u8], era: u64) {
         match Command::decode(bytes).map(|(_, command)| command) {
             Ok(Command::File(FileCommand::Reserve { charge, pieces, .. })) => {
@@ -46,12 +55,22 @@ impl SentFiles {
             Ok(Command::File(FileCommand::Complete { file, number, at_ms, .. })) => {
                 if let Some(found) = self.unsent.get_mut(&file) {
                     found.upload.number = number.max(found.upload.number);
-                    found.whole_ms = Some(at_ms);
+                    let was_whole = found.whole_ms.replace(at_ms).is_some();
+                    if !self.has_copiers {
+                        self.held.remove(&file);
+                    } else if !was_whole {
+                        self.held.insert(file);
+                    }
                 }
             }
+            Ok(Command::File(FileCommand::Hold { file, hold: None, .. })) => {
+                self.held.remove(&file);
+            }
+            Ok(Command::File(FileCommand::Copied { .. })) => self.has_copiers = true,
             Ok(Command::File(FileCommand::Expire { at_ms, .. })) => {
                 let is_due = |whole_ms: u64| whole_ms.saturating_add(UPLOAD_LIFE_MS) <= at_ms;
                 self.unsent.retain(|_, found| !found.whole_ms.is_some_and(is_due));
+                self.held.retain(|id| self.unsent.contains_key(id));
             }
             Ok(Command::Append { append, .. }) => {
                 let is_whole = |id: &FileId| {
@@ -60,7 +79,7 @@ impl SentFiles {
                             && it.upload.number >> INDEX_ERA_SHIFT >= era >> ERA_SHIFT
                     })
                 };
-                let file = append.file.filter(is_whole);
+                let file = append.file.filter(|id| is_whole(id) && !self.held.contains(id));
                 self.sent.extend(file.and_then(|id| self.unsent.remove_entry(&id)));
             }
             _ => {}

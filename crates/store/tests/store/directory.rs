@@ -83,3 +83,19 @@ fn a_restore_mends_the_name_of_an_account_although_its_shard_is_in_doubt() {
     Mend::of(&create.encode(), &[]).causes.into_iter().for_each(|cause| _ = w.apply(cause));
     assert_eq!(w.ask(Query::Find(name)), Ok(Answer::Account(account)));
 }
+
+#[test]
+fn a_restore_keeps_a_name_that_was_claimed_once_its_shard_was_out_of_doubt() {
+    let mut w = World::new(10);
+    let (account, claim) = (AccountId([1; 32]), Claim::Name("ann".into()));
+    let shard = claim.shard(SHARDS);
+    w.run(Command::IndexJump { shard, recovery_id: 1, was_serving: None }).unwrap();
+    let Ok(Outcome::IndexJump(jump)) = w.query(Query::IndexJump { shard }) else {
+        panic!("the shard has not jumped")
+    };
+    let log =
+        [Command::Assured { shard, by: jump.by }, Command::Claim { claim: claim.clone(), account }];
+    let kept = log.into_iter().filter(|it| !Mend::of(&it.encode(), &[shard ^ 1]).is_dropped);
+    kept.for_each(|command| _ = w.apply(command));
+    assert_eq!(w.query(Query::Find(claim)), Ok(Outcome::Answer(Answer::Account(account))));
+}

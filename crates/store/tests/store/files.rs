@@ -1,7 +1,7 @@
 //! What becomes of a file that is never sent.
 
 use lanternpost_identity::AccountId;
-use lanternpost_store::{Command, FileCharge, FileCommand, Outcome, Placed, SentFiles};
+use lanternpost_store::{Command, Copier, FileCharge, FileCommand, Outcome, Placed, SentFiles};
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ENTRY_VERSION, ERA_SHIFT, Entry, FileId, MessageId, Piece,
 };
@@ -74,4 +74,16 @@ fn a_backup_needs_no_upload_that_a_new_era_had_ended_before_its_message_came() {
         commands.iter().zip([0, 0, era]).for_each(|(it, era)| files.see_command(&it.encode(), era));
         assert_eq!(files.whole_before(u64::MAX).count(), needed);
     }
+
+    // With a follower, the shard refuses the message until the file's hold has ended.
+    let copier = Copier { run: 1, folder: 1, position: 0, has_caught_up: true };
+    let mut files = SentFiles::default();
+    let mut needed_after = |commands: &[Command]| {
+        commands.iter().for_each(|it| files.see_command(&it.encode(), 0));
+        files.whole_before(u64::MAX).count()
+    };
+    needed_after(&[Command::File(FileCommand::Copied { shard: 0, copier })]);
+    assert_eq!(needed_after(&commands), 0);
+    needed_after(&[Command::File(FileCommand::Hold { chat, file, position: 3, hold: None })]);
+    assert_eq!(needed_after(&commands[2..]), 1);
 }
