@@ -14,7 +14,7 @@ use crate::backup::commands;
 use crate::context::Context;
 use crate::disk::{Keys, LogOp};
 use crate::frame::Item;
-use crate::kv::{KeyRead, Lent, Read};
+use crate::kv::{KeyRead, Lent, PARTIAL_LOANS_VERSION, Read};
 use crate::stored::{MAP_GROUP, Position, node_of};
 use crate::{Kv, Machine};
 
@@ -139,8 +139,10 @@ impl<M: Machine> Group<M> {
     /// Takes the answer to an [`Item::AskKeys`].
     pub(crate) fn take_lent(&mut self, at: Position, lent: Lent) {
         let backlog = &mut self.backlog;
-        if at == self.replica.applied.at && backlog.loans.is_borrowing() {
-            let read = self.kv.borrow(lent, &mut backlog.loaded);
+        if at == self.replica.applied.at
+            && backlog.loans.is_borrowing()
+            && let Some(read) = self.kv.borrow(lent, &mut backlog.loaded)
+        {
             backlog.loans.borrowing.take_if(|it| it.read == read);
             backlog.loans.has_borrowed = true;
         }
@@ -168,9 +170,12 @@ impl<M: Machine> Group<M> {
         }
         let (disk, slot) = (&cx.shared.disk, self.kv.slot());
         let lent = match at.index < self.replica.flushed.index {
-            true => Kv::new(disk, slot).lend(read).filter(|lent| {
-                rewrites::is_unchanged(&*disk.log, slot, at..self.replica.flushed, read, lent)
-            })?,
+            true => {
+                let lent = Kv::new(disk, slot).lend(read)?;
+                let changed = rewrites::changed(&*disk.log, slot, at..self.replica.flushed, &lent)?;
+                let is_heeded = cx.control.active_version >= PARTIAL_LOANS_VERSION;
+                (is_heeded || changed.is_empty()).then(|| lent.without(changed))??
+            }
             false => {
                 let replay = self.replay_to(cx, at)?;
                 let lent = replay.kv.lend(read)?;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Keys, LogOp, LogStore, Slot};
-use crate::kv::{KeyRead, Lent};
+use crate::kv::Lent;
 use crate::stored::{self, Position, REWRITES_KEYS};
 
 /// What one flush has written.
@@ -63,27 +63,28 @@ impl Rewrites {
     }
 }
 
-/// Whether the notes show that `read`, which finds `lent` at the end of `span`, did at its start too.
-pub(super) fn is_unchanged(
+/// The keys in which `lent`, as read at the end of `span`, may differ from the same read at its start.
+/// `None` if the notes can't tell.
+pub(super) fn changed(
     log: &dyn LogStore,
     slot: Slot,
     span: Range<Position>,
-    read: &KeyRead,
     lent: &Lent,
-) -> bool {
+) -> Option<BTreeSet<Vec<u8>>> {
+    // No note says when a record was appended.
+    if lent.has_records() {
+        return None;
+    }
     let notes: Vec<_> = REWRITES_KEYS.filter_map(|key| note_at(log, slot, key)).collect();
-    let found: BTreeSet<_> = lent.keys().map(hash).collect();
-    let (start, mut until) = (span.start, span.end);
-    while let Some(note) = notes.iter().find(|note| note.until == until && note.after < until)
-        // No note says when a record was appended.
-        && !lent.has_records()
-        && !note.put.iter().any(|hash| found.contains(hash))
-        && !note.deleted.iter().any(|key| read.covers(key))
-    {
+    let (start, mut until, mut changed) = (span.start, span.end, BTreeSet::new());
+    loop {
+        let note = notes.iter().find(|note| note.until == until && note.after < until)?;
+        let put = BTreeSet::from_iter(&note.put);
+        changed.extend(lent.keys().filter(|key| put.contains(&hash(key))).map(Vec::from));
+        changed.extend(note.deleted.iter().filter(|key| lent.covers(key)).cloned());
         if note.after.index <= start.index {
-            return (note.after..until).contains(&start);
+            return (note.after..until).contains(&start).then_some(changed);
         }
         until = note.after;
     }
-    false
 }

@@ -1,5 +1,6 @@
 //! Reads that one replica makes for another.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use minicbor::{Decode, Encode};
 
 use super::attempt::{Found, SCAN_BYTES};
 use super::{Kv, Loaded, Read};
-use crate::DiskError;
+use crate::{DiskError, Version};
 
 /// A scan is made in steps of so many keys, until it has enough.
 const SCAN_STEP: usize = 16;
@@ -36,7 +37,13 @@ pub(crate) struct Lent {
     is_all: bool,
     #[n(3)]
     records: Vec<(u64, Blob)>,
+    /// The keys of a scan that the lender has written since, which the borrower must read itself.
+    #[n(4)]
+    changed: Option<Vec<Blob>>,
 }
+
+/// The first version whose replicas heed [`Lent::changed`].
+pub(crate) const PARTIAL_LOANS_VERSION: Version = 7;
 
 impl Lent {
     pub(crate) fn has_records(&self) -> bool {
@@ -46,18 +53,30 @@ impl Lent {
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
         self.pairs.iter().map(|(key, _)| &key.0[..])
     }
-}
 
-impl KeyRead {
-    /// Whether it could have found `key`.
+    /// Whether its read would have found `key`.
     pub(crate) fn covers(&self, key: &[u8]) -> bool {
-        match self {
-            Self::Key(own) => own.0 == key,
-            Self::Scan(prefix, _) => key.starts_with(&prefix.0),
-            Self::Records(..) => false,
+        match &self.read {
+            KeyRead::Key(own) => own.0 == key,
+            KeyRead::Scan(prefix, after) => {
+                key.starts_with(&prefix.0)
+                    && after.as_ref().is_none_or(|after| after.0 < key)
+                    && (self.is_all || self.keys().last() >= Some(key))
+            }
+            KeyRead::Records(..) => false,
         }
     }
 
+    /// Leaves the `changed` keys to the borrower. `None` if that leaves it the very key that it can't read.
+    pub(crate) fn without(mut self, changed: BTreeSet<Vec<u8>>) -> Option<Self> {
+        self.pairs.retain(|(key, _)| !changed.contains(&key.0[..]));
+        let is_of_use = changed.is_empty() || matches!(self.read, KeyRead::Scan(..));
+        self.changed = Some(changed.into_iter().map(|key| Blob(key.into())).collect());
+        is_of_use.then_some(self)
+    }
+}
+
+impl KeyRead {
     pub(crate) fn of(read: &Read) -> Self {
         match read.clone() {
             Read::Key(key) => Self::Key(Blob(key)),
@@ -92,12 +111,32 @@ impl Kv {
             }
         }
         let pairs = pairs.into_iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
-        (!self.is_lost()).then(|| Lent { read: read.clone(), pairs, is_all, records })
+        (!self.is_lost()).then(|| Lent {
+            read: read.clone(),
+            pairs,
+            is_all,
+            records,
+            changed: None,
+        })
     }
 
     /// Lets `lent` stand for what is flushed. It is of this replica's present state, so it differs
     /// from that only in keys that later writes cover anyway.
-    pub(crate) fn borrow(&self, lent: Lent, loaded: &mut Loaded) -> Read {
+    ///
+    /// It waits for the disk if the lender has left keys out, and gives `None` if one of those is damaged.
+    pub(crate) fn borrow(&self, mut lent: Lent, loaded: &mut Loaded) -> Option<Read> {
+        for key in lent.changed.take().into_iter().flatten() {
+            let own = match self.fresh.get(&key.0).or_else(|| self.sealed.get(&key.0)) {
+                Some(recent) => recent.clone(),
+                None => self.wait_for(|store| store.get(self.slot(), &key.0)).ok()?,
+            };
+            lent.pairs.extend(own.map(|value| (key, Blob(value))));
+        }
+        lent.pairs.sort_by(|a, b| a.0.0.cmp(&b.0.0));
+        // The scan could not go on from an empty page.
+        if lent.pairs.is_empty() && !lent.is_all {
+            return None;
+        }
         let mut pairs = lent.pairs.into_iter().map(|(key, value)| (key.0, value.0));
         let (read, found) = match lent.read {
             KeyRead::Records(log, Range { start: from, end: to }, max_bytes) => {
@@ -112,7 +151,7 @@ impl Kv {
         };
         loaded.align(&self.version);
         loaded.insert(read.clone(), found);
-        read
+        Some(read)
     }
 
     /// Takes the reads that have met damaged keys, or a damaged index of history, out of `loaded`, so

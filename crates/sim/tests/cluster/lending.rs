@@ -11,8 +11,6 @@ type Keys = BTreeMap<Bytes, Bytes>;
 const FLUSH_MS: u64 = 30_000;
 /// The first byte of the keys of claimed names, which no later command here reads.
 const CLAIMS: u8 = 1;
-/// That of an account's writers, which are only ever read together, and so are lent together.
-const UNBARRED: u8 = 13;
 
 struct Story {
     world: World,
@@ -80,18 +78,7 @@ fn try_keys(peer_replica_flushes: bool, chosen: impl Fn(bool) -> bool) {
     let Story { mut world, keys, .. } = story();
     world.run_for(2 * FLUSH_MS);
     let due = world.disk(1).keys();
-    let has_changed = |key: &Bytes| {
-        let read = if key[0] == UNBARRED { &key[..1 + 32] } else { &key[..] };
-        let found = |all: &Keys| {
-            Vec::from_iter(
-                all.clone()
-                    .into_iter()
-                    .filter(|(it, _)| it == key || read.len() < key.len() && it.starts_with(read)),
-            )
-        };
-        found(&keys) != found(&due)
-    };
-    let kinds = keys.keys().map(|key| ((key[0], has_changed(key)), key));
+    let kinds = keys.iter().map(|(key, value)| ((key[0], due.get(key) != Some(value)), key));
     let kinds: BTreeMap<_, _> =
         kinds.filter(|((_, has_changed), _)| chosen(*has_changed)).collect();
     assert!(kinds.len() > 3);
