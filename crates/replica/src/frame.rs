@@ -76,6 +76,11 @@ pub(crate) enum Item {
     AskKeys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] KeyRead),
     #[n(13)]
     Keys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] Lent),
+    /// Pin your state once you have applied just this much, and tell the voters its digest.
+    #[n(14)]
+    Compare(#[n(0)] ShardId, #[n(1)] Position),
+    #[n(15)]
+    Digest(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] [u8; 16]),
     /// From the leaders of all groups that have just fallen quiet.
     #[n(30)]
     Commits(#[n(0)] Vec<CommitNotice>),
@@ -83,6 +88,9 @@ pub(crate) enum Item {
 
 /// The first version with [`Item::Commits`].
 pub(crate) const COMMITS_VERSION: Version = 6;
+
+/// The first with [`Item::Compare`].
+pub(crate) const COMPARISONS_VERSION: Version = 7;
 
 /// A heartbeat of Raft's that is not answered.
 #[derive(Clone, Copy, Encode, Decode)]

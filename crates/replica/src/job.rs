@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::digest::{Progress, Reading};
 use crate::disk::{
     EXTENT_BYTES, LogOp, Records, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps,
     Tiers,
@@ -12,7 +13,7 @@ use crate::disk::{
 use crate::kv::{Damage, Load, Loaded, Pinned};
 use crate::old_entries::OldEntries;
 use crate::outside::Count;
-use crate::stored::{self, Checkpoint, NO_CHECKPOINT};
+use crate::stored::{self, Checkpoint, NO_CHECKPOINT, Position};
 use crate::transfer::{Cursor, Part, Summary};
 use crate::{Counter, Disk, DiskError, History, NodeId, ShardId};
 
@@ -89,6 +90,7 @@ pub(crate) enum Work {
         history: History,
     },
     Scrub(Pinned, Cursor),
+    Digest(ShardId, Position, Box<Reading>),
     Load(ShardId, Load),
     Retry(crate::read_watch::Retry),
     /// Reads entries for a follower that is behind.
@@ -128,6 +130,7 @@ pub(crate) enum Outcome {
     Supply(NodeId, ShardId, Damage, Option<Vec<(u64, Bytes)>>),
     /// Where the scrub goes on in this replica, if anywhere.
     Scrub(Result<Option<Cursor>, DiskError>),
+    Digest(ShardId, Position, Result<Progress, DiskError>),
     Load(ShardId, Loaded),
     Retry,
     OldLog(ShardId, OldEntries),
@@ -147,6 +150,7 @@ impl Job {
             | Work::Receive { .. }
             | Work::Supply { .. }
             | Work::Scrub(..)
+            | Work::Digest(..)
             | Work::Compact => JobQueue::Bulk,
             _ => JobQueue::State,
         }
@@ -233,6 +237,7 @@ impl Job {
                 let records = records.ok().filter(has_come_so_far);
                 Outcome::Supply(to, shard, asked, records)
             }
+            Work::Digest(shard, at, reading) => Outcome::Digest(shard, at, reading.step()),
             Work::Scrub(state, from) => Outcome::Scrub(Part::whole(&state, from).map(|it| it.next)),
         })
     }

@@ -59,6 +59,9 @@ pub struct Status {
     pub copied_bytes: u64,
     /// Damaged runs of history that were replaced from other replicas since it started.
     pub repairs: u64,
+    /// How often a comparison has found that a replica here differs, since it started.
+    #[serde(default)]
+    pub differences: u64,
     /// Replicas with such a run that is yet to be replaced.
     pub awaits_repair: usize,
     /// The shards whose replicas here have such a run, or have yet to be searched for more.
@@ -100,6 +103,7 @@ impl Status {
         self.log_bytes += lane.log_bytes;
         self.copied_bytes += lane.copied_bytes;
         self.repairs += lane.repairs;
+        self.differences += lane.differences;
         self.awaits_repair += lane.awaits_repair;
         self.reads.misses += lane.reads.misses;
         self.reads.waits += lane.reads.waits;

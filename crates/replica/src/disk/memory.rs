@@ -239,6 +239,17 @@ impl MemoryDisk {
         }
     }
 
+    /// Changes the flushed value of each replica's first key from `key` on. No read fails.
+    pub fn falsify_key(&self, key: &[u8]) {
+        for state in self.lock().contents.states.values_mut() {
+            let mut keys =
+                state.keys.range_mut::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+            keys.next()
+                .into_iter()
+                .for_each(|(_, value)| *value = [value, &b"!"[..]].concat().into());
+        }
+    }
+
     /// The flushed keys of the replica that has the most, damaged or not.
     pub fn keys(&self) -> BTreeMap<Bytes, Bytes> {
         let inner = self.lock();

@@ -219,6 +219,7 @@ impl<M: Machine> Host<M> {
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);
+        self.rafts(RaftHost::tick_comparisons);
     }
 
     /// A lane that its node no longer runs has lost its replicas, and can't say so itself.

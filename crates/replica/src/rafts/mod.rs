@@ -1,6 +1,7 @@
 //! A set of replicas, and the disk work that they need. It reads what the node's control knows.
 
 mod backup;
+mod comparisons;
 mod copies;
 mod partials;
 mod peers;
@@ -39,6 +40,7 @@ pub(crate) struct RaftHost<M: Machine> {
     partials: partials::Partials,
     repairs: repair::Repairs,
     scrub: scrub::Scrub,
+    comparisons: comparisons::Comparisons,
     /// Peer replicas' questions that wait for a write to the log.
     questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
 }
@@ -57,6 +59,7 @@ impl<M: Machine> RaftHost<M> {
             partials: Default::default(),
             repairs: Default::default(),
             scrub: scrub::Scrub::load(disk),
+            comparisons: Default::default(),
             questions: BTreeMap::new(),
         }
     }

@@ -110,6 +110,8 @@ impl<M: Machine> RaftHost<M> {
             Item::Chunk(chunk) => self.take_chunk(cx, from, *chunk),
             Item::ChunkAnswer(copy, answer) => self.take_chunk_answer(cx, copy, *answer),
             Item::AskRecords(shard, asked) => self.take_records_question(from, shard, asked),
+            Item::Compare(shard, at) => self.take_comparison(cx, shard, at),
+            Item::Digest(shard, at, digest) => self.take_digest(cx, from, (shard, at), digest),
             Item::AskKeys(shard, at, read) => self.with_group(cx, shard, |group, cx| {
                 if let Some(lent) = group.lend(cx, at, &read) {
                     cx.send(from, &Item::Keys(shard, at, lent));

@@ -70,6 +70,7 @@ impl<M: Machine> RaftHost<M> {
             log_bytes: self.storage.log_bytes,
             copied_bytes: self.copies.sent_bytes,
             repairs: self.repairs.count,
+            differences: self.comparisons.differences,
             reads: shared.reads,
             damaged_histories: self.damaged_histories().collect(),
             awaits_repair: self.groups.values().filter(|it| it.kv.damage().is_some()).count(),
@@ -220,6 +221,10 @@ impl<M: Machine> RaftHost<M> {
         let histories = self.damaged_histories().count();
         if histories > 0 {
             troubles.push(format!("it has found damaged history, and has {histories} replicas left to check and repair"));
+        }
+        let undecided = self.groups.iter().filter(|(_, group)| group.comparison.is_undecided);
+        for (shard, _) in undecided {
+            troubles.push(format!("the replicas of shard {shard} differ, and no majority agrees; restore a backup, or give the node that you doubt an empty disk"));
         }
         let stuck = self.repairs.stuck();
         if stuck > 0 {

@@ -559,6 +559,7 @@ impl<M: Machine> RaftHost<M> {
             Outcome::Answer(..)
             | Outcome::Receive(..)
             | Outcome::Supply(..)
+            | Outcome::Digest(..)
             | Outcome::Scrub(_) => self.storage.bulk_since_ms = None,
             Outcome::Compact(_) => {
                 let took_ms = self.storage.bulk_since_ms.take().map_or(0, |it| cx.now_ms - it);
@@ -636,6 +637,10 @@ impl<M: Machine> RaftHost<M> {
                 Ok(())
             }
             Outcome::Retry => Ok(()),
+            Outcome::Digest(shard, at, result) => {
+                self.digest_step_done(cx, (shard, at), result);
+                Ok(())
+            }
             Outcome::Scrub(result) => {
                 self.scrubbed(cx, result);
                 Ok(())

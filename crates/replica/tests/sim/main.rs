@@ -4,6 +4,7 @@
 mod chaos;
 mod checker;
 mod cold;
+mod comparisons;
 mod copies;
 mod damage;
 mod errors;

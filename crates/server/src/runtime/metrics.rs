@@ -108,6 +108,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("elections_won_total", "Elections won, hand-overs included.", status.elections_won),
         ("log_bytes", "Commands in the write-ahead log.", status.log_bytes),
         ("copied_bytes_total", "Shard copies sent.", status.copied_bytes),
+        ("differences_total", "Comparisons in which a replica differed.", status.differences),
         ("repairs_total", "Damaged runs of history replaced.", status.repairs),
         ("repairs_waiting", "Replicas with a damaged run of history.", status.awaits_repair as u64),
         ("files_short_shards", "Shards of whose files this node lacks some pieces.", report.files.short.len() as u64),
