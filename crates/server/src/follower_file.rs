@@ -6,7 +6,7 @@ use std::sync::{Mutex, mpsc};
 use anyhow::Result;
 use lanternpost_replica::{FollowerNote, Followers};
 
-use crate::files;
+use crate::twin_files;
 
 const FOLLOWERS: &str = "followers.json";
 
@@ -19,14 +19,10 @@ pub(crate) struct FollowerFile {
 impl FollowerFile {
     pub fn open(dir: &Path) -> Result<Self> {
         let (path, (unwritten, lists)) = (dir.join(FOLLOWERS), mpsc::channel::<Followers>());
-        let found = path.exists().then(|| files::read_json(&path)).transpose();
-        let found = found.unwrap_or_else(|error| {
-            tracing::warn!("{error:#}; going on with the data folder's list of followers");
-            None
-        });
+        let found = twin_files::read(&path)?;
         std::thread::Builder::new().name("followers".into()).spawn(move || {
             for list in lists {
-                if let Err(error) = files::write_json(&path, &Vec::from_iter(list.counts())) {
+                if let Err(error) = twin_files::write(&path, &Vec::from_iter(list.counts())) {
                     tracing::warn!("{error:#}; a data folder that is put back may miss a follower");
                 }
             }
@@ -48,12 +44,18 @@ impl FollowerNote for FollowerFile {
 
 #[cfg(test)]
 mod tests {
+    use lanternpost_replica::BackupFolder;
+
     use super::*;
 
     #[test]
-    fn an_empty_file_stops_no_node() {
+    fn an_empty_file_stops_no_node_and_loses_no_follower() {
         let dir = tempfile::tempdir().unwrap();
-        std::fs::write(dir.path().join(FOLLOWERS), "").unwrap();
-        assert_eq!(FollowerFile::open(dir.path()).unwrap().read(), Followers::default());
+        let (path, folder) =
+            (dir.path().join(FOLLOWERS), BackupFolder { number: 1, path: "a".into() });
+        twin_files::write(&path, &[(&folder, 1)]).unwrap();
+        std::fs::write(path, "").unwrap();
+        let found = FollowerFile::open(dir.path()).unwrap().read();
+        assert_eq!(found, Followers::from_counts(vec![(folder, 1)]));
     }
 }

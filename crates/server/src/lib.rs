@@ -18,6 +18,7 @@ pub mod runtime;
 pub mod s3;
 pub mod settings;
 pub mod token;
+mod twin_files;
 mod usage;
 
 pub use control::Report;
