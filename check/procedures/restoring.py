@@ -14,10 +14,11 @@ from check.procedures.world import World
 GIVE_UP = "--give-up-messages"
 NO_LEDGER = "--without-ledger"
 _MISSED = "--missed"
+_REPLACE = "--give-up-later-backup"
 PLAIN: list[list[str]] = [[], [_MISSED]]
 """Options with which a restore gives nothing up."""
 LEDGERLESS = [[NO_LEDGER, *more, *rest] for more in ([], [GIVE_UP]) for rest in PLAIN]
-ANY = [*PLAIN, *([GIVE_UP, *rest] for rest in PLAIN), *LEDGERLESS]
+ANY = [*PLAIN, *([GIVE_UP, _REPLACE, *rest] for rest in PLAIN), *LEDGERLESS]
 
 
 def _spellings(world: World, backup: Backup, names: list[str]) -> Iterator[list[str]]:

@@ -60,6 +60,9 @@ pub struct LedgerStatus {
     /// Why it can't reach the ledger, if other nodes can. It then leads as little as it can.
     #[serde(default)]
     pub cut: Option<String>,
+    /// A ledger in which the runtime's scrub has found damage.
+    #[serde(default)]
+    pub damaged: Option<LedgerId>,
     /// The shards that it leads.
     pub shards: BTreeMap<ShardId, ShardLedger>,
 }

@@ -99,7 +99,9 @@ impl LedgerSummary {
         let place = present_place(choice.as_ref(), &holders);
         let followers = reports.clone().flat_map(|it| &it.followers).map(|it| &it.0);
         let is_away = place.iter().flat_map(Place::identity).any(|it| !holders.contains_key(&it));
+        let live = choice.as_ref().and_then(Choice::live);
         let least = match &place {
+            Some(_) if reports.clone().any(|it| it.ledger.damaged == live) => LedgerState::Damaged,
             Some(_) if is_away => LedgerState::Down,
             Some(_) => LedgerState::Whole,
             None if reports.clone().any(|it| it.status.active_version >= LEDGER_VERSION) => {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_server::audit::STANDING_PART;
-use lanternpost_server::ledger::Place;
+use lanternpost_server::ledger::{Place, knock};
 use lanternpost_server::token::{Restore, Token, TokenLedger};
 use lanternpost_wire::era_rank;
 
@@ -24,6 +24,12 @@ pub struct RestoreOptions {
     /// Go on although the backup lacks messages that it was given, and restore the earlier state
     #[arg(long)]
     pub give_up_messages: bool,
+    /// Go on although the ledger's bucket has a later backup, which the new nodes will replace
+    #[arg(long)]
+    pub give_up_later_backup: bool,
+    /// Go on although old nodes still use the ledger. They stop, and what they have saved since the backup is lost
+    #[arg(long)]
+    pub stop_old_nodes: bool,
     /// Old nodes that are off for good. Needed for each whose address no new node takes
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub off: Vec<String>,
@@ -78,8 +84,17 @@ impl Operator {
         &self,
         backup: &BackupPlace,
         sites: &[Site],
-        RestoreOptions { give_up_files, give_up_messages, off, without_ledger, ledger, missed }: &RestoreOptions,
+        options: &RestoreOptions,
     ) -> Result<Restoring> {
+        let RestoreOptions {
+            give_up_files,
+            give_up_messages,
+            off,
+            without_ledger,
+            ledger,
+            missed,
+            ..
+        } = options;
         self.authority()?;
         let mut backup = backup.open()?;
         backup.check_authority(&self.credentials.authority)?;
@@ -123,16 +138,27 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        // The new nodes' backup would take the place of that one.
+        if !options.stop_old_nodes && backup.active_version() >= Some(knock::VERSION) {
+            ledger.iter().try_for_each(|it| it.ensure_unused())?;
+        }
+        // The new nodes' backup would take the place of that one. In the same bucket, that is what an
+        // earlier state gives up.
+        let places = backup.access().zip(ledger.as_ref());
+        let is_same = places.is_some_and(|(own, it)| own.place().text() == it.word().place);
+        let may_replace = options.give_up_later_backup || *give_up_messages && is_same;
         let is_outrun = ledger.as_ref().map(|it| backup.extent().is_outrun_in(it.store()));
-        let replaces_later_backup = match is_outrun.transpose() {
-            Err(_) if *give_up_messages => true,
-            is_outrun => is_outrun? == Some(true),
-        };
+        let replaces_later_backup =
+            match is_outrun.transpose() {
+                Err(_) if may_replace => true,
+                is_outrun => is_outrun.context(
+                    "can't tell whether the ledger's bucket has a later backup; if that is beyond \
+                     repair, pass --give-up-later-backup",
+                )? == Some(true),
+            };
         ensure!(
-            !replaces_later_backup || *give_up_messages,
+            !replaces_later_backup || may_replace,
             "the backup in the bucket of the cluster's ledger is later than this one; \
-             restore from that bucket's URL, or give its later messages up for good with --give-up-messages"
+             restore from that bucket's URL, or give its later messages up for good with --give-up-later-backup"
         );
         let audit = self.audit_log_for(&backup, ledger.iter().flat_map(|it| it.stores()))?;
         if let Some(by) = self.revoked_by()? {

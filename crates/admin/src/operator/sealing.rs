@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_backup::{Chain, Choice, Claim, Halt, Intent, LedgerId, Mark, Recovery, Sealed};
+use lanternpost_server::ledger::knock::{self, Knock};
 use lanternpost_server::ledger::{Access, Place};
 use lanternpost_server::token::{SealedLedger, TokenLedger};
 use lanternpost_store::ROLL_CALL_VERSION;
@@ -219,6 +220,26 @@ impl LiveLedger {
     /// The latest era in which any shard has claimed it.
     pub fn claimed_era(&self) -> u64 {
         latest_era(self.latest.eras.1, self.previous.as_ref())
+    }
+
+    /// Fails if a cluster still runs on it, which a claim would stop.
+    pub fn ensure_unused(&self) -> Result<()> {
+        if self.latest.shelf.access.is_none() {
+            return Ok(());
+        }
+        let (store, knock) = (self.store(), Knock(rand::random()));
+        store.run(knock.put())?;
+        std::thread::sleep(2 * knock::LOOK_EVERY);
+        let answerer = knock.answerer(&store.run(knock::list())?);
+        // They are empty, and a key may have no right to delete.
+        knock.deletions(answerer).try_for_each(|it| store.run(it).map(drop)).ok();
+        ensure!(
+            answerer.is_none(),
+            "a cluster still runs on the ledger in {}, and this restore would stop it. To rehearse, pass \
+             --without-ledger. Otherwise switch its nodes off, or pass --stop-old-nodes if you can't",
+            self.latest.shelf.place
+        );
+        Ok(())
     }
 
     /// Stops the old cluster's changes for good, and fixes which records the new nodes replay. They go

@@ -81,11 +81,11 @@ impl LocalCluster {
         self.restore_giving_up(backup, false)
     }
 
-    /// The same, but it may give up messages that the backup lacks.
+    /// The same, but it may give up a later backup in the ledger's bucket.
     pub fn restore_giving_up(
         &mut self,
         backup: &Path,
-        give_up_messages: bool,
+        give_up_later_backup: bool,
     ) -> Result<Vec<usize>> {
         self.kill_follower()?;
         let first = self.nodes.len();
@@ -101,7 +101,7 @@ impl LocalCluster {
         // Each copy of a local cluster's folder is a cluster of its own.
         let options = lanternpost_admin::RestoreOptions {
             missed: Some(0),
-            give_up_messages,
+            give_up_later_backup,
             ..Default::default()
         };
         for token in self.operator.restore_with(backup, &sites, &options)?.tokens {

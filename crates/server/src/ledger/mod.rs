@@ -4,6 +4,7 @@
 //! the follower in whose folder it is.
 
 mod access;
+pub mod knock;
 pub mod link;
 pub(crate) mod note;
 mod place;

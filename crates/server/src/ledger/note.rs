@@ -6,20 +6,16 @@ use std::sync::mpsc;
 use anyhow::Result;
 use lanternpost_backup::Choice;
 
-use crate::files;
+use crate::twin_files;
 
 const FILE: &str = "ledger.json";
 
-pub fn read(dir: &Path) -> Option<Choice> {
-    let path = dir.join(FILE);
-    path.exists().then(|| files::read_json(&path)).transpose().unwrap_or_else(|error| {
-        tracing::warn!("{error:#}; going on with what the data and the peers say of the ledger");
-        None
-    })
+pub fn read(dir: &Path) -> Result<Option<Choice>> {
+    twin_files::read(&dir.join(FILE))
 }
 
 pub fn write(dir: &Path, word: &Choice) -> Result<()> {
-    files::write_json(&dir.join(FILE), word)
+    twin_files::write(&dir.join(FILE), word)
 }
 
 /// Starts a thread that writes each word that it is sent, and ends with the sender.

@@ -205,7 +205,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         },
         followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
-        ledger: ledger_status(shared).await?,
+        ledger: LedgerStatus { damaged: shared.ledger.damaged(), ..ledger_status(shared).await? },
         audit: Some(shared.audit.status()),
         awaits_backup: shared.settings.awaits_backup,
         ledger_routes: shared.ledger.places(),

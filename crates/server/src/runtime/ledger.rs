@@ -19,7 +19,7 @@ use super::Shared;
 use super::input::{Input, visit};
 use crate::control::{Holder, LedgerOrder, Reply};
 use crate::ledger::link::{Asker, PULSE};
-use crate::ledger::{Access, Place, Store, note};
+use crate::ledger::{Access, Place, Store, knock, note};
 use crate::token::InvitationKey;
 
 /// How long the node waits for one operation.
@@ -42,6 +42,8 @@ struct Known {
     followers: BTreeMap<u64, (Place, Arc<Asker>)>,
     /// By their places, each with why it can't be opened, if it can't.
     stores: BTreeMap<String, Result<Arc<Store>, String>>,
+    /// The ledger in which this node's scrub has found damage.
+    damaged: Option<LedgerId>,
 }
 
 impl Known {
@@ -62,7 +64,7 @@ impl Routes {
             known: Mutex::default(),
         };
         Access::load_all(dir)?.iter().for_each(|access| routes.add(access));
-        note::read(dir).into_iter().for_each(|word| node.learn_ledger(word));
+        note::read(dir)?.into_iter().for_each(|word| node.learn_ledger(word));
         Ok(routes)
     }
 
@@ -80,6 +82,14 @@ impl Routes {
 
     pub fn note(&self, word: Choice) {
         self.notes.send(word).ok();
+    }
+
+    pub fn note_damage(&self, ledger: Option<LedgerId>) {
+        self.known().damaged = ledger;
+    }
+
+    pub fn damaged(&self) -> Option<LedgerId> {
+        self.known().damaged
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -116,6 +126,25 @@ pub(super) fn send(shared: &Arc<Shared>, lane: u8, request: LedgerRequest) {
         let result = result.map_err(|cause| format!("{}: {cause}", own.settings.node.name));
         own.lane(lane).send(Input::Visit(Box::new(move |node| node.ledger_done(ticket, result))));
     });
+}
+
+/// Tells a restore that is about to claim the ledger that this cluster still runs on it.
+pub(super) async fn answer_knocks(shared: Arc<Shared>) {
+    let due = |node: &mut NodeLane| {
+        let is_due = node.host().leads(0) && node.host().active_version() >= knock::VERSION;
+        node.ledger_choice().filter(|it| is_due && !it.is_retired)
+    };
+    while let Ok(word) = visit(&shared, due).await {
+        // A follower's folder has its lock for this.
+        if let Some(Ok(store)) = word.map(|it| shared.ledger.store(&it.place))
+            && let Ok(listing) = in_time(store.run(knock::list())).await
+        {
+            for answer in knock::answers(&listing, shared.settings.node.id) {
+                in_time(store.run(answer)).await.ok();
+            }
+        }
+        tokio::time::sleep(knock::LOOK_EVERY).await;
+    }
 }
 
 pub(super) async fn obey(shared: &Arc<Shared>, order: LedgerOrder) -> Result<()> {

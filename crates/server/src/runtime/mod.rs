@@ -39,6 +39,7 @@ mod inbox_files;
 mod input;
 mod inquiries;
 mod ledger;
+mod ledger_scrub;
 mod line;
 mod link;
 mod links;
@@ -262,6 +263,8 @@ fn serve(dir: &Path) -> Result<()> {
     process::watch_for_stop(&shared, signals)?;
     front.spawn(audit::keep(shared.clone()));
     front.spawn(stranded::watch(shared.clone()));
+    front.spawn(ledger::answer_knocks(shared.clone()));
+    front.spawn(ledger_scrub::keep(shared.clone()));
     let me = &shared.settings.node;
     let carried = shared.room.free(false);
     tracing::info!(

@@ -317,9 +317,73 @@ mod bucket {
         let current = begin_restore(&cluster, cluster.operator(), &cluster.backup_dir()).unwrap();
         assert!(!current.replaces_later_backup);
         let restore = format!("restore {} new={}", stale.display(), cluster.nodes()[0].addr);
-        shell.fails(&command(&cluster, &restore), "is later than this one");
-        let output = shell.output(&command(&cluster, &format!("{restore} --give-up-messages")));
+        for option in ["", " --give-up-messages"] {
+            shell
+                .fails(&command(&cluster, &format!("{restore}{option}")), "is later than this one");
+        }
+        let output = shell.output(&command(&cluster, &format!("{restore} --give-up-later-backup")));
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() && said.contains("may have later messages"), "{said}");
     }
+}
+
+#[test]
+fn a_rehearsal_that_reaches_only_the_ledger_does_not_stop_the_live_cluster() {
+    let (cluster, shell) = (lone(), Shell::new());
+    let ada = Ada::sign_up(&cluster);
+    keep_ledger_in_folder(&cluster, &shell);
+    back_up(&cluster, &shell.path("nightly"));
+    copy_operator(&cluster, &shell.path("other"));
+    // On the rehearsal's network, no node has the live one's address.
+    let (live, unused) = (cluster.nodes()[0].addr.clone(), "127.0.0.1:1");
+    for file in ["other/roster.json", "nightly/addresses.json"] {
+        let text = std::fs::read_to_string(shell.path(file)).unwrap();
+        std::fs::write(shell.path(file), text.replace(&live, unused)).unwrap();
+    }
+    let restore = format!("cluster --operator other restore nightly new={unused}");
+    shell.fails(&restore, "a cluster still runs on the ledger");
+    ada.remove_stolen();
+    shell.run(&format!("{restore} --stop-old-nodes"));
+    wait_for(&cluster, LedgerState::Superseded);
+}
+
+#[test]
+fn a_suspension_from_an_outage_comes_back_after_a_restore() {
+    let ((mut cluster, _ada), shell) = (followed(1), Shell::new());
+    cluster.kill_follower().unwrap();
+    wait_for(&cluster, LedgerState::Down);
+    shell.fails(&command(&cluster, "account suspend ada"), "the ledger is down");
+    cluster.kill(0).unwrap();
+    cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    assert!(!cluster.operator().account("ada").unwrap().suspended);
+    shell.run(&command(&cluster, "wait"));
+    assert!(cluster.operator().account("ada").unwrap().suspended);
+    shell.run(&command(&cluster, "account resume ada"));
+    shell.run(&command(&cluster, "wait"));
+    assert!(!cluster.operator().account("ada").unwrap().suspended);
+}
+
+#[test]
+fn a_ledger_that_has_lost_an_old_record_is_replaced_by_a_whole_one() {
+    let mut cluster = Cluster::with(1, |it| {
+        (it.replicas, it.shards, it.tuning.scrub_every_ms) = (1, 1, 1_000);
+    });
+    let (shell, ada) = (Shell::new(), Ada::sign_up(&cluster));
+    keep_ledger_in_folder(&cluster, &shell);
+    back_up(&cluster, &shell.path("nightly"));
+    ada.remove_stolen();
+    ada.phone.set_online(false);
+    let first = cluster.status().unwrap().ledger.choice.unwrap().id;
+    let entries = |dir| std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let claim = entries(shell.path(&format!("store/{first:016x}/00000/records"))).min().unwrap();
+    std::fs::write(entries(claim).min().unwrap(), "damaged").unwrap();
+    cluster.wait_for_status("a new ledger is whole", |it| {
+        let is_new = it.ledger.choice.as_ref().is_some_and(|word| word.id > first);
+        is_new && it.ledger.state == LedgerState::Whole
+    });
+    cluster.kill(0).unwrap();
+    cluster.restore_from(&shell.path("nightly")).unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    ada.assert_removal_holds_with_no_quarantine();
 }
