@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
+pub use crate::disk::Outline;
 use crate::disk::{Keys, LogOp, LogStore, Slot, Snapshot, StateWrite};
 use crate::frame::Restored;
 use crate::kv::{Pinned, Tapped};
@@ -58,10 +59,25 @@ impl Export {
         Pages::new(Box::new(self.state), ends, page_bytes)
     }
 
-    /// The first log from `from` on, with the positions from its floor up to its last record.
-    pub fn next_log(&self, from: u64) -> Result<Option<(u64, Range<u64>)>, DiskError> {
-        let Some(log) = self.state.next_log(from)? else { return Ok(None) };
-        Ok(Some((log, self.state.floor(log)?..self.state.last(log)?.unwrap_or(0))))
+    /// The first log from `from` on that is `wanted`. This only steps through the index, and reads no record.
+    pub fn find_log(
+        &self,
+        mut from: u64,
+        wanted: impl Fn(u64, Outline) -> bool,
+    ) -> Result<Option<u64>, DiskError> {
+        while let Some(log) = self.state.next_log(from)? {
+            if self.state.outline(log)?.is_some_and(|it| wanted(log, it)) {
+                return Ok(Some(log));
+            }
+            let Some(next) = log.checked_add(1) else { break };
+            from = next;
+        }
+        Ok(None)
+    }
+
+    /// The positions of a log from its floor up to its last record.
+    pub fn movable(&self, log: u64) -> Result<Range<u64>, DiskError> {
+        Ok(self.state.floor(log)?..self.state.last(log)?.unwrap_or(0))
     }
 
     /// Visits the records within `positions` that have not moved, while `visit` wants more.

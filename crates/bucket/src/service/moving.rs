@@ -182,11 +182,10 @@ fn compare(
     let (_, runs) = holds.encode_moved(segment.id);
     let (mut own, mut floors) = (OldRecords::new(), Vec::new());
     for last in runs.chunk_by(|a, b| a.log == b.log).filter_map(<[_]>::last) {
-        let found = shard.next_log(last.log)?;
-        let Some((log, movable)) = found.filter(|it| it.0 == last.log && last.last < it.1.end)
-        else {
+        let (log, movable) = (last.log, shard.movable(last.log)?);
+        if last.last >= movable.end {
             return Ok(None);
-        };
+        }
         shard.records(log, movable.start..last.last + 1, |pos, it| {
             own.insert((log, pos), it).is_none()
         })?;

@@ -14,7 +14,7 @@ use super::layout::{Generation, Layout};
 use super::recent::RecentExtents;
 use super::segments::{self, Extent, Segments};
 use super::tree::Version;
-use super::{DiskError, Pairs, Slot, Snapshot};
+use super::{DiskError, Outline, Pairs, Slot, Snapshot};
 use crate::{moved, stored};
 
 pub(super) const END: (u64, u64) = (u64::MAX, u64::MAX);
@@ -180,6 +180,16 @@ impl Snapshot for Flushed {
 
     fn last(&self, log: u64) -> Result<Option<u64>, DiskError> {
         self.last_until(log, u64::MAX)
+    }
+
+    fn outline(&self, log: u64) -> Result<Option<Outline>, DiskError> {
+        let mut all = None::<Outline>;
+        for run in self.layout()?.generations.iter().flat_map(|it| self.runs_of(it, log, 0)) {
+            let Extent { first, last, length, .. } = run?;
+            let own = Outline { first: first.unwrap_or(0), last, most_bytes: length as u64 };
+            all = Some(all.map_or(own, |it| it.and(own)));
+        }
+        Ok(all)
     }
 
     fn records(

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
+    Outline,
     Disk, DiskError, LogOp, LogStore, Miss, Pairs, Records, Regrouped, Slot, Snapshot, Space,
     StateStore, StateWrite, Steps, Tiers,
 };
@@ -578,6 +579,11 @@ impl Snapshot for State {
     fn last(&self, log: u64) -> Result<Option<u64>, DiskError> {
         let mut records = self.records.range((log, 0)..=(log, u64::MAX));
         self.check().map(|()| records.next_back().map(|(at, _)| at.1))
+    }
+
+    fn outline(&self, log: u64) -> Result<Option<Outline>, DiskError> {
+        let records = self.records.range((log, 0)..=(log, u64::MAX));
+        self.check().map(|()| records.map(|(at, it)| Outline::of(at.1, it)).reduce(Outline::and))
     }
 
     fn records(

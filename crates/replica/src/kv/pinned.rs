@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 
 use super::Shared;
-use crate::disk::{Keys, Pairs, Records, Snapshot};
+use crate::disk::{Keys, Outline, Pairs, Records, Snapshot};
 use crate::{DiskError, moved};
 
 /// Recent writes over a snapshot of the disk, which a flush under way may have given some of them.
@@ -89,6 +89,12 @@ impl Snapshot for Pinned {
     fn last(&self, log: u64) -> Result<Option<u64>, DiskError> {
         let recent = self.0.records.range((log, 0)..=(log, u64::MAX)).next_back();
         Ok(self.flushed(|it| it.last(log))?.max(recent.map(|(at, _)| at.1)))
+    }
+
+    fn outline(&self, log: u64) -> Result<Option<Outline>, DiskError> {
+        let recent = self.0.records.range((log, 0)..=(log, u64::MAX));
+        let recent = recent.map(|(at, record)| Outline::of(at.1, record));
+        Ok(recent.chain(self.flushed(|it| it.outline(log))?).reduce(Outline::and))
     }
 
     fn records(

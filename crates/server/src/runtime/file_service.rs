@@ -26,6 +26,8 @@ pub(super) struct Files {
     pub service: Arc<FileService>,
     pub bucket: Arc<BucketService>,
     threads: tokio::runtime::Runtime,
+    /// Only its blocking threads are used, for the bucket's passes over whole shards.
+    _upkeep: tokio::runtime::Runtime,
 }
 
 impl Files {
@@ -41,6 +43,13 @@ impl Files {
             .on_thread_start(|| process::yield_cpu(process::FEEDER_NICENESS))
             .enable_all()
             .build()?;
+        // Those threads start these, which inherit their niceness. Packs stay there, since a backup must keep up.
+        let upkeep = tokio::runtime::Builder::new_current_thread()
+            .thread_name("bucket")
+            .on_thread_start(|| {
+                process::yield_cpu(process::UPKEEP_NICENESS - process::FEEDER_NICENESS);
+            })
+            .build()?;
         let settings = &shared.settings;
         let disk = settings.files.folder(&settings.data);
         disk.tidy()
@@ -53,9 +62,13 @@ impl Files {
             bucket: bucket.map(|bucket| Arc::new(bucket) as _),
             copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
         };
-        let (links, handle) = (PieceLinks::new(keys)?, threads.handle().clone());
-        let runtime = Arc::new(Threads { shared: shared.clone(), handle, links });
-        let service = FileService::start(config, runtime.clone());
+        let links = Arc::new(PieceLinks::new(keys)?);
+        let offloading_to = |pool: &tokio::runtime::Runtime| {
+            let (handle, pool) = (threads.handle().clone(), pool.handle().clone());
+            Arc::new(Threads { shared: shared.clone(), handle, pool, links: links.clone() })
+        };
+        let service = FileService::start(config, offloading_to(&threads));
+        let runtime = offloading_to(&upkeep);
         let mut pace = lanternpost_bucket::Pace::within(settings.limits.memory_share(1));
         if shared.faults.borrow().hurries_bucket {
             (pace.pack_ms, pace.fold_ms, pace.folds_per_copy) = (200, 1_000, 2);
@@ -69,7 +82,7 @@ impl Files {
             pace,
         });
         threads.spawn(bucket.clone().run());
-        Ok(Self { service, bucket, threads })
+        Ok(Self { service, bucket, threads, _upkeep: upkeep })
     }
 
     /// Does a gateway's task.
@@ -87,7 +100,9 @@ impl Files {
 struct Threads {
     shared: Arc<Shared>,
     handle: Handle,
-    links: PieceLinks,
+    /// Where work goes that waits for the disk.
+    pool: Handle,
+    links: Arc<PieceLinks>,
 }
 
 impl Site for Threads {
@@ -115,7 +130,7 @@ impl Runtime for Threads {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         let shared = self.shared.clone();
-        self.handle.spawn_blocking(move || {
+        self.pool.spawn_blocking(move || {
             disk_threads::act_out_disk_delay(&shared);
             work();
         });

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::DeviceId;
-use lanternpost_replica::{DiskError, Export, Kv};
+use lanternpost_replica::{DiskError, Export, Kv, Outline};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Body, LogHash, MessageId, Saved};
 use serde::{Deserialize, Serialize};
@@ -67,17 +67,16 @@ pub fn pick_old_records(
 ) -> Result<(OldRecords, Option<(u64, u64)>), DiskError> {
     let (mut picked, mut next, mut bytes, mut rows) = (OldRecords::new(), from, 0, 0);
     while bytes < sizes.most_bytes && rows < MOST_ROWS {
-        let Some((log, Range { start, end })) = shard.next_log(next.0)? else {
-            return Ok((picked, None));
+        let (log, begun) = match next {
+            (first, 0) => (shard.find_log(first, |log, it| may_move(log, it, sizes))?, 0),
+            (log, begun) => (Some(log), begun),
         };
-        let begun = if log == next.0 { next.1 } else { 0 };
+        let Some(log) = log else { return Ok((picked, None)) };
         next = (log + 1, 0);
-        let shelf = Shelf::of(log);
-        let end = match log {
-            _ if log == shelf.entries() => end,
-            _ if log == shelf.seals() => end.min(current_seals(shard, shelf, start)?),
-            _ => continue,
-        };
+        let (shelf, Range { start, mut end }) = (Shelf::of(log), shard.movable(log)?);
+        if log == shelf.seals() {
+            end = end.min(current_seals(shard, shelf, start)?);
+        }
         let (mut own, mut own_bytes, mut authors) = (Vec::new(), 0, BTreeSet::new());
         shard.records(log, start.max(begun)..end, |pos, record| {
             if own_bytes >= sizes.least_log_bytes.max(sizes.most_bytes - bytes) {
@@ -95,6 +94,14 @@ pub fn pick_old_records(
         }
     }
     Ok((picked, Some(next)))
+}
+
+/// Whether a log is worth reading. Most are too short, or have the seals of only one key.
+fn may_move(log: u64, Outline { first, last, most_bytes }: Outline, sizes: SegmentSizes) -> bool {
+    let shelf = Shelf::of(log);
+    most_bytes >= sizes.least_log_bytes as u64
+        && (log == shelf.entries()
+            || log == shelf.seals() && first / SEALS_PER_ENTRY < last / SEALS_PER_ENTRY)
 }
 
 /// Where the seals of the latest key record begin, or 0 if none is after the `floor`.
