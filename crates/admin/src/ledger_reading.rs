@@ -2,14 +2,15 @@
 
 use anyhow::{Context, Result, bail};
 use lanternpost_backup::{Chain, Halt, Intent, LedgerId, Place, Reading, Recovery, Sealed};
+use lanternpost_bucket::side_by_side;
 use lanternpost_server::audit::objects::Folder;
 use lanternpost_server::audit::{AuditLog, objects};
 use lanternpost_store::ledger::check_record;
 
 use crate::ledger_store::LedgerStore;
 
-/// How many records are held in memory while they are checked.
-const BATCH: usize = 256;
+/// How many records each thread holds in memory while it checks them.
+const BATCH: usize = 32;
 
 impl LedgerStore {
     /// What a restore would take from `ledger`, with every record read. It writes nothing. An error that
@@ -47,14 +48,19 @@ impl LedgerStore {
     }
 
     /// Fails unless all of these are as they were written, and can be replayed.
-    pub fn check_records(&self, mut records: impl Iterator<Item = (Chain, Place)>) -> Result<()> {
-        while let batch @ [_, ..] = &Vec::from_iter(records.by_ref().take(BATCH))[..] {
+    pub fn check_records(
+        &self,
+        mut records: impl Iterator<Item = (Chain, Place)> + Send,
+    ) -> Result<()> {
+        let batch = || Some(Vec::from_iter(records.by_ref().take(BATCH))).filter(|it| !it.is_empty());
+        let check = |batch: Vec<(Chain, Place)>| {
             let replies = self.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;
             for ((chain, place), reply) in batch.iter().zip(replies) {
                 check_record(&place.content(*chain, reply)?).map_err(|_| Halt::Damaged)?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        side_by_side(self, std::iter::from_fn(batch), check).map(drop)
     }
 }
 

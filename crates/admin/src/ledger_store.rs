@@ -1,5 +1,7 @@
 //! A store of objects, for commands that block.
 
+mod window;
+
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -11,9 +13,12 @@ use lanternpost_bucket::{Failure, Link, Objects, SILENT, SLOW_DOWN, pause_ms, pe
 use lanternpost_server::ledger::Store;
 use tokio::runtime::{Builder, Runtime};
 
+use self::window::Window;
+
 /// How many operations are under way at once.
 const AT_ONCE: usize = 32;
-const THREADS: usize = 4;
+/// So many receive the answers, and so many check them.
+const THREADS: usize = 8;
 /// A request is repeated until none at all has been answered for this long.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The same, with a store that is silent, or asks for a pause.
@@ -28,6 +33,7 @@ pub(crate) struct LedgerStore {
 
 struct Line {
     store: Store,
+    window: Window,
     answered_at: Mutex<Instant>,
 }
 
@@ -69,7 +75,7 @@ impl Line {
 impl LedgerStore {
     pub fn new(store: Store) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
-        let line = Line { store, answered_at: Instant::now().into() }.into();
+        let line = Line { store, window: Window::new(), answered_at: Instant::now().into() }.into();
         Ok(Self { line, runtime: Some(runtime) })
     }
 
@@ -92,7 +98,7 @@ impl LedgerStore {
 
     fn begin(&self, op: Op) -> BoxFuture<'static, Result<Reply, Failure>> {
         let line = self.line.clone();
-        self.spawn(async move { line.run(op).await })
+        self.spawn(async move { line.window.admit(&op, line.run(op.clone())).await })
     }
 
     fn spawn<T: Send + 'static>(
@@ -111,6 +117,10 @@ impl LedgerStore {
 impl Objects for LedgerStore {
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
         self.begin(op.clone()).map(move |it| it.or_else(|it| it.or_damaged(&op))).boxed()
+    }
+
+    fn readers(&self) -> usize {
+        THREADS
     }
 }
 

@@ -111,6 +111,10 @@ pub(crate) async fn ends(
     Ok(ends)
 }
 
+pub(crate) async fn read_writes(objects: &dyn Objects, span: &Span) -> Result<Writes, Error> {
+    Writes::decode(&span.read(objects).await?).map_err(|_| span.damaged())
+}
+
 /// Reads spans of writes in order, and gives each record once.
 pub(crate) struct Loader {
     spans: VecDeque<Span>,
@@ -131,9 +135,7 @@ impl Loader {
             && let Some(span) = self.spans.pop_front()
         {
             bytes += span.bytes;
-            batch.push(async move {
-                Writes::decode(&span.read(objects).await?).map_err(|_| span.damaged())
-            });
+            batch.push(async move { read_writes(objects, &span).await });
         }
         let Some(mut writes) = all(batch).await?.into_iter().reduce(Writes::then) else {
             return Ok(None);

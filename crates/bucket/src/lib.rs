@@ -1,11 +1,12 @@
 //! A backup as immutable objects, which the nodes write side by side. The README has the format.
 //!
 //! It holds each shard as rows and records, so reading it takes no rule of the store. Nothing here has a
-//! socket, a clock or a thread.
+//! socket or a clock, and only a store that asks for them gets threads.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `objects` | The way to a store, and checked parts of its objects |
+//! | `readers` | Reading a store on several threads |
 //! | `draft` | Trying writes out on a store, which never sees them |
 //! | `retry` | Repeating a request, and telling a damaged object from a store that is down |
 //! | `format` | What each object holds, and its name |
@@ -30,6 +31,7 @@ mod heads;
 mod objects;
 pub mod old;
 mod pieces;
+mod readers;
 mod receipts;
 mod retry;
 mod service;
@@ -39,6 +41,7 @@ use contents::Contents;
 pub use cut::{Cut, Extent, Findings, Import, Scope, Share};
 pub use format::CUTS;
 pub use objects::{Error, Objects};
+pub use readers::side_by_side;
 pub use retry::{Failure, Link, SILENT, SLOW_DOWN, pause_ms, persist};
 pub use service::{BucketService, BucketStatus, Config, Pace, Site, Upkeep};
 pub use trimming::Hold;

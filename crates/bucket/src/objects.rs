@@ -19,6 +19,11 @@ pub(crate) const AT_ONCE: usize = 16;
 pub trait Objects: Send + Sync {
     /// Carries an operation out. The error is its cause, in words for an operator.
     fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>>;
+
+    /// How many threads should check what it holds, each with requests of its own.
+    fn readers(&self) -> usize {
+        1
+    }
 }
 
 impl Objects for Mutex<MemoryStore> {
@@ -108,6 +113,16 @@ impl Span {
         found
             .filter(|it| it.len() as u64 == self.bytes && hash(it) == self.hash)
             .ok_or_else(|| self.damaged())
+    }
+
+    /// Checks it and a `later` one of the same object, with one request.
+    pub async fn check_with(&self, later: &Self, objects: &dyn Objects) -> Result<(), Error> {
+        if later.object != self.object || self.offset != 0 {
+            return self.read(objects).await.and(later.read(objects).await).map(drop);
+        }
+        let end = self.bytes.max(later.offset.saturating_add(later.bytes));
+        let found = read_range(objects, &self.object, 0..end).await?;
+        found.filter(|it| self.is_in(it) && later.is_in(it)).map(drop).ok_or_else(|| self.damaged())
     }
 
     pub async fn decode<T>(&self, objects: &dyn Objects) -> Result<T, Error>

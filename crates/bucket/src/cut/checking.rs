@@ -2,12 +2,14 @@
 
 use futures_executor::block_on;
 use lanternpost_files::PieceName;
+use lanternpost_replica::ShardId;
 
 use super::Cut;
+use super::restoring::SHARDS_AT_ONCE;
 use crate::format::{Files, loss_name, piece_name};
-use crate::objects::{Span, all, has};
+use crate::objects::{all, has};
 use crate::pieces::read_piece;
-use crate::{Error, Objects, old};
+use crate::{Contents, Error, Objects, old, side_by_side};
 
 /// What a check has found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +41,16 @@ impl Scope {
 }
 
 impl Findings {
+    fn and(self, later: Self) -> Self {
+        Self {
+            bytes: self.bytes + later.bytes,
+            lost_pieces: self.lost_pieces + later.lost_pieces,
+            pieces_left_out: self.pieces_left_out + later.pieces_left_out,
+            bad_history: self.bad_history.or(later.bad_history),
+            bad_piece: self.bad_piece.or(later.bad_piece),
+        }
+    }
+
     /// Fails if an object is missing or damaged.
     pub(super) fn whole(self) -> Result<Self, Error> {
         let bad = self.bad_history.clone().or(self.bad_piece.clone());
@@ -66,29 +78,39 @@ impl Cut {
     /// Reads every byte in `scope` once. It fails if the shards can't be loaded, or the store does not answer.
     pub fn inspect(&self, objects: &dyn Objects, scope: Scope) -> Result<Findings, Error> {
         let mut found = Findings::default();
-        self.for_each_shard(objects, |shard, contents| {
-            let (segments, pieces) = contents.named(objects, shard)?;
-            let history = contents.history.iter().flat_map(|it| [&it.runs, &it.index]);
-            let read = async |span: &Span| span.read(objects).await.map(drop);
-            block_on(all(history.map(read)))?;
-            let later = self.later.iter().filter(|it| it.shard == shard);
-            block_on(all(later.map(|it| it.read(objects))))?;
-            found.bytes += self.spans(shard, contents).map(|it| it.bytes).sum::<u64>();
-            if scope.old_history {
-                let size = old::verify(shard, &segments, objects);
-                found.bytes += unless_damaged(size, &mut found.bad_history)?.unwrap_or(0);
+        for shards in Vec::from_iter(self.shards()).chunks(SHARDS_AT_ONCE) {
+            let inspect = |(shard, parts)| self.inspect_shard(objects, (shard, &parts), scope);
+            let each = side_by_side(objects, self.contents(objects, shards)?.into_iter(), inspect)?;
+            found = each.into_iter().fold(found, Findings::and);
+        }
+        Ok(found)
+    }
+
+    fn inspect_shard(
+        &self,
+        objects: &dyn Objects,
+        (shard, contents): (ShardId, &Contents),
+        scope: Scope,
+    ) -> Result<Findings, Error> {
+        let (segments, pieces) = contents.named(objects, shard)?;
+        block_on(all(contents.history.iter().map(|it| it.runs.check_with(&it.index, objects))))?;
+        let later = self.later.iter().filter(|it| it.shard == shard);
+        block_on(all(later.map(async |it| it.read(objects).await.map(drop))))?;
+        let bytes = self.spans(shard, contents).map(|it| it.bytes).sum();
+        let mut found = Findings { bytes, ..Findings::default() };
+        if scope.old_history {
+            let size = old::verify(shard, &segments, objects);
+            found.bytes += unless_damaged(size, &mut found.bad_history)?.unwrap_or(0);
+        }
+        if self.head(shard).stamp.files == Files::LeftOut {
+            found.pieces_left_out = pieces.len();
+        } else if scope.files {
+            let sizes = block_on(all(pieces.iter().map(|name| piece_size(objects, name))));
+            for size in unless_damaged(sizes, &mut found.bad_piece)?.unwrap_or_default() {
+                found.bytes += size.unwrap_or(0);
+                found.lost_pieces += usize::from(size.is_none());
             }
-            if self.head(shard).stamp.files == Files::LeftOut {
-                found.pieces_left_out += pieces.len();
-            } else if scope.files {
-                let sizes = block_on(all(pieces.iter().map(|name| piece_size(objects, name))));
-                for size in unless_damaged(sizes, &mut found.bad_piece)?.unwrap_or_default() {
-                    found.bytes += size.unwrap_or(0);
-                    found.lost_pieces += usize::from(size.is_none());
-                }
-            }
-            Ok(())
-        })?;
+        }
         Ok(found)
     }
 }

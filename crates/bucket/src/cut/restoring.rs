@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_executor::block_on;
+use futures_executor::{block_on, block_on_stream};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_files::PieceName;
 use lanternpost_node::backup::Later;
@@ -12,7 +12,7 @@ use lanternpost_replica::{DiskError, Export, ShardId};
 use lanternpost_store::{OldSegment, OldSegments, SentFiles};
 
 use super::{Cut, LaterRecord};
-use crate::contents::{Contents, Loader};
+use crate::contents::{Contents, Loader, read_writes};
 use crate::format::{Files, loss_name};
 use crate::objects::{AT_ONCE, all, has};
 use crate::pieces::read_piece;
@@ -22,7 +22,7 @@ use crate::{Error, Objects};
 const BATCH_BYTES: u64 = 32 << 20;
 
 /// How many shards' links are read side by side. Each waits for hundreds of round trips.
-const SHARDS_AT_ONCE: usize = 128;
+pub(super) const SHARDS_AT_ONCE: usize = 128;
 
 /// Some shards of a cut, whose parts have been looked up.
 pub struct Share<'a> {
@@ -83,8 +83,9 @@ impl Contents {
         shard: ShardId,
     ) -> Result<(Vec<OldSegment>, Vec<PieceName>), Error> {
         let (mut segments, mut files) = (OldSegments::default(), SentFiles::default());
-        let mut loader = Loader::new([&self.rows[..], &self.tail].concat(), BATCH_BYTES);
-        while let Some(writes) = block_on(loader.next(objects))? {
+        let reads = self.rows.iter().chain(&self.tail).map(|span| read_writes(objects, span));
+        for writes in block_on_stream(stream::iter(reads).buffered(AT_ONCE)) {
+            let writes = writes?;
             for (key, value) in &writes.keys {
                 segments.see_row(key, value.as_deref());
                 files.see_row(key, value.as_deref());
