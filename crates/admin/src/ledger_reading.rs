@@ -52,7 +52,8 @@ impl LedgerStore {
         &self,
         mut records: impl Iterator<Item = (Chain, Place)> + Send,
     ) -> Result<()> {
-        let batch = || Some(Vec::from_iter(records.by_ref().take(BATCH))).filter(|it| !it.is_empty());
+        let batch =
+            || Some(Vec::from_iter(records.by_ref().take(BATCH))).filter(|it| !it.is_empty());
         let check = |batch: Vec<(Chain, Place)>| {
             let replies = self.run_all(batch.iter().map(|(chain, place)| place.get(*chain)))?;
             for ((chain, place), reply) in batch.iter().zip(replies) {

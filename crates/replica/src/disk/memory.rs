@@ -10,9 +10,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Outline,
-    Disk, DiskError, LogOp, LogStore, Miss, Pairs, Records, Regrouped, Slot, Snapshot, Space,
-    StateStore, StateWrite, Steps, Tiers,
+    Disk, DiskError, LogOp, LogStore, Miss, Outline, Pairs, Records, Regrouped, Slot, Snapshot,
+    Space, StateStore, StateWrite, Steps, Tiers,
 };
 use crate::moved;
 
