@@ -40,12 +40,15 @@ pub(in crate::disk) fn copy_folder(from: &Path, to: &Path) {
 fn read_all(snapshot: &dyn Snapshot) -> Result<Records, DiskError> {
     let (mut records, mut from) = (Records::new(), 0);
     while let Some(log) = snapshot.next_log(from)? {
-        let mut before = None;
+        let (mut before, outline) = (None, snapshot.outline(log)?.unwrap());
+        let mut room_bytes = outline.most_bytes;
         snapshot.records(log, 0..u64::MAX, &mut |pos, record| {
             assert!(before.replace(pos) < Some(pos), "a record is repeated or out of order");
+            assert!(outline.first <= pos && record.len() as u64 <= room_bytes);
+            room_bytes -= record.len() as u64;
             records.insert((log, pos), record).is_none()
         })?;
-        assert_eq!(snapshot.last(log)?, before);
+        assert_eq!((snapshot.last(log)?, Some(outline.last)), (before, before));
         from = log + 1;
     }
     Ok(records)
