@@ -69,6 +69,8 @@ pub enum Tag {
     WatchSignals { chat: ChatId, number: u64 },
     /// Where does a conversation end, on which a caller waits? The fields are as below.
     Head { chat: ChatId, rewinds: u64, purpose: Purpose },
+    /// One of the next kind, made ahead of the sign-in.
+    Ahead { chat: ChatId, rewinds: u64, purpose: Purpose },
     /// A call about one conversation, made when its log had been rewound so often.
     Conversation { chat: ChatId, rewinds: u64, purpose: Purpose },
 }

@@ -309,7 +309,10 @@ impl Device {
         match session_event {
             SessionEvent::Up | SessionEvent::Down => {
                 cx.sender_sessions.on_link_changed();
-                account.on_link_changed(cx)
+                account.on_link_changed(cx);
+                if cx.member().is_some() {
+                    chats.on_link_changed(cx);
+                }
             }
             SessionEvent::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
             SessionEvent::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),

@@ -71,6 +71,7 @@ use self::schedule::agenda::Priority;
 use self::schedule::namesakes::own_chat;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
+use self::sync::ahead::Ahead;
 use self::sync::changes::Heads;
 use self::sync::early::EarlyQuestion;
 use self::sync::one_chat::{Need, OneChat};
@@ -97,6 +98,7 @@ pub(crate) struct Chats {
     scheduler: Scheduler,
     heads: Heads,
     early: EarlyQuestion,
+    ahead: Ahead,
     /// Those that callers want read to their ends.
     awaited: BTreeMap<ChatId, OneChat>,
     own_sends: FindOwnSends,
@@ -120,6 +122,7 @@ impl Chats {
             scheduler: Scheduler::open(cx, heads.baseline()),
             heads,
             early: EarlyQuestion::None,
+            ahead: Ahead::default(),
             awaited: BTreeMap::new(),
             own_sends: FindOwnSends::default(),
             renewal: Renewal::default(),
@@ -219,6 +222,18 @@ impl Chats {
         Self { early: EarlyQuestion::Withheld, ..Self::open(cx) }
     }
 
+    /// The active link has gone or is new, and the device has signed out.
+    pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
+        self.take_answers_ahead(cx);
+        Ahead::ask(cx, &mut self.scheduler);
+    }
+
+    fn take_answers_ahead(&mut self, cx: &mut Ctx) {
+        for (tag, answer) in self.ahead.take(cx) {
+            self.on_answer(cx, tag, answer);
+        }
+    }
+
     pub(crate) fn on_signing_in(&mut self, cx: &mut Ctx, is_member: bool) {
         if matches!(self.early, EarlyQuestion::Withheld) {
             return;
@@ -244,6 +259,7 @@ impl Chats {
         if let EarlyQuestion::Answered(resets, answer) = early {
             self.on_answer(cx, Tag::ChangesSince { resets }, Ok(*answer));
         }
+        self.take_answers_ahead(cx);
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
     }
 
@@ -419,6 +435,11 @@ impl Chats {
             Tag::ChangesSince { resets } => {
                 if let Some(answer) = self.early.keep(resets, answer) {
                     self.heads.on_changes(cx, &mut self.scheduler, resets, answer);
+                }
+            }
+            Tag::Ahead { chat, rewinds, purpose } => {
+                if let Some((tag, answer)) = self.ahead.keep(cx, (chat, rewinds, purpose), answer) {
+                    self.on_answer(cx, tag, answer);
                 }
             }
             Tag::Signals { command, chats } => self.telling.on_answer(cx, command, chats, &answer),

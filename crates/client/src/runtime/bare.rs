@@ -19,6 +19,7 @@ use super::shaper::{Filter, Shaper};
 use super::shaping::Shaping;
 use super::traffic::Traffic;
 use super::transport::Route;
+pub use crate::session::KEPT_AHEAD_MS;
 use crate::session::{Lost, Session, SessionEvent};
 use crate::{Content, Error, Input, LinkId, Options, Output};
 
@@ -139,6 +140,11 @@ impl<T> Connection<'_, T> {
         let ((binding, _), nodes_version) = (self.session.link()?, self.dialler.nodes.borrow().0);
         self.session.set_signer(Some((account, key.clone())));
         Some(Request::SignIn(SignIn { nodes_version, ..SignIn::new(account, key, &binding) }))
+    }
+
+    /// Whether its link had signed in as a standby, and so takes calls ahead of the sign-in.
+    pub fn has_stood_by(&self) -> bool {
+        self.session.has_stood_by()
     }
 
     /// Queues a call, which ends exactly once.

@@ -37,6 +37,7 @@ use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
 use self::standby::{Member, Watch};
 use self::takeover::Cover;
+pub use self::takeover::KEPT_AHEAD_MS;
 use self::versions::Versions;
 use crate::{Failover, Input, LinkId, Output};
 

@@ -21,6 +21,8 @@ const UNASKED_MS: u64 = 100;
 /// The standby's node needs half of that to tell them all, and pushes any news at once meanwhile.
 const UNASKED_PARTS: u64 = 8;
 const LONGEST_UNASKED_MS: u64 = 10_000;
+/// How long an answer that has come ahead of the sign-in's may wait for that, and still be acted on.
+pub const KEPT_AHEAD_MS: u64 = 500;
 /// The longest that a device goes without a standby, whatever a node says.
 const LONGEST_SPREAD_MS: u64 = 120_000;
 
@@ -74,6 +76,13 @@ impl<T> Session<T> {
     /// Gives the member's key with which standbys are to sign in, or takes it away.
     pub(crate) fn set_signer(&mut self, signer: Option<(AccountId, SigningKey)>) {
         self.signer = signer.map(Box::new);
+    }
+
+    /// Whether the active link had signed in as a standby, so that its node takes a member's calls at once.
+    pub(crate) fn has_stood_by(&self) -> bool {
+        self.active.as_ref().is_some_and(|link| {
+            !matches!(link.cover, Cover::None | Cover::SigningIn { .. } | Cover::Refused)
+        })
     }
 
     /// Passes on that the active link's node wants devices gone, unless a standby is there to take over. The

@@ -35,6 +35,7 @@ mod push_leases;
 mod removed_nodes;
 mod renewal;
 mod requests;
+mod resting_sends;
 mod round_trips;
 mod slow_nodes;
 mod stale_clones;

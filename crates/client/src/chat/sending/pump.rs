@@ -253,8 +253,16 @@ impl Sender<'_> {
         Outcome::Done
     }
 
-    /// Sends what the window allows of the jobs that this round has not sent.
-    pub(super) fn pump(&mut self, cx: &mut Ctx) {
+    /// Whether a message would have to ask the store about its key. If so, the caller is to ask.
+    pub fn begin_asking(&mut self, cx: &Ctx) -> bool {
+        self.forget_old_view(cx);
+        let outbox = &mut *self.outbox;
+        let must = outbox.has_messages() && outbox.store.generation > 0 && !outbox.store.opened;
+        must && !std::mem::replace(&mut outbox.asking, true)
+    }
+
+    /// What the store has said holds only until the key may have changed.
+    fn forget_old_view(&mut self, cx: &Ctx) {
         let generation = self.generation(cx);
         let listed_to = self.members.roster.listed_to().max(self.log.stale_seq);
         let listed_to = listed_to.max(self.log.muted_head);
@@ -264,6 +272,12 @@ impl Sender<'_> {
             outbox.awaited.clear();
             (outbox.retry.due_ms, outbox.ask_retry) = (0, Retry::default());
         }
+    }
+
+    /// Sends what the window allows of the jobs that this round has not sent.
+    pub(super) fn pump(&mut self, cx: &mut Ctx) {
+        self.forget_old_view(cx);
+        let outbox = &mut *self.outbox;
         outbox.crowded &= outbox.jobs.iter().take(MAX_WINDOW).any(|job| job.flying > 0);
         if outbox.jobs.is_empty()
             || outbox.crowded

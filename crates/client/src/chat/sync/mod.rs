@@ -1,5 +1,6 @@
 //! The work that concerns all of a device's conversations at once.
 
+pub mod ahead;
 pub mod boundary;
 pub mod changes;
 pub mod early;
