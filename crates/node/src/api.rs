@@ -79,8 +79,8 @@ pub struct Limits {
     pub period_ms: u64,
     /// The bytes in which it remembers delivery and read receipts.
     pub receipt_bytes: usize,
-    /// The questions a second that a node puts to its peers at once, for returning devices. Past
-    /// that, they wait to share packets with other traffic.
+    /// While each returning device could ask every peer within so many questions a second, each has a round
+    /// at once. Past so many devices a second, rounds wait to share packets with other traffic.
     pub round_questions_per_s: u32,
 }
 

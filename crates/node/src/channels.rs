@@ -14,7 +14,7 @@ use lanternpost_wire::NodeId;
 pub(crate) use crate::locks::{append, lock};
 use crate::{
     Stats,
-    gateway::{Context, Gateway, Leaders, Load},
+    gateway::{Context, Gateway, Leaders, Load, Wanted},
     links::Frames,
     message::{Delivery, Ended, PeerMessage, Relayed},
     shard::SavedMessage,
@@ -34,8 +34,8 @@ pub(crate) enum ToWorker {
     /// With its shard, and its index there.
     Delivery((ShardId, u64), Arc<Delivery>),
     Signal(AccountId, Arc<Relayed>),
-    /// One lane's answer to the worker's oldest [`ToLane::ReadIndexBatch`].
-    ReadIndexBatch(u8, Leaders),
+    /// One lane's answer to the [`ToLane::ReadIndexBatch`] of this group.
+    ReadIndexBatch(u64, Leaders),
     /// Housekeeping is due. A worker has no timer for that, so that an idle one never wakes by itself.
     Sweep,
     ReportUsage,
@@ -47,8 +47,8 @@ pub(crate) enum ToLane {
     Message(PeerMessage),
     /// For a peer.
     Frames(Frames),
-    /// So many calls wait for a ReadIndex batch that begins after this.
-    ReadIndexBatch { worker: usize, calls: usize },
+    /// A group of calls waits for a ReadIndex batch that begins after this.
+    ReadIndexBatch { worker: usize, group: u64, wanted: Wanted },
     /// With whether it succeeded.
     ShardTaskEnded(ShardTaskId, bool),
     /// What another lane has heard, and which concerns the whole node.

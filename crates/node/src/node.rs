@@ -591,7 +591,8 @@ impl NodeLane {
             self.start_shard_tasks();
             self.run_workers(at_hand);
             self.take_mail();
-            self.relay.read_index_batches.begin(self.time.now.steady_ms, &mut self.links);
+            let now_ms = self.now_ms();
+            self.relay(|it, cluster, links| it.read_index_batches.begin(now_ms, cluster, links));
             let mut quiet = true;
             while let Some(message) = self.links.next_own() {
                 quiet = false;
@@ -605,7 +606,7 @@ impl NodeLane {
     }
 
     fn advance_relay(&mut self) {
-        let (lane, now_ms) = (self.lane(), self.now_ms());
+        let now_ms = self.now_ms();
         if self.is_first()
             && let Some(nodes) =
                 self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster))
@@ -617,8 +618,8 @@ impl NodeLane {
         {
             for waiter in waiters {
                 match waiter {
-                    gateway::BatchWaiter::Worker(worker) => {
-                        self.workers.0[worker].push(ToWorker::ReadIndexBatch(lane, leaders.clone()))
+                    gateway::BatchWaiter::Worker(worker, group) => {
+                        self.workers.0[worker].push(ToWorker::ReadIndexBatch(group, leaders.clone()))
                     }
                     gateway::BatchWaiter::Leases(began) => {
                         let leases = self.relay.leases_after(began, &leaders);
@@ -654,9 +655,9 @@ impl NodeLane {
                 }
                 ToLane::Message(message) => self.links.send(self.links.me, message),
                 ToLane::Frames(frames) => self.links.absorb(frames),
-                ToLane::ReadIndexBatch { worker, calls } => self.relay.read_index_batches.join(
-                    gateway::BatchWaiter::Worker(worker),
-                    calls,
+                ToLane::ReadIndexBatch { worker, group, wanted } => self.relay.read_index_batches.join(
+                    gateway::BatchWaiter::Worker(worker, group),
+                    wanted,
                     now_ms,
                     &self.links,
                 ),

@@ -9,7 +9,7 @@ use lanternpost_wire::{Answer, Failure, Request, Version, limits::MAX_CALLS_IN_F
 use crate::{
     Checked, Config, ConnId, Output, Time,
     channels::{self, Channels, Progress, ToLane, ToWorker, lock},
-    gateway::{self, Common, Event, Gateway, Leaders, Load, Session, WAITING_BYTES},
+    gateway::{self, Common, Event, Gateway, Load, Session, WAITING_BYTES},
     links::Routes,
     message::PeerMessage,
     shard_task::ShardTaskId,
@@ -35,8 +35,6 @@ pub struct Worker {
     /// Each lane's, as of this turn.
     snapshots: Vec<Arc<Snapshot>>,
     moment: Moment,
-    /// Each lane's parts of the ReadIndex batches for which another's are yet to come.
-    leaders: Vec<VecDeque<Leaders>>,
     now_ms: u64,
     /// Its own part of the published view's load.
     load: Load,
@@ -77,7 +75,6 @@ impl Worker {
         Self {
             index,
             links: Routes::new(config.me, channels.lane_count),
-            leaders: vec![VecDeque::new(); desks.len()],
             gateway: Gateway::new(&config, (index, channels.workers.len()), cluster),
             config,
             common,
@@ -279,17 +276,8 @@ impl Worker {
             ToWorker::Signal(reader, relayed) => {
                 self.gateway(|it, cx| it.handle(cx, Event::Signal(reader, relayed)))
             }
-            ToWorker::ReadIndexBatch(lane, leaders) => {
-                self.leaders[usize::from(lane)].push_back(leaders);
-                if self.leaders.iter().all(|parts| !parts.is_empty())
-                    && let Some(all) = self
-                        .leaders
-                        .iter_mut()
-                        .filter_map(VecDeque::pop_front)
-                        .reduce(Leaders::join)
-                {
-                    self.gateway(|it, cx| it.read_index_batch_ended(cx, &all))
-                }
+            ToWorker::ReadIndexBatch(group, part) => {
+                self.gateway(|it, cx| it.read_index_batch_ended(cx, group, &part))
             }
             ToWorker::Sweep => {
                 self.progress.sweeps += 1;
@@ -336,7 +324,9 @@ impl Worker {
 
     /// Presence is among its messages to each lane, so those go ahead of what they must precede.
     fn post_to_lanes(&mut self, within: Option<u8>) {
-        let (worker, calls) = (self.index, self.gateway.read_index_batches.ask());
+        let shards = ClusterView::new(&self.snapshots, &self.moment).map().map_or(1, |it| it.placement.len() as u16);
+        let ask = || self.gateway.read_index_batches.ask(shards, self.channels.lane_count);
+        let (worker, groups) = (self.index, Vec::from_iter(std::iter::from_fn(ask)));
         let ended =
             Vec::from_iter(std::iter::from_fn(|| self.gateway.plans.next_ended_shard_task()));
         let ended = || ended.iter().filter(|it| it.0 != ShardTaskId::Wakeups);
@@ -346,7 +336,8 @@ impl Worker {
                 let links = self.links.lane(lane);
                 mail.extend(std::iter::from_fn(|| links.next_own()).map(ToLane::Message));
                 mail.extend(links.take_frames().map(ToLane::Frames));
-                mail.extend(calls.map(|calls| ToLane::ReadIndexBatch { worker, calls }));
+                let own = groups.iter().filter(|(.., lanes)| lanes >> lane & 1 == 1);
+                mail.extend(own.map(|&(group, wanted, _)| ToLane::ReadIndexBatch { worker, group, wanted }));
             }
             mail.extend(
                 ended().map(|&(shard_task, is_done)| ToLane::ShardTaskEnded(shard_task, is_done)),

@@ -12,6 +12,7 @@
 
 mod admission;
 mod allowance;
+mod batch_waiters;
 mod calls;
 mod delivery;
 mod feed_lease;
@@ -43,6 +44,7 @@ use lanternpost_wire::{Denial, Failure, FromNode, NodeId, Notice, encode};
 
 pub(crate) use self::{
     admission::Load,
+    batch_waiters::Wanted,
     calls::WAITING_BYTES,
     feed_lease::Began,
     follow::Heard,
@@ -54,6 +56,7 @@ pub(crate) use self::{
 };
 use self::{
     admission::Spacing,
+    batch_waiters::Waiters,
     calls::{
         AfterReadIndexBatch, Arrival, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans,
         Renewals, Waiter,
@@ -63,7 +66,6 @@ use self::{
     fitness::Unfit,
     inbox::Inbox,
     notices::Notices,
-    read_index_batches::Waiters,
     router::Router,
     sessions::Sessions,
     wakeups::Watchers,

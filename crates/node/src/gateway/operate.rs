@@ -134,7 +134,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
             return Ok(Plan::AskLedger(shards, Box::new(|it| finally(then(it), reply))));
         }
         Ok(
-            Plan::AwaitReadIndexBatch(_)
+            Plan::AwaitReadIndexBatch(..)
             | Plan::AwaitBackup(..)
             | Plan::Consult(_)
             | Plan::Followers(_)

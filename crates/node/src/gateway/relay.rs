@@ -10,16 +10,18 @@ use lanternpost_wire::NodeId;
 use super::{
     Leaders,
     allowance::Allowances,
+    batch_waiters::Wanted,
     feed_lease::{Began, FeedLeases, Renewal},
     fitness::{Fitness, Unfit},
     follow::{Follower, Heard},
     presence::Announcer,
     read_index_batches::ReadIndexBatches,
+    sessions::ShardSet,
 };
 use crate::{
     Limits,
     links::Links,
-    message::{FollowId, News, Progress},
+    message::{FollowId, News, Progress, Urgency},
     view::ClusterView,
 };
 
@@ -60,7 +62,8 @@ impl Common {
 
 /// Who waits for a ReadIndex batch.
 pub(crate) enum BatchWaiter {
-    Worker(usize),
+    /// With the number of its group of calls.
+    Worker(usize, u64),
     Leases(Began),
 }
 
@@ -107,7 +110,7 @@ impl Relay {
         self.follower().hear_progress(from, progress, self.read_index_batches.last_number());
     }
 
-    /// The oldest ReadIndex batch, if it has ended.
+    /// Any ReadIndex batch that has ended.
     pub fn next_ended(
         &mut self,
         now_ms: u64,
@@ -143,7 +146,10 @@ impl Relay {
         let wanted_ms = self.common.leases_wanted_ms.load(Relaxed);
         if self.renewal.begins(now.steady_ms, wanted_ms) {
             let calls = usize::from(now.steady_ms < wanted_ms);
-            self.read_index_batches.join(BatchWaiter::Leases(now), calls, now.steady_ms, links);
+            let can_wait = calls == 0 || self.read_index_batches.is_busy(now.steady_ms);
+            let urgency = if can_wait { Urgency::Lazy } else { Urgency::Urgent };
+            let wanted = Wanted { shards: ShardSet::ALL, calls, urgency };
+            self.read_index_batches.join(BatchWaiter::Leases(now), wanted, now.steady_ms, links);
         }
     }
 

@@ -1,9 +1,7 @@
-//! Confirms every shard's leader at once, for a node that has asked all others for their terms.
+//! Confirms shards' leaders, for a node that has asked their replicas' nodes for their terms.
 //!
 //! This is a read barrier whose majority is counted by the reader. If most of a leader's voters say,
 //! after the question, that they know no later term, then no later leader had saved anything by then.
-
-use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
@@ -134,25 +132,24 @@ impl Terms {
         }
     }
 
-    /// The shards whose leaders `answers` confirm. Each must have been given after the question.
-    pub fn confirm(answers: &BTreeMap<NodeId, &Self>) -> BTreeMap<ShardId, Confirmed> {
-        let mut confirmed = BTreeMap::new();
-        for (&leader, own) in answers {
-            for lead in &own.leads {
-                let agrees = |&&id: &&ReplicaId| {
-                    let node = node_of(id);
-                    answers.get(&node).is_some_and(|voter| {
-                        let hear_each_other =
-                            node == leader || own.hears(node, voter) && voter.hears(leader, own);
-                        hear_each_other && voter.term(lead.shard, id) == Some(lead.term)
-                    })
-                };
-                if lead.voters.iter().filter(agrees).count() > lead.voters.len() / 2 {
-                    confirmed.insert(lead.shard, Confirmed { leader, index: lead.applied });
-                }
-            }
-        }
-        confirmed
+    /// Whether the nodes' answers confirm that `leader` leads `shard`. Each must have been given after the question.
+    pub fn confirm<'a>(
+        shard: ShardId,
+        leader: NodeId,
+        answer_of: impl Fn(NodeId) -> Option<&'a Self>,
+    ) -> Option<Confirmed> {
+        let own = answer_of(leader)?;
+        let lead = &own.leads[own.leads.binary_search_by_key(&shard, |it| it.shard).ok()?];
+        let agrees = |&&id: &&ReplicaId| {
+            let node = node_of(id);
+            answer_of(node).is_some_and(|voter| {
+                let hear_each_other =
+                    node == leader || own.hears(node, voter) && voter.hears(leader, own);
+                hear_each_other && voter.term(shard, id) == Some(lead.term)
+            })
+        };
+        let has_majority = lead.voters.iter().filter(agrees).count() > lead.voters.len() / 2;
+        has_majority.then_some(Confirmed { leader, index: lead.applied })
     }
 
     /// Whether `other` is the process that this node takes for `node`, and no twin that is fenced off.
@@ -186,11 +183,16 @@ mod tests {
         })
     }
 
+    fn confirmed_by(answers: [(NodeId, &Terms); 2]) -> Option<Confirmed> {
+        let answer_of = |node| answers.iter().find(|it| it.0 == node).map(|it| it.1);
+        (1..=3).find_map(|leader| Terms::confirm(SHARD, leader, answer_of))
+    }
+
     /// What the first two confirm, after a change to the second.
     fn with_second(change: impl FnOnce(&mut Terms)) -> Option<Confirmed> {
         let [first, mut second, _] = agreed();
         change(&mut second);
-        Terms::confirm(&[(1, &first), (2, &second)].into()).remove(&SHARD)
+        confirmed_by([(1, &first), (2, &second)])
     }
 
     #[test]
@@ -200,7 +202,7 @@ mod tests {
         assert_eq!(with_second(|it| it.replicas[0].2 = 6), None);
         assert_eq!(with_second(|it| it.replicas[0].1 = replica_id(2, 9)), None);
         let [_, second, third] = agreed();
-        assert!(Terms::confirm(&[(2, &second), (3, &third)].into()).is_empty());
+        assert_eq!(confirmed_by([(2, &second), (3, &third)]), None);
     }
 
     #[test]

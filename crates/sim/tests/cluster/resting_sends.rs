@@ -81,8 +81,9 @@ fn generations_after_a_removal(seed: u64, is_removed_first: bool) -> Vec<u64> {
         world.run_for(600);
     }
     world.release();
+    let later = watch(&mut world, bob, |_| false);
     assert_eq!(world.finish_send(send).status, SendStatus::Saved);
-    generations.take()
+    [generations.take(), later.take()].concat()
 }
 
 #[test]

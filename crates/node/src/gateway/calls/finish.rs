@@ -114,7 +114,7 @@ impl Gateway {
             if self.sessions.get(conn).is_none());
         let planned = match planned {
             _ if is_abandoned => Ok(Plan::Answer(Answer::Done)),
-            Ok(Plan::AwaitReadIndexBatch(then))
+            Ok(Plan::AwaitReadIndexBatch(_, then))
                 if let Owner::Call(Caller { conn, .. }) = owner
                     && let Some((_, leaders)) =
                         self.plans.shared_batch.take_if(|it| it.0 == conn) =>
@@ -151,8 +151,10 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn read_index_batch_ended(&mut self, cx: &mut Context, leaders: &Leaders) {
-        for waiter in self.read_index_batches.end_oldest() {
+    /// Takes what one lane has found for a `group` of calls.
+    pub(crate) fn read_index_batch_ended(&mut self, cx: &mut Context, group: u64, part: &Leaders) {
+        let Some((waiters, leaders)) = self.read_index_batches.hear(group, part) else { return };
+        for waiter in waiters {
             match waiter {
                 AfterReadIndexBatch::Plan(owner, then) => {
                     self.run_plan(cx, owner, then(leaders.clone()))

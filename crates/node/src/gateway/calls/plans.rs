@@ -12,12 +12,13 @@ use crate::{
     backup::Wait,
     gateway::{
         Context, Leaders,
+        batch_waiters::Waiters,
         plan::{
             Plan, Planned, StepResult, Then, ThenBackedUp, ThenConfirmed, ask_ledger, unexpected,
         },
-        read_index_batches::Waiters,
         router::Router,
     },
+    message::Urgency,
     outage::unavailable,
     shard_task::ShardTaskId,
 };
@@ -137,9 +138,9 @@ impl Plans {
                 let planned = then(cx.cluster.backups.running(cx.now_ms), cx.now_ms);
                 return self.run(cx, router, batches, owner, planned);
             }
-            (Ok(Plan::AwaitReadIndexBatch(then)), _) => {
+            (Ok(Plan::AwaitReadIndexBatch(shards, then)), _) => {
                 let waiter = AfterReadIndexBatch::Plan(owner, then);
-                batches.join(waiter);
+                batches.join(waiter, shards, Urgency::Urgent);
                 return None;
             }
             (Ok(Plan::Consult(_)), _) => unreachable!("the gateway has taken it further"),

@@ -4,26 +4,36 @@
 //! shows all that the answer owes, and all later entries come here. Until the role is known they are not
 //! pushed, so a session that has missed one needs a batch of its own.
 
+use lanternpost_store::Placed;
 use lanternpost_wire::Request;
 
 use super::AfterReadIndexBatch;
-use crate::gateway::{Checked, Context, Gateway, plan::Step, router::Freshness};
+use crate::gateway::plan::{Step, shards_of_cursor};
+use crate::gateway::{Context, Gateway, router::Freshness, sessions::ShardSet};
+use crate::message::Urgency;
 
 impl Gateway {
     /// Comes after the calls that were read with the sign-ins. Says whether there were any.
     pub(super) fn ask_roles(&mut self, cx: &mut Context) -> bool {
         let has_any = !self.arrivals.is_empty();
         for arrival in self.arrivals.drain(..) {
-            let is_question = |it: &Checked| matches!(it.request, Ok(Request::ChangesSince { .. }));
             let session = self.sessions.get(arrival.caller.conn);
-            let is_return = session.and_then(|it| it.waiting.front()).is_some_and(is_question);
+            let cursor = session.and_then(|it| match &it.waiting.front()?.request {
+                Ok(Request::ChangesSince { cursor, .. }) => Some(cursor),
+                _ => None,
+            });
+            let is_return = cursor.is_some();
             // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
-            // It is also quicker than a busy gateway's, which waits for other traffic.
+            // It also waits for no other shard, and for no gap between batches.
             let shares_batch =
                 if self.read_index_batches.is_busy { !arrival.is_hurried } else { is_return };
             if shares_batch {
-                let arrival = Box::new(arrival);
-                self.read_index_batches.join(AfterReadIndexBatch::SignIn { arrival, is_return });
+                let own = ShardSet::of([arrival.query.shard(arrival.shards)]);
+                let shards = cursor.map_or(own, |it| own.with(shards_of_cursor(it)));
+                let is_standby = session.and_then(|it| it.user.as_ref()).is_some_and(|it| it.is_standing_by);
+                let urgency = if is_standby { Urgency::Lazy } else { Urgency::Urgent };
+                let waiter = AfterReadIndexBatch::SignIn { arrival: Box::new(arrival), is_return };
+                self.read_index_batches.join(waiter, shards, urgency);
             } else {
                 let (shards, (query, waiter)) = (arrival.shards, arrival.into_question(None));
                 self.router.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);

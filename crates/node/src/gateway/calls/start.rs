@@ -13,7 +13,7 @@ use crate::gateway::delivery::{take_signals, watch_signals};
 use crate::gateway::gate::Change;
 use crate::gateway::plan::{self, Adder, Plan, Planned, Step};
 use crate::gateway::router::{Freshness, Router, Task};
-use crate::gateway::sessions::Sessions;
+use crate::gateway::sessions::{Sessions, ShardSet};
 use crate::gateway::{Checked, Context, Gateway};
 use crate::message::{Barrier, Urgency, Work};
 use crate::outage::unavailable;
@@ -427,7 +427,8 @@ impl Gateway {
             Request::ChangesSince { cursor, backlog } => {
                 user.expects_pushes = true;
                 let backlog = backlog.filter(|_| asker.quarantine.is_none());
-                return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog)));
+                let likely = user.shards.with(ShardSet::of([account.shard(shards)]));
+                return Ok(Start::Plan(plan::moved((account, asker), likely, &cursor, backlog)));
             }
             _ => {
                 return Err(Denial::Malformed(

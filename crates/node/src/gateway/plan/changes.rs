@@ -18,6 +18,7 @@ use crate::gateway::{
     inbox::{Covered, Inbox},
     read_index_batches::Leaders,
     router::Freshness,
+    sessions::ShardSet,
 };
 use crate::{InboxAnswer, Stats};
 
@@ -63,13 +64,15 @@ struct Question {
 }
 
 /// Lists what has grown since `cursor`, at each shard that holds a conversation of the account.
+/// `likely` has those, as far as they are known, and the account's own.
 pub(crate) fn moved(
     (account, asker): (AccountId, Asker),
+    likely: ShardSet,
     cursor: &Bytes,
     backlog: Option<WantedBacklog>,
 ) -> Planned {
     let Some(known) = parse(cursor) else { return Ok(forked()) };
-    Ok(Plan::AwaitReadIndexBatch(Box::new(move |mut leaders| {
+    Ok(Plan::AwaitReadIndexBatch(likely, Box::new(move |mut leaders| {
         let found = leaders.callers_shards.take();
         let step = leaders.ask(Query::Shards { account }, Freshness::Current);
         let consult = move |shards: Vec<ShardId>| {
@@ -105,6 +108,12 @@ pub(crate) fn is_cursor_in_inbox(home: ShardId, cursor: &Bytes, follower: &Follo
         periods.is_some_and(|(periods, period)| periods.first_lap_after(period, home).is_some())
     };
     parse(cursor).is_some_and(|places| !places.is_empty() && places.iter().all(is_covered))
+}
+
+/// The shards that the account had when its device last asked, or all if it has yet to.
+pub(crate) fn shards_of_cursor(cursor: &Bytes) -> ShardSet {
+    let places = parse(cursor).filter(|_| !cursor.is_empty());
+    places.map_or(ShardSet::ALL, |places| ShardSet::of(places.iter().map(|it| it.shard)))
 }
 
 fn parse(cursor: &Bytes) -> Option<Vec<Place>> {
@@ -219,6 +228,8 @@ fn gather(parts: Vec<Part>, mut room_bytes: usize) -> Plan {
     let mut all_muted = Vec::new();
     let mut places = Vec::with_capacity(parts.len());
     for Part { mut place, period, outcome } in parts {
+        // The next return's batch asks the shards that the cursor names.
+        let has_answered = outcome.is_some();
         match outcome {
             Some(Outcome::Forked) => return forked(),
             Some(Outcome::ChangesSince { heads, cursor, more, backlog, muted })
@@ -235,10 +246,11 @@ fn gather(parts: Vec<Part>, mut room_bytes: usize) -> Plan {
             }
             _ => complete = false,
         }
-        places.push(place);
+        if has_answered || place.cursor.listed().is_some() || place.period.is_some() {
+            places.push(place);
+        }
     }
     all_heads.sort_by_key(|head| std::cmp::Reverse(head.at_ms));
-    places.retain(|place| place.cursor.listed().is_some() || place.period.is_some());
     let cursor = to_bytes(&(CURSOR_VERSION, places)).into();
     let moved =
         ChangesSince { heads: all_heads, cursor, complete, backlog: Vec::new(), muted: all_muted };

@@ -21,7 +21,7 @@ pub(crate) use chat::{
 };
 pub(crate) use shard_tasks::shard_task;
 
-pub(crate) use changes::{Records, is_cursor_in_inbox, is_in_inbox, moved};
+pub(crate) use changes::{Records, is_cursor_in_inbox, is_in_inbox, moved, shards_of_cursor};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, HistoryStep, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};
@@ -31,6 +31,7 @@ use super::gate::Change;
 use crate::gateway::allowance::Payer;
 use crate::gateway::read_index_batches::Leaders;
 use crate::gateway::router::{Freshness, Task};
+use crate::gateway::sessions::ShardSet;
 use crate::message::{Barrier, Work};
 
 /// One piece of work for a shard.
@@ -63,8 +64,8 @@ pub(crate) enum Plan {
     AskLedger([Vec<ShardId>; 2], ThenBackedUp),
     /// Goes on with the runs of the following backups that this node counts as running, and its time.
     Followers(Box<dyn FnOnce(Vec<u64>, u64) -> Planned + Send>),
-    /// Waits for a ReadIndex batch, which finds how far each shard had come by now.
-    AwaitReadIndexBatch(ThenConfirmed),
+    /// Waits for a ReadIndex batch, which finds how far these shards had come by now.
+    AwaitReadIndexBatch(ShardSet, ThenConfirmed),
     /// Looks at what this gateway has been fed.
     Consult(WithRecords),
     /// Goes on if the payer's rate allows the change.

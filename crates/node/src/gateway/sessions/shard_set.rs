@@ -21,6 +21,11 @@ impl ShardSet {
         Self(std::array::from_fn(|at| self.0[at] | other.0[at]))
     }
 
+    /// Those of a cluster with `count` shards, in order.
+    pub fn below(self, count: ShardId) -> impl Iterator<Item = ShardId> {
+        (0..count).filter(move |it| self.0[usize::from(*it) / 64 % WORDS] & 1 << (it % 64) != 0)
+    }
+
     pub fn meets(self, other: Self) -> bool {
         self.0.iter().zip(other.0).any(|(own, other)| own & other != 0)
     }
