@@ -115,7 +115,15 @@ pub enum Notice {
     /// inboxes. It has missed nothing. On a standby that has taken over, this ends the wait.
     #[n(161)]
     RenewCursor,
+    /// A sign of life, every [`PULSE_MS`], for a device that has asked for them.
+    #[n(170)]
+    Pulse,
 }
+
+/// The time from one [`Notice::Pulse`] to the next.
+pub const PULSE_MS: u64 = 2_500;
+/// From this version on, a device can ask for them.
+pub const PULSE_VERSION: Version = 7;
 
 /// The longest that a standby which has [taken over](Notice::TakenOver) has its device wait.
 pub const LONGEST_REST_MS: u64 = 300_000;

@@ -398,6 +398,9 @@ pub enum Request {
     /// Has such a standby take over, since the device has lost its other connection. Answered `Done`.
     #[n(161)]
     TakeOver,
+    /// Starts or ends the notices [`Pulse`](crate::Notice::Pulse) on this connection. Answered `Done`.
+    #[n(170)]
+    Pulses(#[n(0)] bool),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

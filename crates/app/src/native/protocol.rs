@@ -188,7 +188,7 @@ impl Repeat {
             | Chat::FindGroups
             | Chat::Namesakes(_)
             | Chat::Trickle
-            | Chat::InSight
+            | Chat::InSight { .. }
             | Chat::ReadMuted(_)
             | Chat::Received(_)
             | Chat::PreviewKeys(_)

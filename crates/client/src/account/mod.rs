@@ -121,6 +121,7 @@ impl Account {
         let state = &cx.session_state;
         match state.barred_by {
             _ if cx.removed() => Standing::ShutOut(Blocker::Removed),
+            None if cx.online() && cx.session.is_overdue(cx.now_ms) => Standing::Offline,
             _ if self.own.is_current(cx) => Standing::Confirmed,
             _ if state.lost.is_some() => Standing::ShutOut(Blocker::Closed),
             Some(by) => Standing::ShutOut(Blocker::Barred { by }),
@@ -255,6 +256,7 @@ impl Account {
             | Notice::Active(_)
             | Notice::LeaseLapsed
             | Notice::RenewCursor
+            | Notice::Pulse
             | Notice::TakenOver { .. }
             | Notice::Unknown(_) => {}
         }

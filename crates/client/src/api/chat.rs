@@ -139,9 +139,12 @@ pub enum ChatCommand {
     /// How many milliseconds ago part of a frame last came that takes long to arrive, on the
     /// connection that is in use.
     Trickle,
-    /// Says that someone looks at the device's state. For the next 5 s, it notices a silent connection
-    /// within 2 s, at the cost of more pings. Answered `Done`.
-    InSight,
+    /// Says that someone looks at the device's state. For so long, the device is offline once its
+    /// connection has been silent for 3 s, at the cost of a frame from its node every 2.5 s. Answered `Done`.
+    InSight {
+        /// How many milliseconds this holds.
+        for_ms: u64,
+    },
     /// Starts to read a muted conversation, as far as it is known to reach. The answer
     /// says whether any of that was unread.
     ReadMuted(ChatId),

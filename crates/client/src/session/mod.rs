@@ -13,6 +13,7 @@ mod line;
 mod nodes;
 mod overload;
 mod refusals;
+mod sight;
 mod standby;
 mod takeover;
 #[cfg(test)]
@@ -35,6 +36,7 @@ use self::line::Line;
 use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
+use self::sight::Sight;
 use self::standby::{Member, Watch};
 use self::takeover::Cover;
 pub use self::takeover::KEPT_AHEAD_MS;
@@ -55,10 +57,6 @@ const LINE_MS: u64 = 300_000;
 const LONGEST_LAG_MS: u64 = 2_000;
 /// An idle link is pinged this often, which bounds how long a dead one goes unnoticed.
 const IDLE_PING_MS: u64 = 15_000;
-/// The same while someone looks at what the device says of itself, who is to hear of a cut within 5 s.
-const SIGHT_PING_MS: u64 = 700;
-/// How long one word that someone looks holds.
-const SIGHT_MS: u64 = 5_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
 const STANDBY_PING_MS: u64 = 60_000;
 /// A link that has lasted this long shows that the network is well again.
@@ -156,7 +154,7 @@ pub(crate) struct Session<T> {
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
     patience: u64,
     idle_ping_ms: u64,
-    in_sight_until_ms: u64,
+    sight: Sight,
     /// Whether the active link was promoted in the last step, so that the device may not know of it.
     is_link_new: bool,
     /// Whether the active link's latest sign-in has been welcomed.
@@ -205,7 +203,7 @@ impl<T> Session<T> {
             needed_ms: 0,
             guarded_ms: 0,
             first_ping_ms: 0,
-            in_sight_until_ms: 0,
+            sight: Sight::default(),
             patience: 1,
             is_link_new: false,
             is_welcomed: false,
@@ -243,19 +241,6 @@ impl<T> Session<T> {
     /// When the active link last carried part of a frame that takes long.
     pub(crate) fn trickled_ms(&self) -> Option<u64> {
         self.active.as_ref()?.trickled_ms
-    }
-
-    /// Someone looks at what the device says of itself.
-    pub(crate) fn note_sight(&mut self, now_ms: u64) {
-        self.in_sight_until_ms = now_ms + SIGHT_MS;
-        self.due(now_ms, now_ms + 1);
-    }
-
-    /// A crowd's pings must not keep the nodes busy, whoever looks.
-    fn pings_for_sight(&self, now_ms: u64) -> bool {
-        now_ms < self.in_sight_until_ms
-            && self.is_welcomed
-            && !(self.is_in_line() || self.crowding.is_recent(now_ms) || self.rest_ms() > 0)
     }
 
     /// Whether the active link has been heard from lately. After a sleep it has not.
@@ -396,6 +381,7 @@ impl<T> Session<T> {
                 self.sent_away = true;
                 self.hear_dismissal()
             }
+            Input::Frame(_, FromNode::Notice(Notice::Pulse)) => {}
             Input::Frame(_, FromNode::Notice(Notice::Home(home))) => self.go_home(home),
             Input::Frame(_, FromNode::Notice(Notice::Queued { call })) => {
                 self.calls.put_in_line(call, now_ms)
@@ -525,7 +511,6 @@ impl<T> Session<T> {
                 let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
                 heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
             }
-            None if self.pings_for_sight(now_ms) => heard_ms + SIGHT_PING_MS,
             None if self.is_unguarded() => self
                 .first_ping_ms
                 .min(heard_ms + self.idle_ping_ms)
@@ -535,6 +520,7 @@ impl<T> Session<T> {
                 heard_ms + self.idle_ping_ms
             }
         };
+        let ping_ms = ping_ms.min(self.watch_for_sight(now_ms).unwrap_or(u64::MAX));
         let pinged_ms =
             pinged_ms.or_else(|| self.due(now_ms, ping_ms).then(|| self.ping(id, now_ms)));
         self.active.iter_mut().for_each(|link| link.pinged_ms = pinged_ms);
@@ -632,6 +618,7 @@ impl<T> Session<T> {
     fn close_active(&mut self) {
         let Some(link) = self.active.take() else { return };
         self.outputs.push_back(Output::Close(link.id));
+        self.sight.has_pulses = false;
         self.is_needed |= !self.calls.is_idle();
         let lost =
             self.calls.abandon().map(|((tag, _), lost)| SessionEvent::Answer(tag, Err(lost)));

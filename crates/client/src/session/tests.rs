@@ -564,13 +564,13 @@ fn a_link_is_known_by_the_node_that_answered_and_no_standby_shares_it() {
 }
 
 #[test]
-fn a_device_pings_often_only_while_it_is_in_sight() {
+fn a_device_pings_a_node_that_has_no_pulses_often_only_while_it_is_in_sight() {
     let mut bench = Bench::new(1, vec![Behind::Node]).through_fronts();
     bench.run_until_up(1_000);
     bench.session.is_welcomed = true;
-    bench.session.note_sight(bench.now_ms);
+    bench.session.note_sight(bench.now_ms, 5_000);
     bench.run_until_up(5_000);
-    assert!((5..=8).contains(&std::mem::take(&mut bench.pings)));
+    assert_eq!(std::mem::take(&mut bench.pings), 3);
     bench.run_until_up(30_000);
     assert!(bench.pings <= 4);
 }

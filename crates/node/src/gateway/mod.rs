@@ -65,7 +65,7 @@ use self::{
     feed_lease::FeedLeases,
     fitness::Unfit,
     inbox::Inbox,
-    notices::Notices,
+    notices::{Notices, Pulses},
     router::Router,
     sessions::Sessions,
     wakeups::Watchers,
@@ -156,6 +156,7 @@ pub(crate) struct Gateway {
     journals: Journals,
     pushes: Pushes,
     notices: Notices,
+    pulses: Pulses,
     watchers: Watchers,
     /// Its worker's number, and how many there are.
     place: (usize, usize),
@@ -183,6 +184,7 @@ impl Gateway {
             journals: Journals::default(),
             pushes: Pushes::default(),
             notices: Notices::new(cluster, place.1),
+            pulses: Pulses::default(),
             watchers: Watchers::default(),
         }
     }
@@ -200,6 +202,7 @@ impl Gateway {
         }
         self.watchers.set_foreground(cx, &mut self.sessions, conn, false);
         self.router.scheduler.forget(conn);
+        self.pulses.set(conn, false);
         self.renewals.forget(&self.sessions, conn);
         self.sessions.remove(conn, cx.links)
     }
@@ -363,6 +366,7 @@ impl Gateway {
         self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
         self.notices.sweep_failures(cx, &mut self.sessions);
         self.pushes.sweep(cx, &self.sessions);
+        self.pulses.sweep(cx);
         self.watchers.tell_new_watchers(cx, &self.sessions);
     }
 

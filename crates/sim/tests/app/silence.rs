@@ -1,13 +1,33 @@
 //! A line that goes silent under a device which someone looks at.
 
-use lanternpost_sim::{Verdict, World};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternpost_sim::{Frame, Verdict, World};
 use serde_json::json;
 
 use crate::stage::{Stage, start};
 
 #[tokio::test(start_paused = true)]
+async fn an_idle_watch_hears_two_dozen_frames_a_minute_and_sends_none_but_its_standbys_ping() {
+    let mut world = World::new(1, 3);
+    let ada = world.sign_up("ada").0;
+    let mut stage = Stage::new(world);
+    let watch = start(&stage.open(ada), json!({"watch": {}}));
+    stage.run_for(20_000).await;
+    let counts = Rc::new(RefCell::new([0, 0]));
+    let counted = counts.clone();
+    stage.world.filter(move |_, frame| {
+        counted.borrow_mut()[usize::from(matches!(frame, Frame::Down(..)))] += 1;
+        Verdict::Pass
+    });
+    stage.run_for(60_000).await;
+    assert_eq!((counts.take(), watch.count("event", "offline")), ([1, 25], 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_says_within_5_s_that_its_line_is_silent() {
-    for seed in 0..6 {
+    for seed in 0..20 {
         let mut world = World::new(seed, 3);
         let ada = world.sign_up("ada").0;
         let mut stage = Stage::new(world);

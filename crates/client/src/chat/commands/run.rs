@@ -194,8 +194,8 @@ impl Runner<'_> {
             }
             ChatCommand::Namesakes(chat) => ChatReply::Namesakes(namesakes::told(cx, *chat)),
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
-            ChatCommand::InSight => {
-                cx.session.note_sight(cx.now_ms);
+            ChatCommand::InSight { for_ms } => {
+                cx.session.note_sight(cx.now_ms, *for_ms);
                 ChatReply::Done
             }
             ChatCommand::Trickle => ChatReply::Trickle(

@@ -170,6 +170,7 @@ impl Cost {
             | Request::SetMuted { .. }
             | Request::HoldFacts
             | Request::Foreground(_)
+            | Request::Pulses(_)
             | Request::Signals(_)
             | Request::Unknown(_) => return None,
         };

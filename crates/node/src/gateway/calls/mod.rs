@@ -162,6 +162,10 @@ impl Gateway {
                 .send(conn, encode(&FromNode::Answer { id: call.id, result: Ok(Answer::Done) }));
         }
         let Some(session) = self.sessions.get_mut(conn) else { return };
+        if let Ok(Request::Pulses(is_on)) = call.request {
+            // A device takes their lack for a silent line, so this holds even if the call is refused.
+            self.pulses.set(conn, is_on && session.user.is_some());
+        }
         cx.stats.calls += 1;
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;

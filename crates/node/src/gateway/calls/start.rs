@@ -123,7 +123,7 @@ impl Gateway {
         }
         let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
         Ok(match request {
-            Request::Ping => done,
+            Request::Ping | Request::Pulses(_) => done,
             Request::Foreground(is_on) => {
                 self.watchers.set_foreground(cx, &mut self.sessions, caller.conn, is_on);
                 done

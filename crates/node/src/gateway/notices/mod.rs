@@ -4,11 +4,12 @@ mod addresses;
 mod avoid;
 mod homes;
 mod leaving;
+mod pulses;
 mod silence;
 
 use lanternpost_wire::{NodeId, Notice, Version};
 
-pub(crate) use self::addresses::Addresses;
+pub(crate) use self::{addresses::Addresses, pulses::Pulses};
 use self::{avoid::Avoid, homes::Homes, leaving::Leaving, silence::Silence};
 use crate::{
     ConnId,
