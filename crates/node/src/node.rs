@@ -618,9 +618,8 @@ impl NodeLane {
         {
             for waiter in waiters {
                 match waiter {
-                    gateway::BatchWaiter::Worker(worker, group) => {
-                        self.workers.0[worker].push(ToWorker::ReadIndexBatch(group, leaders.clone()))
-                    }
+                    gateway::BatchWaiter::Worker(worker, group) => self.workers.0[worker]
+                        .push(ToWorker::ReadIndexBatch(group, leaders.clone())),
                     gateway::BatchWaiter::Leases(began) => {
                         let leases = self.relay.leases_after(began, &leaders);
                         self.workers
@@ -655,12 +654,10 @@ impl NodeLane {
                 }
                 ToLane::Message(message) => self.links.send(self.links.me, message),
                 ToLane::Frames(frames) => self.links.absorb(frames),
-                ToLane::ReadIndexBatch { worker, group, wanted } => self.relay.read_index_batches.join(
-                    gateway::BatchWaiter::Worker(worker, group),
-                    wanted,
-                    now_ms,
-                    &self.links,
-                ),
+                ToLane::ReadIndexBatch { worker, group, wanted } => self
+                    .relay
+                    .read_index_batches
+                    .join(gateway::BatchWaiter::Worker(worker, group), wanted, now_ms, &self.links),
                 ToLane::ShardTaskEnded(shard_task, has_succeeded) => {
                     self.shards.shard_task_ended(shard_task, has_succeeded, now_ms);
                     self.start_shard_tasks();

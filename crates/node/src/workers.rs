@@ -324,7 +324,9 @@ impl Worker {
 
     /// Presence is among its messages to each lane, so those go ahead of what they must precede.
     fn post_to_lanes(&mut self, within: Option<u8>) {
-        let shards = ClusterView::new(&self.snapshots, &self.moment).map().map_or(1, |it| it.placement.len() as u16);
+        let shards = ClusterView::new(&self.snapshots, &self.moment)
+            .map()
+            .map_or(1, |it| it.placement.len() as u16);
         let ask = || self.gateway.read_index_batches.ask(shards, self.channels.lane_count);
         let (worker, groups) = (self.index, Vec::from_iter(std::iter::from_fn(ask)));
         let ended =
@@ -337,7 +339,11 @@ impl Worker {
                 mail.extend(std::iter::from_fn(|| links.next_own()).map(ToLane::Message));
                 mail.extend(links.take_frames().map(ToLane::Frames));
                 let own = groups.iter().filter(|(.., lanes)| lanes >> lane & 1 == 1);
-                mail.extend(own.map(|&(group, wanted, _)| ToLane::ReadIndexBatch { worker, group, wanted }));
+                mail.extend(own.map(|&(group, wanted, _)| ToLane::ReadIndexBatch {
+                    worker,
+                    group,
+                    wanted,
+                }));
             }
             mail.extend(
                 ended().map(|&(shard_task, is_done)| ToLane::ShardTaskEnded(shard_task, is_done)),

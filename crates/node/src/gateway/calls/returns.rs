@@ -30,7 +30,8 @@ impl Gateway {
             if shares_batch {
                 let own = ShardSet::of([arrival.query.shard(arrival.shards)]);
                 let shards = cursor.map_or(own, |it| own.with(shards_of_cursor(it)));
-                let is_standby = session.and_then(|it| it.user.as_ref()).is_some_and(|it| it.is_standing_by);
+                let is_standby =
+                    session.and_then(|it| it.user.as_ref()).is_some_and(|it| it.is_standing_by);
                 let urgency = if is_standby { Urgency::Lazy } else { Urgency::Urgent };
                 let waiter = AfterReadIndexBatch::SignIn { arrival: Box::new(arrival), is_return };
                 self.read_index_batches.join(waiter, shards, urgency);

@@ -72,22 +72,25 @@ pub(crate) fn moved(
     backlog: Option<WantedBacklog>,
 ) -> Planned {
     let Some(known) = parse(cursor) else { return Ok(forked()) };
-    Ok(Plan::AwaitReadIndexBatch(likely, Box::new(move |mut leaders| {
-        let found = leaders.callers_shards.take();
-        let step = leaders.ask(Query::Shards { account }, Freshness::Current);
-        let consult = move |shards: Vec<ShardId>| {
-            let Some(places) = places(&shards, known) else { return Ok(forked()) };
-            let question = Question { account, asker, backlog, leaders };
-            Ok(Plan::Consult(Box::new(move |records| question.answer(places, records))))
-        };
-        match found {
-            Some(shards) => consult(shards),
-            None => step.then(move |outcome| match outcome {
-                Outcome::Shards(shards) => consult(shards),
-                _ => unexpected(),
-            }),
-        }
-    })))
+    Ok(Plan::AwaitReadIndexBatch(
+        likely,
+        Box::new(move |mut leaders| {
+            let found = leaders.callers_shards.take();
+            let step = leaders.ask(Query::Shards { account }, Freshness::Current);
+            let consult = move |shards: Vec<ShardId>| {
+                let Some(places) = places(&shards, known) else { return Ok(forked()) };
+                let question = Question { account, asker, backlog, leaders };
+                Ok(Plan::Consult(Box::new(move |records| question.answer(places, records))))
+            };
+            match found {
+                Some(shards) => consult(shards),
+                None => step.then(move |outcome| match outcome {
+                    Outcome::Shards(shards) => consult(shards),
+                    _ => unexpected(),
+                }),
+            }
+        }),
+    ))
 }
 
 /// Whether the inbox is likely to answer for all shards, given the batch that the account's sign-in has had.
