@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_replica::{ShardId, lane_of};
 
-use super::{read_index_batches::Leaders, sessions::ShardSet};
+use super::{read_index_batches::Leaders, shard_set::ShardSet};
 use crate::message::Urgency;
 
 /// What the calls of one turn ask of a batch.

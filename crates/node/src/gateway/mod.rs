@@ -31,6 +31,7 @@ mod receipt;
 mod relay;
 mod router;
 mod sessions;
+mod shard_set;
 mod wakeups;
 
 use std::collections::VecDeque;

@@ -16,7 +16,7 @@ use super::{
     follow::{Follower, Heard},
     presence::Announcer,
     read_index_batches::ReadIndexBatches,
-    sessions::ShardSet,
+    shard_set::ShardSet,
 };
 use crate::{
     Limits,

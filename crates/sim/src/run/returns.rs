@@ -84,6 +84,9 @@ impl Story {
         }
         if seed.is_multiple_of(2) {
             setup.limits.round_questions_per_s = 0;
+        } else if seed % 4 == 1 {
+            // Gateways are then busy, but seldom have a crowd.
+            setup.limits.round_questions_per_s = 2;
         }
         let mut world = World::with(rng.random(), setup);
         let person = |name| {

@@ -237,6 +237,35 @@ fn a_return_to_a_busy_gateway_costs_no_packets_between_nodes() {
     assert!(quiet >= 10 && busy == 0, "{quiet}, {busy}");
 }
 
+#[test]
+fn a_return_waits_for_no_node_that_holds_none_of_its_shards_and_for_no_third_replica() {
+    const NODES: u16 = 9;
+    // With the second, the gateway is busy, but has no crowd.
+    for round_questions_per_s in [500, 4] {
+        let mut setup = Setup { nodes: NODES, shards: 18, ..Setup::default() };
+        setup.limits.round_questions_per_s = round_questions_per_s;
+        let mut world = World::with(1, setup);
+        world.run_for(10_000);
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        world.say(bob, "@ada", "hello");
+        let is_prompt_beside = |frozen: &u16| {
+            world.run_for(10_000);
+            (0..3).for_each(|_| world.sync(ada));
+            world.set_online(ada, false);
+            world.say(bob, "@ada", "while away");
+            let count = world.shown(ada).len();
+            world.set_frozen(*frozen, true);
+            world.set_online(ada, true);
+            let is_prompt = world.run_until(100, |world| world.shown(ada).len() > count);
+            world.set_frozen(*frozen, false);
+            world.sync(ada);
+            is_prompt
+        };
+        // It needs the leaders of its account's shard and of its conversation's.
+        assert!((1..=NODES).filter(is_prompt_beside).count() >= usize::from(NODES) - 2);
+    }
+}
+
 /// A barrier's frames take the place of heartbeats, so only frequent sign-ins show them.
 #[test]
 fn sign_ins_at_a_busy_gateway_run_no_barriers() {

@@ -9,7 +9,7 @@ use lanternpost_wire::Request;
 
 use super::AfterReadIndexBatch;
 use crate::gateway::plan::{Step, shards_of_cursor};
-use crate::gateway::{Context, Gateway, router::Freshness, sessions::ShardSet};
+use crate::gateway::{Context, Gateway, router::Freshness, shard_set::ShardSet};
 use crate::message::Urgency;
 
 impl Gateway {

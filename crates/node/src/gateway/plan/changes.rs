@@ -18,7 +18,7 @@ use crate::gateway::{
     inbox::{Covered, Inbox},
     read_index_batches::Leaders,
     router::Freshness,
-    sessions::ShardSet,
+    shard_set::ShardSet,
 };
 use crate::{InboxAnswer, Stats};
 

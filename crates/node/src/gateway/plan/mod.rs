@@ -31,7 +31,7 @@ use super::gate::Change;
 use crate::gateway::allowance::Payer;
 use crate::gateway::read_index_batches::Leaders;
 use crate::gateway::router::{Freshness, Task};
-use crate::gateway::sessions::ShardSet;
+use crate::gateway::shard_set::ShardSet;
 use crate::message::{Barrier, Work};
 
 /// One piece of work for a shard.

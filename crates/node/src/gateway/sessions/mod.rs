@@ -2,7 +2,6 @@
 
 mod received;
 mod roles;
-mod shard_set;
 mod withhold;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -13,7 +12,7 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_store::{Asker, Quota};
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
-pub(crate) use self::shard_set::ShardSet;
+pub(crate) use super::shard_set::ShardSet;
 use crate::gateway::Checked;
 use crate::gateway::allowance::Payer;
 use crate::gateway::rate::Bucket;

@@ -1,0 +1,1 @@
+# Pulses in place of pings

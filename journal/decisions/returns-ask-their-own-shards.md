@@ -1,0 +1,1 @@
+# A return asks only its own shards
