@@ -13,7 +13,8 @@ pub(super) use self::decline::{decline, is_declining};
 use self::voting::{bar_joiners, cast_approval, put_on_ballot, with_facts_or_bars};
 use super::code::{Ends, LinkCode, Note};
 use super::flow::{
-    Env, Flow, call, call_each, done, sleep, synced, synced_facts, try_call, unexpected, when,
+    Env, Flow, call, call_each, done, foresee, sleep, synced, synced_by, synced_facts, try_call,
+    unexpected, when, with_facts_of,
 };
 use super::submit::{Verdict, changed, conclude, submit};
 use super::{ballots, describe, link_note, pending, roll_call};
@@ -26,8 +27,10 @@ pub(super) const MAX_REMAKES: u32 = 3;
 const OFFER_RETRIES: u32 = 6;
 const OFFER_PAUSE_MS: u64 = 500;
 
-pub(super) fn approve(code: &str) -> Flow {
-    fetch_offer(LinkCode::parse(code)?, OFFER_RETRIES)
+pub(super) fn approve(env: &mut Env<'_>, code: &str) -> Flow {
+    let code = LinkCode::parse(code)?;
+    let offer = Some(Request::GetOffer(code.offer_id()));
+    foresee(env.own.want_sync_pass(), offer, move |_| fetch_offer(code, OFFER_RETRIES))
 }
 
 fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
@@ -48,7 +51,7 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
                 "that device asked to join another account; link it again with this account's name",
             ));
         }
-        synced(move |env| {
+        synced_by(env.foreseen.round.take(), move |env| {
             let (journal, new) = (env.journal()?, offer.enrolment.id);
             let is_full = journal.members().len() >= MAX_MEMBERS && !journal.is_member(new);
             let add =
@@ -147,7 +150,11 @@ fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
     })
 }
 
-pub(super) fn sign(id: ProposalId) -> Flow {
+pub(super) fn sign(env: &mut Env<'_>, id: ProposalId) -> Flow {
+    foresee(env.own.want_urgent_sync_pass(), None, move |_| sign_waiting(id))
+}
+
+fn sign_waiting(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let voted = pending::targets(env, &pending, id);
         if let Some(devices) = voted.or_else(|| pending::only_signed(&proposals, id)) {
@@ -330,7 +337,9 @@ fn live_proposals(then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send 
         if proposals.is_empty() {
             return then(env, proposals);
         }
-        synced_facts(move |env| {
+        // A round that began with the question has the facts of any proposal that is older than the command.
+        let round = env.foreseen.round.take().unwrap_or_else(|| env.own.want_urgent_sync_pass());
+        with_facts_of(round, move |env| {
             let journal = env.journal()?;
             proposals.retain(|proposal| {
                 let is_overruled = proposal.change.policy().is_some()
@@ -422,6 +431,11 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
         Ok(pending) => {
             let voted = pending::votes_id(&proposal);
             let shown = pending::targets(env, &pending, voted).map_or(proposal.id(), |_| voted);
+            let is_short =
+                env.journal()?.signatures_missing(&proposal, Some(env.cx.me().device))? > 0;
+            if is_short && has_all_signers_of_link(&proposal, &pending) {
+                return changed(ChangeStatus::Pending(shown));
+            }
             complete_if_signed(proposal, shown, too_few)
         }
         Err(denial) => synced_facts(move |env| match completion(env, proposal.id())? {
@@ -429,6 +443,14 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
             None => Err(env.denied(denial)),
         }),
     })
+}
+
+/// Whether `proposal` is a link, and holds the signature of every device whose ballot approves it.
+fn has_all_signers_of_link(proposal: &Proposal, pending: &Pending) -> bool {
+    let ballots = pending.ballots.iter().map(|it| &it.signed.ballot);
+    let mut approving = ballots.filter(|it| it.approval(proposal.id()).is_some());
+    matches!(proposal.change, Change::DeviceAdded(_))
+        && approving.all(|it| proposal.signers().any(|by| by == it.device))
 }
 
 /// A removal that also has votes is `shown` under their id.

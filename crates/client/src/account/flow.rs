@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
 use lanternpost_wire::{Act, Answer, Denial, Failure, Outage, Request};
 
+use super::foreseen::Foreseen;
 use super::own::{OwnAccount, Purpose};
 use super::{ChatsState, unwritten};
 use crate::calls::AccountTag;
@@ -31,6 +32,8 @@ pub(super) enum Step {
     Sleep(u64, Then<()>),
     Sync {
         must: bool,
+        /// A round that has been asked for, if that will do.
+        round: Option<u64>,
         then: Then<()>,
     },
     /// With a patience, it goes on after that long or at its deadline in any case.
@@ -47,12 +50,14 @@ pub(super) struct Env<'a> {
     pub(super) chats: ChatsState,
     /// What to answer if the deadline passes before the next step.
     pub(super) at_deadline: &'a mut Result<Reply, Error>,
+    pub(super) foreseen: &'a mut Foreseen,
 }
 
 pub(super) struct Running {
     pub(super) purpose: Purpose,
     deadline_ms: u64,
     at_deadline: Result<Reply, Error>,
+    foreseen: Foreseen,
     /// Whether a call has changed the account, or may have. `Unreachable` would then be untrue.
     has_acted: bool,
     /// The devices whose removal it has asked for, in calls that may have arrived.
@@ -118,6 +123,20 @@ pub(super) fn call_each(
     Ok(Step::Calls(requests, Box::new(then)))
 }
 
+/// Asks what waits at the account, and `also`, beside a `round` of syncing. See [`Foreseen`].
+pub(super) fn foresee(
+    round: u64,
+    also: Option<Request>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let requests = also.into_iter().chain([Request::Pending, Request::Proposals]);
+    call_each(requests.collect(), move |env, answers| {
+        let answers = answers.into_iter().flatten().collect();
+        *env.foreseen = Foreseen { answers, at_ms: env.cx.now_ms, round: Some(round) };
+        then(env)
+    })
+}
+
 pub(super) fn sleep(
     pause_ms: u64,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
@@ -127,7 +146,15 @@ pub(super) fn sleep(
 
 /// Goes on once the device holds every fact that the account had when this was called.
 pub(super) fn synced(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
-    Ok(Step::Sync { must: true, then: plain(then) })
+    synced_by(None, then)
+}
+
+/// As [`synced`], for a `round` that has been asked for, if there is one.
+pub(super) fn synced_by(
+    round: Option<u64>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    Ok(Step::Sync { must: true, round, then: plain(then) })
 }
 
 /// As [`synced`], but does not wait for a backlog of the facts' secrets.
@@ -148,7 +175,7 @@ pub(super) fn with_facts_of(
 
 /// As [`synced`], but goes on without if the cluster is out of reach, or has too many facts to fetch soon.
 pub(super) fn synced_if_possible(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
-    Ok(Step::Sync { must: false, then: plain(then) })
+    Ok(Step::Sync { must: false, round: None, then: plain(then) })
 }
 
 pub(super) fn when(
@@ -240,6 +267,7 @@ impl Running {
             purpose,
             deadline_ms,
             at_deadline,
+            foreseen: Foreseen::default(),
             has_acted: false,
             removes: BTreeSet::new(),
             wait: None,
@@ -270,7 +298,8 @@ impl Running {
         (cx, own, chats): (&mut Ctx, &mut OwnAccount, ChatsState),
         wake: Wake,
     ) -> Option<Result<Reply, Error>> {
-        let env = &mut Env { cx, own, chats, at_deadline: &mut self.at_deadline };
+        let (at_deadline, foreseen) = (&mut self.at_deadline, &mut self.foreseen);
+        let env = &mut Env { cx, own, chats, at_deadline, foreseen };
         let expired = env.cx.now_ms >= self.deadline_ms;
         let mut next = match (wake, self.wait.take()) {
             (Wake::Start(first), _) => Next::SenderSession(first(env, ())),
@@ -369,14 +398,16 @@ impl Wait {
         let now_ms = env.cx.now_ms;
         Ok(match step {
             Step::Done(reply) => return Err(reply),
-            Step::Call(request, then) => {
-                Self::Call(Call { request, then, send_ms: Some(0), failures: 0 })
-            }
+            Step::Call(request, then) => match env.foreseen.take(&request, now_ms) {
+                Some(answer) => Self::Until(0, Box::new(|env, ()| then(env, Ok(answer)))),
+                None => Self::Call(Call { request, then, send_ms: Some(0), failures: 0 }),
+            },
             Step::Calls(requests, then) => Self::Calls(requests, then),
             Step::Both(..) => unreachable!("the runner takes this step itself"),
             Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
-            Step::Sync { must, then } => {
-                Self::Round(env.own.want_sync_pass(), (!must).then_some(now_ms + GIVE_UP_MS), then)
+            Step::Sync { must, round, then } => {
+                let round = round.unwrap_or_else(|| env.own.want_sync_pass());
+                Self::Round(round, (!must).then_some(now_ms + GIVE_UP_MS), then)
             }
             Step::When(condition, patience_ms, then) => {
                 Self::When(condition, patience_ms.map(|ms| now_ms + ms), then)

@@ -11,6 +11,7 @@ mod describe;
 mod enrol;
 mod finishing;
 mod flow;
+mod foreseen;
 mod forget;
 mod give_back;
 mod given_up;
@@ -467,7 +468,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::PreviewRemoval(devices) => change::preview_removal(devices),
         Command::Remove(devices) => change::remove(devices),
         Command::Proposals => change::list_proposals(env),
-        Command::Sign(proposal) => change::sign(proposal),
+        Command::Sign(proposal) => change::sign(env, proposal),
         Command::Decline(proposal) => change::decline(proposal),
         Command::AwaitBackup(chat) => backup::await_backup(env, chat),
         Command::Sync if env.cx.removed() => syncing::sync_when_out(env),
@@ -480,7 +481,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
                 name: me.name.clone(),
             }))
         }
-        Command::Approve { code } => change::approve(&code),
+        Command::Approve { code } => change::approve(env, &code),
         Command::ConfirmGroup(chat) => backup::confirm_chat(env, chat),
         Command::ConfirmRemovals => submit::conclude(env, true),
         Command::Rotate => change::rotate(),
