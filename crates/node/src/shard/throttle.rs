@@ -14,8 +14,10 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{ChatId, Stale, StaleReason, to_bytes};
 
-/// So many changes in a row meet no pause, nor does one in each pause's length after them.
+/// So many changes in a row meet no pause, nor does one in each gap after them. A sender that is slower
+/// than the gap has its conversation ask for pauses.
 const BURST: u64 = 16;
+const GAP_MS: u64 = 500;
 const PAUSE_MS: u64 = 2_000;
 /// It is the same for all accounts, so that several in one group leave a common pause.
 const PERIOD_MS: u64 = 3_000;
@@ -64,7 +66,7 @@ impl ChangeThrottle {
     /// Lets a change of `account` pass at this running time of the cluster, unless it must wait.
     pub fn admit(&self, account: AccountId, by: Author, now_ms: u64) -> Option<Admitted> {
         let owed_ms = self.rested_ms.get(&(account, by)).map_or(0, |it| it.saturating_sub(now_ms));
-        let is_throttled = owed_ms >= BURST * PAUSE_MS
+        let is_throttled = owed_ms >= BURST * GAP_MS
             || by == Author::Any && self.asked_until_ms.contains_key(&account);
         let must_wait = is_throttled && now_ms % PERIOD_MS < PAUSE_MS;
         (!must_wait).then_some(Admitted { account, by, now_ms })
@@ -103,7 +105,7 @@ impl ChangeThrottle {
         let rested_ms = self.rested_ms.entry((account, by)).or_default();
         let owed_ms = rested_ms.saturating_sub(now_ms);
         // A debt has to outlast one pause, and no more.
-        *rested_ms = now_ms + owed_ms.min((BURST + 1) * PAUSE_MS) + PAUSE_MS;
+        *rested_ms = now_ms + (owed_ms + GAP_MS).min(BURST * GAP_MS + 2 * PAUSE_MS);
     }
 }
 
@@ -120,5 +122,17 @@ mod tests {
             });
             assert_eq!(admitted.count() as u64, BURST);
         }
+    }
+
+    #[test]
+    fn an_account_may_keep_changing_twice_a_second() {
+        let meets_a_pause = |gap_ms: u64| {
+            let mut throttle = ChangeThrottle::default();
+            (0..500).any(|nth: u64| {
+                let admitted = throttle.admit(AccountId([1; 32]), Author::Any, nth * gap_ms);
+                admitted.map(|it| throttle.count(it)).is_none()
+            })
+        };
+        assert_eq!([500, 400].map(meets_a_pause), [false, true]);
     }
 }

@@ -261,18 +261,46 @@ fn a_member_that_rotates_without_pause_holds_back_no_message() {
 
 #[test]
 fn a_member_that_replaces_devices_without_pause_holds_back_no_message() {
-    assert_outrun_by_no_change(24, |world, bob| {
-        let own = world.keys(bob).1.id();
-        let members = world.status(bob).members;
-        match members.iter().find(|it| **it != own) {
-            Some(other) => Command::Remove(vec![*other]),
-            None => {
-                let (device, code) = world.offer("bob");
-                world.crash(device);
-                Command::Approve { code }
-            }
+    assert_outrun_by_no_change(24, link_or_remove);
+}
+
+fn link_or_remove(world: &mut World, bob: Who) -> Command {
+    let own = world.keys(bob).1.id();
+    let members = world.status(bob).members;
+    match members.iter().find(|it| **it != own) {
+        Some(other) => Command::Remove(vec![*other]),
+        None => {
+            let (device, code) = world.offer("bob");
+            world.crash(device);
+            Command::Approve { code }
         }
-    });
+    }
+}
+
+#[test]
+fn a_member_that_changes_just_slowly_enough_to_meet_no_pause_holds_back_no_distant_sender() {
+    let attacks: [fn(&mut World, Who) -> Command; 2] = [|_, _| Command::Rotate, link_or_remove];
+    for (next, round_trip_ms) in
+        attacks.into_iter().flat_map(|it| [150, 300, 500].map(|ms| (it, ms)))
+    {
+        let (mut world, [ada, bob], _) = club(round_trip_ms);
+        world.set_round_trip(ada, round_trip_ms);
+        let (mut sends, mut change) = (Vec::new(), world.start(bob, Command::Rotate));
+        for nth in 0..100 {
+            let due_ms = world.now_ms() + 510;
+            if world.reply(change).is_some() {
+                let command = next(&mut world, bob);
+                change = world.start(bob, command);
+            }
+            if nth % 20 == 5 {
+                sends.push(world.start_send(ada, "club", "hello"));
+            }
+            world.run_for(due_ms.saturating_sub(world.now_ms()));
+        }
+        for send in sends {
+            assert_eq!(world.finish_send(send).status, SendStatus::Saved, "at {round_trip_ms} ms");
+        }
+    }
 }
 
 /// Each of ada's entries is on its way for 400 ms, in which the next member rotates.
