@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, Stale, StaleReason, to_bytes};
 
 /// So many changes in a row meet no pause, nor does one in each gap after them. A sender that is slower
@@ -22,8 +22,9 @@ const PAUSE_MS: u64 = 2_000;
 /// It is the same for all accounts, so that several in one group leave a common pause.
 const PERIOD_MS: u64 = 3_000;
 /// A conversation asks for pauses once one entry has been outdated so often, with no more than
-/// [`ASKED_MS`] between two times.
+/// [`ASKED_MS`] between two times, and has been tried for so long.
 const OUTRUN: u32 = 3;
+const OUTRUN_MS: u64 = 1_000;
 /// How long such a request holds.
 const ASKED_MS: u64 = 2 * PERIOD_MS;
 
@@ -50,15 +51,17 @@ pub(super) struct ChangeThrottle {
     swept_ms: u64,
     /// The accounts for which pauses have been asked, until which steady time.
     asked_until_ms: BTreeMap<AccountId, u64>,
-    /// By conversation, and the end of the sender's chain there.
-    outdated: BTreeMap<(ChatId, Hash), Outdated>,
+    /// By conversation and sender, and the end of its chain there.
+    outdated: BTreeMap<((ChatId, DeviceId), Hash), Outdated>,
 }
 
 #[derive(Debug, Default)]
 struct Outdated {
     /// Of the generation and the seats that its sender was last told of.
     digest: Hash,
+    /// How often that has been news since pauses were last asked for.
     times: u32,
+    first_ms: u64,
     until_ms: u64,
 }
 
@@ -72,19 +75,27 @@ impl ChangeThrottle {
         (!must_wait).then_some(Admitted { account, by, now_ms })
     }
 
-    /// Takes an answer to a sender in `chat`, and says whether that sender is being outrun.
-    pub fn note_refusal(&mut self, chat: ChatId, stale: &Stale, steady_ms: u64) -> bool {
+    /// Takes an answer to a `sender` in a conversation, and says whether it is being outrun.
+    pub fn note_refusal(
+        &mut self,
+        sender: (ChatId, DeviceId),
+        stale: &Stale,
+        steady_ms: u64,
+    ) -> bool {
         if !matches!(stale.reason, StaleReason::Generation | StaleReason::Roster(_)) {
             return false;
         }
         let digest =
             Hash::of("lanternpost 5 outdated", &[&to_bytes(&(stale.generation, &stale.reason))]);
-        let it = self.outdated.entry((chat, stale.tip.hash)).or_default();
+        let it = self.outdated.entry((sender, stale.tip.hash));
+        let it = it.or_insert(Outdated { first_ms: steady_ms, ..Outdated::default() });
         if it.digest == digest {
             return false;
         }
-        *it = Outdated { digest, times: it.times + 1, until_ms: steady_ms + ASKED_MS };
-        it.times.is_multiple_of(OUTRUN)
+        let is_outrun = it.times + 1 >= OUTRUN && steady_ms >= it.first_ms + OUTRUN_MS;
+        let times = if is_outrun { 0 } else { it.times + 1 };
+        *it = Outdated { digest, times, until_ms: steady_ms + ASKED_MS, ..*it };
+        is_outrun
     }
 
     pub fn ask_for(&mut self, accounts: &[AccountId], steady_ms: u64) {
@@ -122,6 +133,22 @@ mod tests {
             });
             assert_eq!(admitted.count() as u64, BURST);
         }
+    }
+
+    #[test]
+    fn only_one_sender_that_keeps_being_refused_for_a_second_asks_for_pauses() {
+        let asks = |refusals: [(u8, u64); 3]| {
+            let mut throttle = ChangeThrottle::default();
+            (1..).zip(refusals).any(|(generation, (device, at_ms))| {
+                let (tip, generation_seq, attempt) = Default::default();
+                let reason = StaleReason::Generation;
+                let stale = Stale { reason, generation, generation_seq, tip, attempt };
+                throttle.note_refusal((ChatId::default(), DeviceId([device; 32])), &stale, at_ms)
+            })
+        };
+        assert!(asks([(1, 0), (1, 500), (1, 1_000)]));
+        assert!(!asks([(1, 0), (1, 100), (1, 200)]));
+        assert!(!asks([(1, 0), (2, 500), (3, 1_000)]), "the chains of new senders all end alike");
     }
 
     #[test]

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_identity::DeviceId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Append, Body, ChatId, KeyRecord, RosterEntry, next};
+use lanternpost_wire::{Append, Body, ChatId, Entry, KeyRecord, RosterEntry, next};
 
 use super::Chats;
 use super::device_set::held;
@@ -21,6 +22,8 @@ pub struct Offered {
     command: Command,
     /// The entry's conversation.
     pub chat: ChatId,
+    /// Its sender.
+    pub device: DeviceId,
     /// The command as it came.
     pub bytes: Bytes,
 }
@@ -29,8 +32,8 @@ impl Offered {
     /// `None` for any other command.
     pub fn parse(bytes: &Bytes) -> Option<Self> {
         let (_, command) = Command::decode(bytes).ok()?;
-        let chat = append_of(&command)?.entry.chat;
-        Some(Self { command, chat, bytes: bytes.clone() })
+        let Entry { chat, device, .. } = *append_of(&command)?.entry;
+        Some(Self { command, chat, device, bytes: bytes.clone() })
     }
 
     /// Whether it may use the room that an overloaded leader keeps in reserve.
