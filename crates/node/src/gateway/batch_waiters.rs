@@ -4,16 +4,9 @@ use std::collections::BTreeMap;
 
 use lanternpost_replica::{ShardId, lane_of};
 
-use super::{read_index_batches::Leaders, shard_set::ShardSet};
+use super::read_index_batches::{Leaders, Wanted};
+use super::shard_set::ShardSet;
 use crate::message::Urgency;
-
-/// What the calls of one turn ask of a batch.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted {
-    pub shards: ShardSet,
-    pub calls: usize,
-    pub urgency: Urgency,
-}
 
 struct Group<W> {
     waiters: Vec<W>,

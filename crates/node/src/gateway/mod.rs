@@ -45,12 +45,11 @@ use lanternpost_wire::{Denial, Failure, FromNode, NodeId, Notice, encode};
 
 pub(crate) use self::{
     admission::Load,
-    batch_waiters::Wanted,
     calls::WAITING_BYTES,
     feed_lease::Began,
     follow::Heard,
     notices::Addresses,
-    read_index_batches::Leaders,
+    read_index_batches::{Leaders, Wanted},
     relay::{BatchWaiter, Common, Relay},
     router::asking_worker,
     sessions::Session,

@@ -10,12 +10,11 @@ use lanternpost_wire::NodeId;
 use super::{
     Leaders,
     allowance::Allowances,
-    batch_waiters::Wanted,
     feed_lease::{Began, FeedLeases, Renewal},
     fitness::{Fitness, Unfit},
     follow::{Follower, Heard},
     presence::Announcer,
-    read_index_batches::ReadIndexBatches,
+    read_index_batches::{ReadIndexBatches, Wanted},
     shard_set::ShardSet,
 };
 use crate::{
