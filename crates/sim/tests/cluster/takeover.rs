@@ -348,13 +348,12 @@ fn sign_ins_that_wait_for_a_round_count_as_open_calls() {
     let all = Vec::from_iter((0..100).map(|nth| world.sign_up(&format!("user{nth}")).0));
     all.iter().for_each(|who| world.set_online(*who, false));
     world.run_for(1_000);
-    // The rounds for a shard that has both wait for them, until they count as silent.
-    [4, 5].into_iter().for_each(|id| world.set_frozen(id, true));
+    // The first node's rounds wait for them until they count as silent.
+    (2..=5).for_each(|id| world.set_frozen(id, true));
     all.iter().for_each(|who| world.set_online(*who, true));
     world.run_for(100);
-    let open = (1..=3).map(|id| world.node(id).map_or(0, |it| it.stats().open_calls)).max();
-    assert_eq!(open, Some(8));
-    world.set_frozen(4, false);
+    assert_eq!(world.node(1).map(|it| it.stats().open_calls), Some(8));
+    (2..=4).for_each(|id| world.set_frozen(id, false));
     world.run_for(15_000);
     assert_eq!(all.iter().filter(|who| is_current(&mut world, **who)).count(), all.len());
 }
