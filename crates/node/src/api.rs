@@ -66,6 +66,9 @@ pub struct Limits {
     /// What the files of an account may take, unless it has a limit of its own.
     #[serde(skip)]
     pub account_file_bytes: u64,
+    /// The bytes of the frames that crowds of devices share, while they wait to be written.
+    #[serde(skip)]
+    pub shared_frame_bytes: usize,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
     /// How much memory keeps the old history that was last read from the bucket.
@@ -111,6 +114,7 @@ impl Default for Limits {
             open_pieces: 64,
             moves_per_s: 500,
             account_file_bytes: 20 << 30,
+            shared_frame_bytes: 256 << 20,
             ring_bytes: 32 << 20,
             old_history_bytes: 64 << 20,
             inbox_bytes: 256 << 20,
@@ -159,6 +163,13 @@ pub enum Output {
         conn: ConnId,
         /// An encoded `FromNode`.
         frame: Bytes,
+    },
+    /// The same for a frame that a crowd gets alike. It is written once no other device waits.
+    ToCrowd {
+        /// The connection.
+        conn: ConnId,
+        /// An encoded `FromNode`.
+        frame: crate::SharedFrame,
     },
     /// Close a connection once its frames are sent. The node has already forgotten it.
     Close(ConnId),

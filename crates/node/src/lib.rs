@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `wakeup`, `outage`, `invitation`, `summary`, `shard_task`, `ledger`, `old_history`, `locks` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `shard_task`, `ledger`, `old_history`, `locks`, `shared_frame` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `removals` | The removed nodes, whatever the map says |
@@ -47,6 +47,7 @@ mod channels;
 mod read;
 mod removals;
 mod shard;
+mod shared_frame;
 mod summary;
 mod time;
 mod view;
@@ -64,5 +65,6 @@ pub use ledger::{
 pub use node::NodeLane;
 pub use read::{ReadDone, ReadJob, Urgency};
 pub use shard::Briefing;
+pub use shared_frame::{SharedFrame, SharedMemory, Template};
 pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};
 pub use workers::{Departure, Worker};

@@ -187,6 +187,11 @@ impl Worker {
         ClusterView::new(&self.snapshots, &self.moment).active_version()
     }
 
+    /// What the frames of its [`Output::ToCrowd`]s hold.
+    pub fn shared_memory(&self) -> &crate::SharedMemory {
+        &self.gateway.shared_memory
+    }
+
     /// Whether calls wait for a lane, so that no more should be read.
     pub fn holds_calls(&self) -> bool {
         self.moment.holds_calls && !self.calls.is_empty()

@@ -76,7 +76,7 @@ pub use self::{
     operate::Inquiry,
 };
 use crate::{
-    Config, ConnId, Output, Stats,
+    Config, ConnId, Output, SharedFrame, SharedMemory, Stats,
     links::Routes,
     message::{Delivery, Relayed},
     shard_task::ShardTask,
@@ -98,6 +98,10 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     fn send(&mut self, conn: ConnId, frame: Bytes) {
         self.outputs.push_back(Output::ToDevice { conn, frame });
+    }
+
+    fn send_shared(&mut self, conn: ConnId, frame: SharedFrame) {
+        self.outputs.push_back(Output::ToCrowd { conn, frame });
     }
 
     fn notify(&mut self, conn: ConnId, notice: Notice) {
@@ -148,6 +152,7 @@ pub(crate) struct Gateway {
     pub plans: Plans,
     pub meter: Meter,
     pub inbox: Inbox,
+    pub shared_memory: SharedMemory,
     costly: CostlyCalls,
     arrivals: Vec<Arrival>,
     spacing: Spacing,
@@ -167,6 +172,7 @@ impl Gateway {
     /// `place` is its worker's number, and how many there are.
     pub fn new(config: &Config, place: (usize, usize), cluster: ClusterView) -> Self {
         let inbox_bytes = config.limits.inbox_bytes;
+        let shared_memory = SharedMemory::new(config.limits.shared_frame_bytes / place.1);
         Self {
             inbox: Inbox::new((inbox_bytes - inbox_bytes / relay::PERIODS_SHARE) / place.1),
             place,
@@ -181,8 +187,9 @@ impl Gateway {
             spacing: Spacing::default(),
             catch_up: CatchUp::new(place.1),
             renewals: Renewals::default(),
-            journals: Journals::default(),
-            pushes: Pushes::default(),
+            journals: Journals::new(shared_memory.clone()),
+            pushes: Pushes::new(shared_memory.clone()),
+            shared_memory,
             notices: Notices::new(cluster, place.1),
             pulses: Pulses::default(),
             watchers: Watchers::default(),
@@ -347,6 +354,7 @@ impl Gateway {
         self.pushes.forget_old_answers();
         self.meter.sweep(cx, &mut self.router);
         self.plans.sweep();
+        self.journals.trim(cx.now_ms);
     }
 
     /// The housekeeping of what it tells devices.

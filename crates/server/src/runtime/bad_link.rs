@@ -53,6 +53,7 @@ impl BadLink {
         }
         let (connection, bytes) = match &output {
             Output::ToDevice { conn, frame } => (Connection::Device(*conn), frame.len()),
+            Output::ToCrowd { conn, frame } => (Connection::Device(*conn), frame.bytes()),
             Output::Close(conn) => (Connection::Device(*conn), 0),
             Output::ToPeer { to, frame, priority: Priority::Bulk, .. } => {
                 (Connection::Bulk(*to), frame.len())

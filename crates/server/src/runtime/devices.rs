@@ -1,5 +1,7 @@
 //! A worker with its devices' sockets: frames in, checked calls to the worker, and frames out.
 
+mod writing;
+
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -10,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternpost_edge::Opener;
-use lanternpost_edge::websocket::{self, BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
+use lanternpost_edge::websocket::{BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
     Checked, ConnId, Departure, Gate, LoadShedder, Output, Parsed, Visit, Worker,
 };
@@ -21,6 +23,7 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
+use self::writing::Crowd;
 use super::Shared;
 use super::bad_link::BadLink;
 use super::bulk::BulkWrites;
@@ -43,14 +46,6 @@ const EVENTS: usize = 1024;
 const BULK_BYTES: usize = 32 * 1024;
 /// What a connection that is past its rate is told.
 const RATE_LIMITED: Failure = Failure::Unavailable { why: Outage::RateLimited, retry_ms: 1_000 };
-/// A connection that has bytes waiting and takes none for this long is dropped.
-const STALL: Duration = Duration::from_secs(60);
-/// A line is behind once bytes have waited for this long without a break. Its queue is then rearranged
-/// this often.
-const BEHIND: Duration = Duration::from_millis(500);
-const REARRANGE_EVERY: Duration = Duration::from_millis(10);
-const SWEEP_EVERY: Duration = Duration::from_secs(10);
-
 /// The worker that has a connection.
 pub(super) fn worker_of(conn: ConnId) -> usize {
     (conn >> SLOT_BITS) as usize % MAX_WORKERS
@@ -105,6 +100,7 @@ pub(super) struct Device {
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
+    is_in_crowd: bool,
     /// The worker has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
     closed: bool,
     /// Its part of the set's `held_bytes`.
@@ -132,6 +128,7 @@ impl Device {
             pings: Pings::default(),
             to_read: false,
             to_write: false,
+            is_in_crowd: false,
             closed: false,
             held_bytes: 0,
             stalled: None,
@@ -240,6 +237,7 @@ pub(super) struct Sockets {
     to_read: VecDeque<(usize, Instant)>,
     to_write: VecDeque<usize>,
     bulk: BulkWrites,
+    crowd: Crowd,
     /// Those that came in their handshakes, with the time that they have for them.
     finishing: VecDeque<(Instant, ConnId)>,
     load_shedder: LoadShedder,
@@ -274,6 +272,7 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             bulk: BulkWrites::default(),
+            crowd: Crowd::default(),
             finishing: VecDeque::new(),
             load_shedder: LoadShedder::default(),
             now: Instant::now(),
@@ -301,6 +300,7 @@ impl Sockets {
         let dues = [
             is_due.then_some(Duration::ZERO),
             self.has_writes().then_some(write_in),
+            self.crowd_due_in(),
             self.worker.wake_at_ms().map(|at_ms| self.shared.until(at_ms, now)),
             self.bad_link.due_at().map(|at| at - now),
         ];
@@ -387,7 +387,7 @@ impl Sockets {
         self.ended.drain(..).for_each(|conn| self.worker.disconnected(conn));
     }
 
-    /// Does what the worker asks. Returns how many frames it had for devices.
+    /// Does what the worker asks. Returns how many frames it had for devices, but for crowds'.
     pub fn carry_out(&mut self) -> usize {
         let mut frames = 0;
         while let Some(output) = self.worker.next_output() {
@@ -407,6 +407,7 @@ impl Sockets {
     fn obey(&mut self, output: Output) {
         match output {
             Output::ToDevice { conn, frame } => self.send(conn, frame),
+            Output::ToCrowd { conn, frame } => self.send_shared(conn, frame),
             Output::Close(conn) => self.close(conn),
             Output::WakeLane(lane) => self.shared.lane(lane).ring(),
             Output::File(ticket, task) => {
@@ -424,7 +425,7 @@ impl Sockets {
         if self.open(conn).is_some() {
             let mut device = self.devices.remove(slot_of(conn));
             self.held_bytes -= std::mem::take(&mut device.held_bytes);
-            (device.to_read, device.to_write) = (false, false);
+            (device.to_read, device.to_write, device.is_in_crowd) = (false, false, false);
             if device.stream.deregister(self.poll.registry()).is_ok() {
                 self.shared.tell_worker(departure.to, Input::Adopt(device, Some(departure)));
             }
@@ -437,14 +438,7 @@ impl Sockets {
             self.write(writes);
             self.write_bulk();
         }
-        let now = self.now;
-        if now - self.swept >= SWEEP_EVERY {
-            self.swept = now;
-            let patience = |device: &Device| if device.closed { SWEEP_EVERY } else { STALL };
-            self.drop_all(|device| {
-                device.stalled.is_some_and(|since| now - since > patience(device))
-            });
-        }
+        self.drop_stalled();
         self.end_late_handshakes();
         self.keep_within_budget();
         self.hand_over(&mut std::iter::empty());
@@ -486,15 +480,17 @@ impl Sockets {
         if device.stream.is_readable() && !std::mem::replace(&mut device.to_read, true) {
             self.to_read.push_back((slot, self.now));
         }
-        if device.stream.unsent_bytes() > 0 && !std::mem::replace(&mut device.to_write, true) {
+        if device.stream.has_own_unsent() && !std::mem::replace(&mut device.to_write, true) {
             self.to_write.push_back(slot);
+        } else if device.stream.has_unsent() && !device.to_write {
+            self.crowd.join(slot, device, self.now);
         }
         self.count(slot);
     }
 
     fn count(&mut self, slot: usize) {
         let device = &mut self.devices[slot];
-        let held = device.stream.unsent_bytes()
+        let held = device.stream.own_bytes()
             + device.stream.inbound.capacity()
             + device.decoder.held_bytes();
         self.held_bytes = self.held_bytes + held - std::mem::replace(&mut device.held_bytes, held);
@@ -518,6 +514,7 @@ impl Sockets {
         if let Some(device) = self.open(conn) {
             device.closed = true;
             device.stream.inbound = Vec::new();
+            device.stream.queue().take_shared_answers();
             device.stream.push(CLOSE, Bytes::from_static(NORMAL_CLOSURE));
             self.schedule(slot_of(conn));
         }
@@ -584,94 +581,6 @@ impl Sockets {
         }
     }
 
-    /// Writes to those who have little waiting, and queues the others for [`Sockets::write_bulk`].
-    fn write(&mut self, most: usize) {
-        for _ in 0..most {
-            let Some(slot) = self.to_write.pop_front() else { break };
-            match self.devices.get(slot) {
-                Some(device) if device.stream.unsent_bytes() > BULK_BYTES => {
-                    self.bulk.push(slot, self.now)
-                }
-                _ => self.flush(slot),
-            }
-        }
-    }
-
-    fn write_bulk(&mut self) {
-        for written in 0.. {
-            let Some(slot) = self.bulk.next(written, self.now) else { break };
-            self.flush(slot);
-        }
-    }
-
-    fn flush(&mut self, slot: usize) {
-        let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write) else {
-            return;
-        };
-        device.to_write = false;
-        if device.rearrange_at.is_some_and(|at| at <= self.now) {
-            device.stream.rearrange(super::behind::make_way);
-            device.rearrange_at = Some(self.now + REARRANGE_EVERY);
-        }
-        let flushed = device.stream.flush(&mut self.scratch, websocket::header);
-        let unsent = device.stream.unsent_bytes();
-        device.rearrange_at =
-            (unsent > 0).then(|| device.rearrange_at.unwrap_or(self.now + BEHIND));
-        device.stalled = match flushed {
-            _ if unsent == 0 && !device.closed => None,
-            Ok(false) if device.stalled.is_some() => device.stalled,
-            _ => Some(Instant::now()),
-        };
-        let overflows = unsent > self.shared.settings.limits.device_queue_bytes;
-        if overflows {
-            self.shared.counters.dropped.fetch_add(1, Relaxed);
-        }
-        if device.closed && unsent == 0 {
-            device.stream.finish();
-        }
-        if overflows || flushed.is_err() {
-            self.remove(slot);
-        } else {
-            self.count(slot);
-        }
-    }
-
-    /// If the node is past its memory and this worker past its share, drops the connections that hold the
-    /// most until a quarter of the share is free.
-    fn keep_within_budget(&mut self) {
-        let before = std::mem::replace(&mut self.counted_bytes, self.held_bytes);
-        if before != self.held_bytes {
-            self.shared.held_bytes.fetch_add(self.held_bytes.wrapping_sub(before), Relaxed);
-        }
-        let whole = self.shared.settings.limits.socket_bytes();
-        let budget = whole / self.shared.pool.workers();
-        if self.held_bytes <= budget || self.shared.held_bytes.load(Relaxed) <= whole {
-            return;
-        }
-        let mut sizes: Vec<usize> =
-            self.devices.iter().map(|(_, device)| device.held_bytes).collect();
-        sizes.sort_unstable();
-        let mut kept = 0;
-        let too_large = sizes.into_iter().find(|size| {
-            kept += size;
-            kept > budget / 4 * 3
-        });
-        self.drop_all(|device| too_large.is_some_and(|size| device.held_bytes >= size));
-        if !super::allocator::is_roomy(&self.shared.settings.limits) {
-            super::allocator::give_back();
-        }
-    }
-
-    fn drop_all(&mut self, doomed: impl Fn(&Device) -> bool) {
-        let slots: Vec<usize> = self
-            .devices
-            .iter()
-            .filter(|(_, device)| doomed(device))
-            .map(|(slot, _)| slot)
-            .collect();
-        self.shared.counters.dropped.fetch_add(slots.len() as u64, Relaxed);
-        slots.into_iter().for_each(|slot| self.remove(slot));
-    }
 }
 
 /// The number of the hub's thread. The others follow it.

@@ -63,6 +63,7 @@ mod queue;
 mod rivals;
 mod room;
 mod seats;
+mod send_queue;
 mod socket;
 mod sources;
 mod steward;

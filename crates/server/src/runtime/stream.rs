@@ -1,6 +1,5 @@
 //! An established TLS connection on a non-blocking socket. An idle one holds no buffer of its own.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::RawFd;
 use std::task::Waker;
@@ -9,12 +8,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanternpost_edge::Opener;
 use lanternpost_edge::tls::Tls;
+use lanternpost_node::SharedFrame;
 use lanternpost_wire::{BINDING_LABEL, Binding};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use super::line::Line;
+use super::send_queue::{Frame, Header, SendQueue};
 use super::socket::Socket;
 
 /// How much plaintext is gathered for one write.
@@ -23,9 +24,6 @@ const WRITE_BYTES: usize = 256 * 1024;
 const PACED_BYTES: usize = 16 * 1024;
 /// A paced stream gathers twice as much after a write that has left within this time.
 const QUICK: Duration = Duration::from_millis(100);
-
-/// Appends the bytes that go before a frame of this kind and length.
-pub(super) type Header = fn(kind: u8, length: usize, out: &mut Vec<u8>);
 
 /// The buffers that all the streams of one thread share.
 pub(super) struct Scratch {
@@ -45,10 +43,11 @@ pub(super) struct Stream {
     tls: Tls,
     /// Plaintext that has yet to be consumed.
     pub inbound: Vec<u8>,
-    queue: VecDeque<(u8, Bytes)>,
-    queued_bytes: usize,
+    queue: SendQueue,
     /// The plaintext that was last handed to TLS, until all of it has been written.
     sealed_bytes: usize,
+    /// Whether any of that is not a crowd's.
+    has_sealed_own: bool,
     /// How much is gathered for the next write.
     write_bytes: usize,
     /// When that was last done, if the stream is paced.
@@ -83,14 +82,13 @@ impl Stream {
     }
 
     fn over(socket: Socket, tls: Tls, inbound: Vec<u8>) -> io::Result<Self> {
-        let queue = VecDeque::new();
         Ok(Self {
             line: Line::new(socket)?,
             tls,
             inbound,
-            queue,
-            queued_bytes: 0,
+            queue: SendQueue::default(),
             sealed_bytes: 0,
+            has_sealed_own: false,
             write_bytes: WRITE_BYTES,
             sealed_at: None,
             readable: true,
@@ -148,9 +146,28 @@ impl Stream {
         self.readable
     }
 
-    /// What waits to be written.
+    /// What a new frame would wait behind.
     pub fn unsent_bytes(&self) -> usize {
-        self.queued_bytes + self.sealed_bytes
+        self.queue.bytes() + self.sealed_bytes
+    }
+
+    /// The memory that those frames take for it alone. Like the socket's own buffer, the least write is not counted.
+    pub fn own_bytes(&self) -> usize {
+        self.queue.own_bytes() + self.sealed_bytes.saturating_sub(PACED_BYTES)
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sealed_bytes > 0 || !self.queue.is_empty()
+    }
+
+    /// Whether a frame waits that is not a crowd's.
+    pub fn has_own_unsent(&self) -> bool {
+        self.has_sealed_own || self.queue.own_bytes() > 0
+    }
+
+    /// Whether it waits for the other end, and not for its turn.
+    pub fn is_blocked(&self) -> bool {
+        !self.writable && self.has_unsent()
     }
 
     /// Reads once, onto [`Stream::inbound`], and returns how many bytes came. The end of the
@@ -182,8 +199,15 @@ impl Stream {
     }
 
     pub fn push(&mut self, kind: u8, frame: Bytes) {
-        self.queued_bytes += cost(&frame);
-        self.queue.push_back((kind, frame));
+        self.enqueue(Frame::Own(kind, frame));
+    }
+
+    pub fn push_shared(&mut self, frame: SharedFrame) {
+        self.enqueue(Frame::Shared(frame));
+    }
+
+    fn enqueue(&mut self, frame: Frame) {
+        self.queue.push(frame);
         if std::mem::take(&mut self.is_unhurried) {
             self.line.set_unhurried(false);
         }
@@ -191,29 +215,38 @@ impl Stream {
 
     /// The same for a frame that may wait some milliseconds, to share a packet with other devices'.
     pub fn push_unhurried(&mut self, kind: u8, frame: Bytes) {
-        let is_alone = self.unsent_bytes() == 0;
+        let is_alone = !self.has_unsent();
         self.push(kind, frame);
         self.is_unhurried = is_alone;
         self.line.set_unhurried(is_alone);
     }
 
-    /// Lets `edit` change the frames that have yet to be encrypted.
-    pub fn rearrange(&mut self, edit: impl FnOnce(&mut VecDeque<(u8, Bytes)>)) {
-        edit(&mut self.queue);
-        self.queued_bytes = self.queue.iter().map(|(_, frame)| cost(frame)).sum();
+    /// The frames that have yet to be encrypted.
+    pub fn queue(&mut self) -> &mut SendQueue {
+        &mut self.queue
     }
 
     /// Writes as much as the socket takes, in as few calls as it can. Says whether it took any.
     pub fn flush(&mut self, scratch: &mut Scratch, header: Header) -> io::Result<bool> {
+        self.flush_with(scratch, header, 0)
+    }
+
+    /// The same, with about `crowd_bytes` of the shared frames that follow its own.
+    pub fn flush_with(
+        &mut self,
+        scratch: &mut Scratch,
+        header: Header,
+        mut crowd_bytes: usize,
+    ) -> io::Result<bool> {
         let mut progress = false;
         while self.writable {
             if !self.tls.wants_write() {
                 self.note_written();
-                if self.queue.is_empty() {
-                    self.queue.shrink_to(4);
+                if self.queue.is_empty() || crowd_bytes == 0 && !self.has_own_unsent() {
                     break;
                 }
-                self.seal(&mut scratch.write, header)?;
+                self.seal(&mut scratch.write, header, crowd_bytes > 0)?;
+                crowd_bytes = crowd_bytes.saturating_sub(self.sealed_bytes);
             }
             match self.tls.write_to(&mut self.line) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
@@ -230,6 +263,7 @@ impl Stream {
 
     fn note_written(&mut self) {
         let bytes = std::mem::take(&mut self.sealed_bytes);
+        self.has_sealed_own = false;
         if let Some(sealed_at) = self.sealed_at {
             let is_quick = bytes >= PACED_BYTES && sealed_at.elapsed() < QUICK;
             self.write_bytes =
@@ -237,16 +271,10 @@ impl Stream {
         }
     }
 
-    fn seal(&mut self, plaintext: &mut Vec<u8>, header: Header) -> io::Result<()> {
+    fn seal(&mut self, plaintext: &mut Vec<u8>, header: Header, crowds_turn: bool) -> io::Result<()> {
         plaintext.clear();
-        plaintext.shrink_to(2 * WRITE_BYTES);
-        while plaintext.len() < self.write_bytes
-            && let Some((kind, frame)) = self.queue.pop_front()
-        {
-            self.queued_bytes -= cost(&frame);
-            header(kind, frame.len(), plaintext);
-            plaintext.extend_from_slice(&frame);
-        }
+        self.has_sealed_own = self.queue.own_bytes() > 0;
+        self.queue.gather(plaintext, self.write_bytes, header, crowds_turn);
         self.sealed_bytes = plaintext.len();
         if self.sealed_bytes >= PACED_BYTES {
             self.sealed_at = self.sealed_at.map(|_| Instant::now());
@@ -255,7 +283,3 @@ impl Stream {
     }
 }
 
-/// The memory that a queued frame holds, counting its place in the queue.
-fn cost(frame: &Bytes) -> usize {
-    frame.len() + size_of::<(u8, Bytes)>()
-}

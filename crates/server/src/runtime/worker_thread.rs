@@ -18,6 +18,8 @@ use super::{Shared, process};
 const FIRST_TOKEN: usize = MAIL.0 - MAX_WORKERS;
 /// How many sockets are written before anything else has its turn.
 const WRITES_PER_ROUND: usize = 1024;
+/// A round gives crowds this long, or a quarter of what the rest of it took.
+const CROWDS_TURN: Duration = Duration::from_micros(200);
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// A round is [`WorkerThread::take_in`], a turn of the workers, and [`WorkerThread::give_out`].
@@ -30,6 +32,8 @@ pub(super) struct WorkerThread {
     /// When the last round ended, and how many frames it had for devices.
     ended: Instant,
     frames: usize,
+    /// How long it wrote to crowds. That is time to spare, so it makes no other frame wait.
+    spared: Duration,
 }
 
 /// Starts a thread for each of the polls of [`WorkerPool::new`](super::pool::WorkerPool::new).
@@ -46,7 +50,7 @@ pub(super) fn start(shared: &Arc<Shared>, polls: Vec<Poll>) -> io::Result<()> {
 impl WorkerThread {
     pub fn new(shared: Arc<Shared>, thread: usize) -> Self {
         let (sets, ended) = ((0..shared.pool.workers()).map(|_| None).collect(), Instant::now());
-        Self { shared, thread, sets, gathering: Gathering::new(ended), ended, frames: 0 }
+        Self { shared, thread, sets, gathering: Gathering::new(ended), ended, frames: 0, spared: Duration::ZERO }
     }
 
     fn run(mut self, mut poll: Poll) -> io::Result<()> {
@@ -77,7 +81,7 @@ impl WorkerThread {
 
     /// Gives the workers all that has come. Their calls' signatures are checked together.
     pub fn take_in(&mut self, registry: &Registry, began: Instant) -> io::Result<()> {
-        self.gathering.note(began, began - self.ended, self.frames);
+        self.gathering.note(began, began - self.ended + self.spared, self.frames);
         self.follow_pool(registry)?;
         let (bytes, mut calls) = (BATCH_BYTES / self.count(), Vec::new());
         for set in self.sets.iter_mut().flatten() {
@@ -100,6 +104,14 @@ impl WorkerThread {
         let writes = if is_due { WRITES_PER_ROUND / self.count() } else { 0 };
         self.sets.iter_mut().flatten().for_each(|set| set.give_out(writes));
         self.ended = Instant::now();
+        self.spared = Duration::ZERO;
+        if self.sets.iter().flatten().any(Sockets::has_crowd) {
+            let crowds = self.sets.iter().flatten().filter(|set| set.has_crowd()).count();
+            let turn = CROWDS_TURN.max((self.ended - began) / 4) / crowds as u32;
+            self.sets.iter_mut().flatten().for_each(|set| set.write_crowd(turn));
+            self.spared = self.ended.elapsed();
+            self.ended += self.spared;
+        }
         if is_due && !self.sets.iter().flatten().any(Sockets::has_writes) {
             self.gathering.written(self.ended);
         }

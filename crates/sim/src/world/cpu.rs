@@ -47,6 +47,7 @@ impl Cost {
 
     pub fn of(output: &Output) -> Option<Self> {
         match output {
+            Output::ToCrowd { frame, .. } => Some(Self::DeviceFrame(frame.bytes())),
             Output::ToDevice { frame, .. } => Some(Self::DeviceFrame(frame.len())),
             Output::ToPeer { frame, .. } => Some(Self::PeerFrame(frame.len())),
             Output::Read(_) => Some(Self::Read),

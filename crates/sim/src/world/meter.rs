@@ -47,7 +47,7 @@ impl Meter {
     pub fn note(&mut self, output: &Output) {
         match output {
             _ if self.heap.is_none() => {}
-            Output::ToDevice { .. } => self.add("frames to devices", 1),
+            Output::ToDevice { .. } | Output::ToCrowd { .. } => self.add("frames to devices", 1),
             Output::ToPeer { channel, frame, priority, .. } => {
                 self.add("urgent frames", usize::from(*priority == Priority::Urgent));
                 self.add("frames", 1);

@@ -526,6 +526,10 @@ impl World {
                     self.hold_down(id, conn, frame.len());
                     self.send_down(conn, &frame)
                 }
+                Output::ToCrowd { conn, frame } => {
+                    self.hold_down(id, conn, frame.bytes());
+                    self.send_down(conn, &frame.to_bytes())
+                }
                 Output::Close(conn) => self.close_from_node(conn),
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.send_to_peer((host_id(id, lane.1), to), channel, frame, priority)

@@ -1,6 +1,5 @@
 //! Takes the results of shards' work to whoever waits for them.
 
-use lanternpost_identity::AccountId;
 use lanternpost_store::Outcome;
 use lanternpost_wire::{Answer, Denial, EncodedFacts, Failure};
 
@@ -33,7 +32,7 @@ impl Gateway {
             };
             match waiter {
                 Waiter::Call(caller) => self.call_done(cx, caller, result, current),
-                Waiter::Journal(account) => self.journal_fetched(cx, account, result, current),
+                Waiter::Journal(page) => self.journal_fetched(cx, page, result, current),
                 Waiter::Check(Check::MayRead(question)) => {
                     self.sessions.reader_judged(cx, question, result)
                 }
@@ -81,7 +80,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn answer_with_facts(
+    fn answer_with_facts(
         &mut self,
         cx: &mut Context,
         caller: Caller,
@@ -91,21 +90,6 @@ impl Gateway {
         let own = self.sessions.user(caller.conn).map(|user| user.account);
         let receipts = crate::gateway::receipt::for_page(&cx.config.receipt_key, page, own);
         self.answer_with_frame(cx, caller, page.frame(caller.id, receipts, current));
-    }
-
-    pub(super) fn journal_fetched(
-        &mut self,
-        cx: &mut Context,
-        account: AccountId,
-        result: StepResult,
-        current: bool,
-    ) {
-        // All but the first may have asked after the barrier.
-        for (nth, caller) in
-            self.journals.fetched(cx.now_ms, account, &result).into_iter().enumerate()
-        {
-            self.call_done(cx, caller, result.clone(), current && nth == 0);
-        }
     }
 
     pub(crate) fn run_plan(&mut self, cx: &mut Context, owner: Owner, planned: Planned) {

@@ -14,7 +14,6 @@ mod start;
 #[cfg(test)]
 mod tests;
 
-use lanternpost_identity::AccountId;
 use lanternpost_store::{Placed, Query};
 use lanternpost_wire::{
     Answer, Checkpoint, Denial, Failure, FromNode, Outage, Request, Role, encode,
@@ -74,8 +73,8 @@ pub(crate) enum Waiter {
         /// The ReadIndex batch that it has waited for, if its first question may share that.
         batch: Option<Box<Leaders>>,
     },
-    /// Everyone who has asked for this account's first facts.
-    Journal(AccountId),
+    /// Everyone who has asked for this page of an account's facts.
+    Journal(journals::PageId),
     Check(Check),
     /// The meter.
     Report(meter::Report),
@@ -329,22 +328,21 @@ impl Gateway {
         self.answer_with_frame(cx, caller, encode(&FromNode::Answer { id: caller.id, result }));
     }
 
-    fn answer_with_frame(
-        &mut self,
-        cx: &mut Context,
-        Caller { conn, cost, turn, .. }: Caller,
-        frame: bytes::Bytes,
-    ) {
+    fn answer_with_frame(&mut self, cx: &mut Context, caller: Caller, frame: bytes::Bytes) {
+        if self.end_call(cx, caller) {
+            cx.send(caller.conn, frame);
+        }
+    }
+
+    /// Says whether its connection is still there to be answered.
+    fn end_call(&mut self, cx: &Context, Caller { conn, cost, turn, .. }: Caller) -> bool {
         if let Some(cost) = cost {
             self.costly.end(cost);
         }
         if let Some(turn) = turn {
             self.catch_up.end(turn, cx.now_ms);
         }
-        if let Some(session) = self.sessions.get_mut(conn) {
-            session.open_calls -= 1;
-            cx.send(conn, frame);
-        }
+        self.sessions.get_mut(conn).map(|session| session.open_calls -= 1).is_some()
     }
 }
 

@@ -23,7 +23,7 @@ enum Start {
     Task(Task),
     Page(AccountId, Read),
     Plan(Planned),
-    Journal(AccountId),
+    Journal(super::journals::PageId),
 }
 
 /// Whether an account in quarantine may not make this call. Its device may be one whose removal was lost.
@@ -68,8 +68,8 @@ impl Gateway {
                         let Self { sessions, router, .. } = self;
                         return queue_page(cx, sessions, router, caller, account, read, shards);
                     }
-                    Start::Journal(account) => {
-                        self.share_journal(cx, caller, account, shards);
+                    Start::Journal(page) => {
+                        self.share_journal(cx, caller, page);
                         return Ok(());
                     }
                     Start::Plan(planned) => {
@@ -83,19 +83,6 @@ impl Gateway {
         });
         if let Err(failure) = started {
             self.answer(cx, caller, Err(failure));
-        }
-    }
-
-    /// Answers with the first page of another account's facts.
-    pub(super) fn share_journal(
-        &mut self,
-        cx: &mut Context,
-        caller: Caller,
-        account: AccountId,
-        shards: u16,
-    ) {
-        if let Some(page) = self.journals.get(cx, &mut self.router, caller, account, shards) {
-            self.answer_with_facts(cx, caller, &page, false);
         }
     }
 
@@ -190,15 +177,12 @@ impl Gateway {
         let (holder, asker) = (user.is_holder(), user.asker());
 
         Ok(Start::Step(match request {
-            // Facts prove themselves, and a device that holds none of a contact's has nothing to
-            // compare their number with.
-            Request::Facts { account: whose, after: 0 } if member && whose != account => {
-                return Ok(Start::Journal(whose));
+            Request::Facts { account: whose, after } if whose == account => {
+                Step::Ask(Query::Facts { account, after, own: true }, Freshness::BestEffort)
             }
-            Request::Facts { account: whose, after } if member || whose == account => Step::Ask(
-                Query::Facts { account: whose, after, own: whose == account },
-                Freshness::BestEffort,
-            ),
+            Request::Facts { account, after } if member => {
+                return Ok(Start::Journal((account, after)));
+            }
             Request::Secrets(epochs) if holder => {
                 Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
             }

@@ -277,10 +277,10 @@ fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
     let (caller, other) = (Caller::of(1, &call(Request::Ping, 0)), AccountId([2; 32]));
     let facts = vec![(FactId(other.0), vec![0; 65].into())];
     let page = lanternpost_wire::EncodedFacts { facts, next: 1, ..Default::default() };
-    gateway.share_journal(cx, caller, other, 1);
-    gateway.share_journal(cx, caller, other, 1);
-    gateway.journal_fetched(cx, other, Ok(lanternpost_store::Outcome::Facts(page.clone())), true);
-    gateway.share_journal(cx, caller, other, 1);
+    gateway.share_journal(cx, caller, (other, 0));
+    gateway.share_journal(cx, caller, (other, 0));
+    gateway.journal_fetched(cx, (other, 0), Ok(lanternpost_store::Outcome::Facts(page.clone())), true);
+    gateway.share_journal(cx, caller, (other, 0));
     let current = page.frame(1, Vec::new(), true);
     // The flag ends the frame.
     let is_current = |it: &Output| matches!(it, Output::ToDevice { frame, .. } if frame.last() == current.last());

@@ -1,24 +1,23 @@
 //! Hands changes to the devices that are connected here.
 
+mod framer;
 mod leases;
 mod resting;
 mod signals;
 mod takeover;
 mod told;
 
-use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Bar, DeviceSet, Placed, SavedEntry};
-use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, encode};
+use lanternpost_wire::{Checkpoint, Notice, Role};
 
 pub(crate) use self::signals::{take_signals, watch_signals};
-use self::{leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told};
+use self::{framer::Framer, leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told};
 use crate::{
-    ConnId,
+    ConnId, SharedMemory,
     gateway::{
         Context,
-        inbox::own_fields,
         rate::Bucket,
         router::Router,
         sessions::{Check, Sessions, ShardSet, SignInStage, Trust, User},
@@ -31,32 +30,9 @@ const COPIES_PER_S: u32 = 1_000;
 /// How far ahead of that rate a burst may run.
 const COPIES_SLACK_MS: u64 = 2_000;
 
-/// Frames one entry for its readers, encoding it once: a key record can have a thousand seats.
-#[derive(Default)]
-struct Framer {
-    last: Option<Bytes>,
-    /// How much of a frame comes before the reader's own hints and seal, which end it.
-    shared_bytes: usize,
-}
-
-impl Framer {
-    fn frame(&mut self, stored: Stored) -> Bytes {
-        let own = &own_fields(&stored)[..];
-        let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
-        let frame = match self.last.take() {
-            Some(last) if last[self.shared_bytes..] == *own => last,
-            Some(last) => [&last[..self.shared_bytes], own].concat().into(),
-            None => whole(),
-        };
-        debug_assert_eq!(frame, whole());
-        self.shared_bytes = frame.len() - own.len();
-        self.last.insert(frame).clone()
-    }
-}
-
 /// What pushes need besides the sessions.
-#[derive(Default)]
 pub(crate) struct Pushes {
+    memory: SharedMemory,
     told: Told,
     pub leasing: Leasing,
     pub signals: SignalBatches,
@@ -64,6 +40,11 @@ pub(crate) struct Pushes {
 }
 
 impl Pushes {
+    pub fn new(memory: SharedMemory) -> Self {
+        let (told, leasing, signals, takeovers) = Default::default();
+        Self { memory, told, leasing, signals, takeovers }
+    }
+
     /// `conn` has been answered that the entry at `place` is saved, and needs no push of it.
     pub fn note_answer(&mut self, place: Checkpoint, conn: ConnId) {
         self.told.note(place, conn);
@@ -93,7 +74,7 @@ impl Pushes {
         let place = Checkpoint { seq: saved.seq, hash: saved.hash };
         let told = answered.then(|| self.told.take(&place)).flatten();
         saved.bars.iter().for_each(|bar| heed_bar(cx, sessions, bar));
-        let (mut framer, mut doubted) = (Framer::default(), Vec::new());
+        let (mut framer, mut doubted) = (Framer::new(&self.memory, readers.len()), Vec::new());
         let (mut to_confirm, mut to_resync) = (Vec::new(), Vec::new());
         for reader in readers {
             self.leasing.check(cx, sessions, reader, saved.at_ms);
@@ -115,7 +96,7 @@ impl Pushes {
             if conns.peek().is_none() || sessions.is_suspended(reader) {
                 continue;
             }
-            let frame = framer.frame(saved.for_reader(reader));
+            framer.turn_to(saved.for_reader(reader));
             let mut pushed = 0;
             for (conn, user) in conns {
                 pushed += 1;
@@ -123,9 +104,9 @@ impl Pushes {
                 if user.quarantine.is_some_and(|it| it.covers(saved.seq, &saved.entry)) {
                     to_resync.push(conn);
                 } else if user.trust == Trust::Watched {
-                    cx.send(conn, frame.clone());
+                    cx.outputs.push_back(framer.output(conn));
                 } else {
-                    doubted.push((conn, frame.clone()));
+                    doubted.push((conn, framer.output(conn)));
                 }
             }
             to_resync.drain(..).for_each(|conn| sessions.resync(conn));
@@ -139,9 +120,9 @@ impl Pushes {
                 session.received.note_push(saved.hash, is_own, cx.now_ms);
             }
         }
-        doubted
-            .into_iter()
-            .for_each(|(conn, frame)| sessions.push_if_allowed(cx, router, conn, at, frame));
+        for (conn, push) in doubted {
+            sessions.push_if_allowed(cx, router, conn, at, push);
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //! just had news go first. So no message waits for idle devices. While it is only doubted, they have no turn.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
@@ -32,6 +33,7 @@ const MOST_BYTES: usize = 8 << 20;
 /// What an entry counts for besides a message's ciphertext, and what any other entry does.
 const MESSAGE_BYTES: usize = 1 << 10;
 const OTHER_BYTES: usize = 8 << 10;
+const SEAL_BYTES: usize = 1_200;
 
 /// An entry that a standby of `reader` was not pushed.
 struct Moment {
@@ -43,11 +45,15 @@ struct Moment {
     /// The number of the reader's moment before this one.
     previous: Option<u64>,
     is_void: bool,
+    /// Whether the next moment has the same entry, and so counts its bytes.
+    is_shared: bool,
 }
 
 impl Moment {
     fn bytes(&self) -> usize {
         match &self.stored.entry.body {
+            _ if self.is_shared && self.stored.seal.is_none() => size_of::<Self>(),
+            _ if self.is_shared => size_of::<Self>() + SEAL_BYTES,
             Body::Message { ciphertext, .. } => MESSAGE_BYTES + ciphertext.len(),
             _ => OTHER_BYTES,
         }
@@ -84,7 +90,14 @@ impl Takeovers {
         sessions.note_news(cx.now_ms, &reader);
         let Some(local) = sessions.local_mut(&reader) else { return };
         let previous = local.last_moment.replace(self.first + self.moments.len() as u64);
-        let moment = Moment { at_ms: cx.now_ms, reader, at, stored, previous, is_void: false };
+        let is_same = |it: &&mut Moment| Arc::ptr_eq(&it.stored.entry, &stored.entry);
+        if let Some(last) = self.moments.back_mut().filter(is_same) {
+            self.bytes -= last.bytes();
+            last.is_shared = true;
+            self.bytes += last.bytes();
+        }
+        let (at_ms, is_void, is_shared) = (cx.now_ms, false, false);
+        let moment = Moment { at_ms, reader, at, stored, previous, is_void, is_shared };
         self.bytes += moment.bytes();
         self.moments.push_back(moment);
         self.sweep(cx.now_ms);
@@ -191,6 +204,6 @@ fn push(
     if sessions.user(conn).is_some_and(|user| user.trust == Trust::Watched) {
         cx.send(conn, frame);
     } else {
-        sessions.push_if_allowed(cx, router, conn, moment.at, frame);
+        sessions.push_if_allowed(cx, router, conn, moment.at, crate::Output::ToDevice { conn, frame });
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use lanternpost_replica::ShardId;
 use lanternpost_store::Query;
 use lanternpost_wire::{Denial, Failure};
@@ -30,7 +29,7 @@ pub(crate) struct Question {
 
 enum Leave {
     /// The question's number, and the pushes that wait for its answer.
-    Asked(u64, Vec<Bytes>),
+    Asked(u64, Vec<Output>),
     Given,
 }
 
@@ -62,7 +61,7 @@ impl Sessions {
         router: &mut Router<impl From<Check>>,
         conn: ConnId,
         (shard, index): (ShardId, u64),
-        frame: Bytes,
+        push: Output,
     ) {
         let (Ok(shards), Some(user)) = (cx.cluster.shards(), self.user(conn)) else {
             return;
@@ -73,12 +72,12 @@ impl Sessions {
         }
         let leaves = self.withheld.leaves.entry(conn).or_default();
         match leaves.get_mut(&shard) {
-            Some(Leave::Given) => cx.send(conn, frame),
-            Some(Leave::Asked(_, frames)) => frames.push(frame),
+            Some(Leave::Given) => cx.outputs.push_back(push),
+            Some(Leave::Asked(_, frames)) => frames.push(push),
             None => {
                 self.withheld.last_question += 1;
                 let number = self.withheld.last_question;
-                leaves.insert(shard, Leave::Asked(number, vec![frame]));
+                leaves.insert(shard, Leave::Asked(number, vec![push]));
                 let query = Query::MayRead { shard, account, asker, index };
                 let waiter = Check::MayRead(Question { conn, shard, number });
                 router.route(cx, Step::Ask(query, Freshness::Any).task(shards), waiter);
@@ -117,9 +116,9 @@ impl Sessions {
         }
     }
 
-    fn push_withheld(&mut self, cx: &mut Context, conn: ConnId, frames: Vec<Bytes>) {
+    fn push_withheld(&mut self, cx: &mut Context, conn: ConnId, frames: Vec<Output>) {
         if self.user(conn).is_some_and(|user| user.takes_pushes()) {
-            cx.outputs.extend(frames.into_iter().map(|frame| Output::ToDevice { conn, frame }));
+            cx.outputs.extend(frames);
         }
     }
 }
