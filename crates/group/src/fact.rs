@@ -287,7 +287,7 @@ impl Fact {
                 *self == Self::root(ChatId::group(creator, nonce), change.clone())
                     && BTreeSet::from_iter(targets).len() == targets.len()
             }
-            Change::Close(_) => signer.is_none(),
+            Change::Close(closing) => signer.is_none() && closing.is_for(&self.chat()),
             _ => signer.is_some(),
         };
         fits_its_kind

@@ -147,9 +147,9 @@ pub enum Outcome {
     /// A quarantine withholds what was asked for, or keeps the entry out.
     #[n(140)]
     Quarantined(#[n(0)] lanternpost_wire::Outage),
-    /// What an account's closing is to name, of one shard's groups.
+    /// What an account's closing is to name, of one shard's groups, and the place of each one's group.
     #[n(89)]
-    LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
+    LastFacts(#[n(0)] Vec<crate::closure::AgedFact>, #[n(1)] Option<Vec<u64>>),
     /// A file's upload, and how far that has come.
     #[n(100)]
     File(#[n(0)] crate::Upload, #[n(1)] crate::FileStage, #[n(2)] Option<Box<crate::Clearance>>),

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, CheckIn, Closing, Denial, ERA_SHIFT, LogHash, Version};
+use lanternpost_wire::{Answer, CheckIn, Denial, ERA_SHIFT, LogHash, Version};
 
 pub use self::recorded::Recorded;
 pub use self::tiers::Tier;
@@ -139,7 +139,12 @@ impl Machine for Shard {
         let (bytes, queue, mut written) = (command.len() as u64, self.queue, None);
         let (rules, watch) = (Rules::of(Command::version(command)), self.watch);
         self.note_opening(rules, kv);
-        let result = Command::decode(command).and_then(|(version, command)| match command {
+        let mut decoded = Command::decode(command);
+        // A restore can bring closings in parts to a version that takes them whole.
+        if let Ok((..lanternpost_wire::Closing::PARTS_VERSION, Command::Close { closures, .. })) = &mut decoded {
+            closures.iter_mut().for_each(|it| it.part_signatures = None);
+        }
+        let result = decoded.and_then(|(version, command)| match command {
             Command::Ledger { step, .. } => {
                 let change;
                 (change, written) = self.take_step(step, version, kv);
@@ -760,7 +765,7 @@ impl Shard {
         self.unseat(&closed, era, kv)
     }
 
-    fn unseat(&mut self, closed: &[Closing], era: u64, kv: &mut Kv) -> Option<Change> {
+    fn unseat(&mut self, closed: &[crate::closure::Closed], era: u64, kv: &mut Kv) -> Option<Change> {
         let at_ms = closed.iter().map(|it| it.number).max()?;
         let markers = self.chats.unseat(closed, self.occasion(era, at_ms), kv);
         let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());
@@ -913,7 +918,10 @@ impl Shard {
             Query::Amendments { account, chat, after, .. } => {
                 Outcome::Answer(chats.amendments(account, chat, *after, kv)?)
             }
-            Query::LastFacts { account, .. } => Outcome::LastFacts(chat::last_facts(account, kv)),
+            Query::LastFacts { account, .. } => {
+                let (facts, places) = chat::last_facts(account, kv).into_iter().unzip();
+                Outcome::LastFacts(facts, Some(places))
+            }
             Query::OwnFile { account, chat, file, .. } => {
                 File::own((chat, file), account, account_index >> INDEX_ERA_SHIFT, kv)?
                     .outcome(&self.files, kv)

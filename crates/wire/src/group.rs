@@ -1,7 +1,7 @@
 //! How a group's facts travel. The crate `lanternpost-group` says what they mean.
 
 use bytes::Bytes;
-use lanternpost_crypto::{Hash, OperatorKey, id_type};
+use lanternpost_crypto::{Hash, id_type};
 use lanternpost_identity::{AccountId, Fact};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -95,35 +95,4 @@ pub struct GroupFacts {
     /// The bars that are in force, for a member.
     #[n(4)]
     pub bars: Option<Vec<HeldBar>>,
-}
-
-/// The operator's statement that it has closed an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Closing {
-    /// The account.
-    #[n(0)]
-    pub account: AccountId,
-    /// Higher than that of the account's earlier closings and reopenings.
-    #[n(1)]
-    pub number: u64,
-    /// The operator's signature on [`Closing::digest`].
-    #[cbor(n(2), with = "cbor::bytes")]
-    pub signature: Bytes,
-    /// The last facts that the account's devices had signed as admins, in any group.
-    #[n(3)]
-    pub last_facts: Vec<GroupFactId>,
-}
-
-impl Closing {
-    /// What the operator signs.
-    pub fn digest(account: &AccountId, number: u64, last_facts: &[GroupFactId]) -> Hash {
-        let facts = Vec::from_iter(last_facts.iter().flat_map(|it| it.0));
-        Hash::of("lanternpost 1 account closing", &[&account.0, &number.to_be_bytes(), &facts])
-    }
-
-    /// Whether `operator` has signed it.
-    pub fn is_signed(&self, operator: &OperatorKey) -> bool {
-        operator
-            .verify(&Self::digest(&self.account, self.number, &self.last_facts), &self.signature)
-    }
 }

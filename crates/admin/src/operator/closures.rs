@@ -9,7 +9,7 @@ use lanternpost_node::Inquiry;
 use lanternpost_server::control::Order;
 use lanternpost_server::files;
 use lanternpost_store::{Closure, Outcome};
-use lanternpost_wire::{Answer, BackedUp, Closing, Denial, GroupFactId};
+use lanternpost_wire::{Answer, BackedUp, Denial, GroupFactId};
 
 use super::accounts::{AccountInfo, Desk};
 use super::{ClusterStatus, ORDER_TIMEOUT, Operator, lock};
@@ -90,11 +90,14 @@ impl Operator {
         let (at_ms, last_facts) = found.map_or((decided_ms, Vec::new()), |it| {
             Closure::amend(&mut all, &account, held_ms, (decided_ms, it))
         });
-        let sign =
-            || self.authority()?.sign_for_devices(&Closing::digest(&account, at_ms, &last_facts));
-        let signature = closes.then(sign).transpose()?.map(Into::into);
         let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
-        let closure = Closure { account, name, at_ms, signature, last_facts, repeated_ms };
+        let (signature, part_signatures) = (None, None);
+        let mut closure =
+            Closure { account, name, at_ms, signature, last_facts, repeated_ms, part_signatures };
+        if closes {
+            let authority = self.authority()?;
+            closure.sign(|digest| authority.sign_for_devices(digest).map(Into::into))?;
+        }
         all.push(closure);
         let told = tell(desk, all[all.len() - 1..].into());
         // A decision that was refused must not take effect at some later recovery.

@@ -192,8 +192,8 @@ impl Chats {
 
     /// Whether a message may be saved without the device's knowing.
     pub(crate) fn is_sending(&self) -> bool {
-        self.scheduler.load().messages > 0
-            || self.scheduler.active().any(|(it, _)| !it.unsettled.is_empty())
+        let load = self.scheduler.load();
+        load.messages + load.unsettled > 0
     }
 
     pub(crate) fn is_unsettled(&self, chat: ChatId, id: MessageId) -> bool {

@@ -6,7 +6,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{
     Claim, Closure, Command, Copier, FileCommand, HistoryStep, Outcome, Query, Restriction,
 };
-use lanternpost_wire::{Answer, Failure};
+use lanternpost_wire::{Answer, Closing, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::gateway::{
@@ -91,8 +91,10 @@ impl Inquiry {
             Inquiry::LastFacts(account) => {
                 let shards = cx.cluster.map()?.placement.len() as u16;
                 let ask = |shard| Step::current(Query::LastFacts { shard, account });
-                return Some(plan::each((0..shards).map(ask).collect(), |results| {
-                    reply(results.into_iter().collect::<Result<_, _>>().map(join_facts));
+                let may_divide = cx.cluster.active_version() >= Closing::PARTS_VERSION;
+                return Some(plan::each((0..shards).map(ask).collect(), move |results| {
+                    let outcomes = results.into_iter().collect::<Result<_, _>>();
+                    reply(outcomes.map(|it| join_facts(it, may_divide)));
                     Ok(Plan::Answer(Answer::Done))
                 }));
             }
@@ -108,10 +110,18 @@ impl Inquiry {
     }
 }
 
-fn join_facts(outcomes: Vec<Outcome>) -> Outcome {
-    let ids = |it| if let Outcome::LastFacts(ids) = it { ids } else { Vec::new() };
-    let chosen = Closure::choose(outcomes.into_iter().flat_map(ids));
-    Outcome::GroupFactIds(chosen.into_iter().map(|(_, id)| id).collect())
+fn join_facts(outcomes: Vec<Outcome>, mut may_divide: bool) -> Outcome {
+    let mut facts = Vec::new();
+    for outcome in outcomes {
+        let Outcome::LastFacts(ids, places) = outcome else { continue };
+        may_divide &= places.is_some();
+        facts.extend(ids.into_iter().zip(places.into_iter().flatten().chain(std::iter::repeat(0))));
+    }
+    let chosen = Closure::choose(facts.into_iter()).into_iter().map(|((_, id), place)| (place, id));
+    Outcome::GroupFactIds(match may_divide {
+        true => Closing::divide(chosen.collect()),
+        false => chosen.map(|(_, id)| id).collect(),
+    })
 }
 
 fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {

@@ -6,7 +6,7 @@ use lanternpost_crypto::OperatorKey;
 use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
 use lanternpost_store::{Closure, Outcome};
-use lanternpost_wire::{Closing, GroupFactId};
+use lanternpost_wire::GroupFactId;
 
 use super::World;
 use super::nodes::operator;
@@ -47,12 +47,16 @@ impl World {
         let (at_ms, last_facts) = found.map_or((decided_ms, Vec::new()), |it| {
             Closure::amend(&mut self.closures, &account, 0, (decided_ms, it))
         });
-        let digest = Closing::digest(&account, at_ms, &last_facts);
-        let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
-        let signature = is_closed.then(|| signed.0.to_vec().into());
         let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms);
-        let closure =
-            Closure { account, name: name.into(), at_ms, signature, last_facts, repeated_ms };
+        let (name, signature, part_signatures) = (name.into(), None, None);
+        let mut closure =
+            Closure { account, name, at_ms, signature, last_facts, repeated_ms, part_signatures };
+        if is_closed {
+            let Ok(()) = closure.sign(|digest| {
+                let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
+                Ok::<_, std::convert::Infallible>(signed.0.to_vec().into())
+            });
+        }
         self.closures.push(closure.clone());
         self.ask_as_operator(Inquiry::Close(vec![closure])).is_some()
     }

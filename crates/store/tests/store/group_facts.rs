@@ -140,6 +140,7 @@ pub fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool
         at_ms,
         signature,
         last_facts: Vec::new(),
+        part_signatures: None,
         repeated_ms: None,
     }];
     Closure::commands(&all, SHARDS, 0).for_each(|it| assert_eq!(w.run(it), Ok(Answer::Done)));

@@ -54,6 +54,8 @@ pub struct Load {
     pub outboxes: usize,
     pub messages: usize,
     pub callers: usize,
+    /// Those with a send whose outcome is not known.
+    pub unsettled: usize,
 }
 
 /// The work of one conversation.
@@ -96,6 +98,7 @@ impl Load {
             outboxes: with(self.outboxes, other.outboxes),
             messages: with(self.messages, other.messages),
             callers: with(self.callers, other.callers),
+            unsettled: with(self.unsettled, other.unsettled),
         }
     }
 }
@@ -140,6 +143,7 @@ impl Work {
             outboxes: outbox.is_some().into(),
             messages: outbox.is_some_and(|it| it.has_messages()).into(),
             callers: has_caller.into(),
+            unsettled: (!unsettled.is_empty()).into(),
         };
         let is_own =
             || cx.member().is_some_and(|me| *chat == ChatId::direct(&me.account, &me.account));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Body, ChatId, Closing, Entry, Version};
+use lanternpost_wire::{Body, ChatId, Entry, Version};
 
 use super::{LostSigners, Occasion, Step, Summary, lost_chain_ends, parse};
 use crate::chat::Chats;
@@ -52,7 +52,7 @@ impl Chats {
     pub(crate) fn judge_closing(
         &mut self,
         chat: ChatId,
-        closing: &Closing,
+        closing: &crate::closure::Closed,
         occasion: Occasion,
         kv: &Kv,
     ) -> Option<GroupPart> {

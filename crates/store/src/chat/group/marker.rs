@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanternpost_group::{Fact, FactId, Group, Signer};
 use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Closing, Entry, Origin, Version};
+use lanternpost_wire::{ChatId, Entry, Origin, Version};
 
 use super::{Newcomers, Step, fact_key, group_state, load_group, may_begin};
 use crate::chat::Chats;
@@ -18,6 +18,7 @@ use crate::chat::screen::Screen;
 use crate::chat::state::{
     Access, KeyState, Listing, Log, MemberList, StoredMemberList, Writer, expelled, sorted,
 };
+use crate::closure::Closed;
 use crate::cursor::Commit;
 use crate::rules::Rules;
 use crate::{Caller, Change, SavedEntry, closure};
@@ -71,7 +72,7 @@ impl Chats {
         let is_new = |account: &_| !member_list.as_ref().is_some_and(|it| it.holds(account));
         let newcomers = step.after.state.members().filter(is_new);
         // Reopening returns no seat, so neither does a joining from before the closing.
-        let is_later = |it: &Closing| {
+        let is_later = |it: &Closed| {
             let mut since = step.facts.iter().filter(|fact| fact.at_ms() >= it.number);
             !since.any(|fact| {
                 fact.author() == Some(it.account) || fact.change().joiners().contains(&it.account)
@@ -156,7 +157,7 @@ impl Chats {
     /// need new keys, which the store refuses for as long as they are closed.
     pub(crate) fn unseat(
         &mut self,
-        closed: &[Closing],
+        closed: &[Closed],
         occasion: Occasion,
         kv: &mut Kv,
     ) -> Vec<Change> {
@@ -171,7 +172,7 @@ impl Chats {
     }
 
     /// The conversations of `closed` accounts, whose keys it makes stale.
-    pub(crate) fn chats_of_closed(&mut self, closed: &[Closing], kv: &mut Kv) -> BTreeSet<ChatId> {
+    pub(crate) fn chats_of_closed(&mut self, closed: &[Closed], kv: &mut Kv) -> BTreeSet<ChatId> {
         let accounts = closed.iter().map(|it| &it.account);
         accounts.clone().for_each(|account| _ = self.outdate_keys(account, kv));
         accounts.flat_map(|it| Listing::load(it, kv).into_chats(it, kv)).collect()
@@ -181,7 +182,7 @@ impl Chats {
     pub(super) fn unseating(
         &mut self,
         chat: ChatId,
-        closed: &[Closing],
+        closed: &[Closed],
         occasion: Occasion,
         kv: &Kv,
     ) -> Option<(Step, MemberList)> {
@@ -312,9 +313,9 @@ impl Step {
         self.facts.extend(self.after.state.push(&fact).is_ok().then_some(fact));
     }
 
-    fn unseat(&mut self, closed: Vec<Closing>, occasion: Occasion) {
+    fn unseat(&mut self, closed: Vec<Closed>, occasion: Occasion) {
         for closing in closed {
-            let heads = self.after.state.heads().to_vec();
+            let (heads, closing) = (self.after.state.heads().to_vec(), closing.in_group(&self.chat));
             self.push(Fact::close(self.chat, heads, occasion.era, occasion.at_ms, closing));
         }
     }

@@ -181,10 +181,13 @@ pub(crate) fn lacking(chat: &ChatId, facts: &[FactId], kv: &Kv) -> Vec<FactId> {
     facts.iter().copied().filter(|fact| fact_key(chat, fact).get(kv) != Some(true)).collect()
 }
 
-/// What the closing of `account` is to name, of all its devices and groups here.
-pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<AgedFact> {
+/// What the closing of `account` is to name, of all its devices and groups here, with their groups' places.
+pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<(AgedFact, u64)> {
     let rows = Space::LastFact.of(account).page(kv, None, MAX_CLOSING_FACTS);
-    Closure::choose(rows.iter().flat_map(|(_, row)| (0..).zip(decode::<Vec<FactId>>(row))))
+    Closure::choose(rows.iter().flat_map(|(key, row)| {
+        let place = lanternpost_wire::Closing::place(&ChatId(std::array::from_fn(|at| key.0[at])));
+        (0..).zip(decode::<Vec<FactId>>(row)).map(move |fact| (fact, place))
+    }))
 }
 
 /// Whether `root` may be the first fact of a conversation that has these members so far.
