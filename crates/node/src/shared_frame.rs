@@ -159,14 +159,16 @@ impl SharedFrame {
 
     /// Appends this `range` of it.
     pub fn copy_to(&self, range: Range<usize>, out: &mut Vec<u8>) {
-        let (Shared { frame, own, .. }, id) = (&*self.shared, self.call().map(|it| cbor::to_vec(&it)));
+        let (Shared { frame, own, .. }, id) =
+            (&*self.shared, self.call().map(|it| cbor::to_vec(&it)));
         let middle = match &self.own {
             Own::End(end) => end,
             _ => id.as_deref().unwrap_or(&frame[own.clone()]),
         };
         let mut at = 0;
         for part in [&frame[..own.start], middle, &frame[own.end..]] {
-            let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(at).min(part.len()));
+            let [start, end] =
+                [range.start, range.end].map(|it| it.saturating_sub(at).min(part.len()));
             out.extend_from_slice(&part[start..end]);
             at += part.len();
         }
@@ -195,7 +197,8 @@ mod tests {
     #[test]
     fn a_shared_answer_is_each_callers_own_in_any_parts_and_counts_once() {
         let piece = Bytes::from_iter((0..50_000).map(|at| (at % 251) as u8));
-        let answer = |id| encode(&FromNode::Answer { id, result: Ok(Answer::Piece(piece.clone())) });
+        let answer =
+            |id| encode(&FromNode::Answer { id, result: Ok(Answer::Piece(piece.clone())) });
         let memory = SharedMemory::new(1 << 20);
         let template = memory.answer(answer(0));
         let frames = [0, 1, 23, 24, 70_000, u64::MAX].map(|id| (id, template.answering(id)));

@@ -141,7 +141,9 @@ impl Machine for Shard {
         self.note_opening(rules, kv);
         let mut decoded = Command::decode(command);
         // A restore can bring closings in parts to a version that takes them whole.
-        if let Ok((..lanternpost_wire::Closing::PARTS_VERSION, Command::Close { closures, .. })) = &mut decoded {
+        if let Ok((..lanternpost_wire::Closing::PARTS_VERSION, Command::Close { closures, .. })) =
+            &mut decoded
+        {
             closures.iter_mut().for_each(|it| it.part_signatures = None);
         }
         let result = decoded.and_then(|(version, command)| match command {
@@ -765,7 +767,12 @@ impl Shard {
         self.unseat(&closed, era, kv)
     }
 
-    fn unseat(&mut self, closed: &[crate::closure::Closed], era: u64, kv: &mut Kv) -> Option<Change> {
+    fn unseat(
+        &mut self,
+        closed: &[crate::closure::Closed],
+        era: u64,
+        kv: &mut Kv,
+    ) -> Option<Change> {
         let at_ms = closed.iter().map(|it| it.number).max()?;
         let markers = self.chats.unseat(closed, self.occasion(era, at_ms), kv);
         let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());

@@ -148,7 +148,8 @@ mod tests {
     /// Two facts in each of these groups.
     fn facts(groups: std::ops::Range<u32>) -> Vec<(ChatId, GroupFactId)> {
         let hash = |kind, number: u32| Hash::of(kind, &[&number.to_be_bytes()]).0;
-        let fact = |it| (ChatId(hash("group", it / 2)), GroupFactId(hash("fact", it)));
+        let chat = |it| ChatId(*hash("group", it).first_chunk().unwrap());
+        let fact = |it| (chat(it / 2), GroupFactId(hash("fact", it)));
         (2 * groups.start..2 * groups.end).map(fact).collect()
     }
 
@@ -171,7 +172,8 @@ mod tests {
             let part = part_for(chat, &list);
             assert!(part.is_for(chat) && part.last_facts.contains(fact));
             assert!(part.last_facts.len() <= PART_FACTS + 2);
-            let is_right = |(other, id): &(_, _)| part.is_for(other) == part.last_facts.contains(id);
+            let is_right =
+                |(other, id): &(_, _)| part.is_for(other) == part.last_facts.contains(id);
             assert!(named.iter().all(is_right));
         }
         assert!(unnamed.iter().all(|(chat, _)| part_for(chat, &list).is_for(chat)));
@@ -179,7 +181,9 @@ mod tests {
 
     #[test]
     fn a_repeated_closing_still_names_each_groups_earlier_facts() {
-        for (earlier, found) in [(0..200, 5..210), (0..10, 5..300), (0..300, 0..0), (0..500, 250..510)] {
+        for (earlier, found) in
+            [(0..200, 5..210), (0..10, 5..300), (0..300, 0..0), (0..500, 250..510)]
+        {
             let (earlier, found) = (facts(earlier), facts(found));
             let list = Closing::join(&divided(&found), &divided(&earlier));
             for (chat, fact) in earlier.iter().chain(&found) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, id_type};
-use lanternpost_identity::{AccountId, Fact};
+use lanternpost_identity::Fact;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 

@@ -6,6 +6,7 @@ mod backup;
 mod bucket;
 mod commands;
 mod connecting;
+mod crowds;
 mod decisions;
 mod declarations;
 mod eager_operator;

@@ -32,7 +32,9 @@ pub(super) fn make_way(queue: &mut VecDeque<Frame>) {
     }
     let waits =
         |it: &Frame| bulk(it).is_some_and(|bulk| bulk == Bulk::Push || it.bytes() > SHORT_BYTES);
-    queue.make_contiguous().sort_by_cached_key(|it| (matches!(it, Frame::Own(CLOSE, _)), waits(it)));
+    queue
+        .make_contiguous()
+        .sort_by_cached_key(|it| (matches!(it, Frame::Own(CLOSE, _)), waits(it)));
 }
 
 /// Has a device ask again later for the shared answers that it is waiting for.

@@ -580,7 +580,6 @@ impl Sockets {
             self.schedule(slot);
         }
     }
-
 }
 
 /// The number of the hub's thread. The others follow it.

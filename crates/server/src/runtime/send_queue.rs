@@ -82,7 +82,13 @@ impl SendQueue {
     }
 
     /// Moves about `most_bytes` onto `out`. Shared answers begin only in a `crowds_turn`.
-    pub fn gather(&mut self, out: &mut Vec<u8>, most_bytes: usize, header: Header, crowds_turn: bool) {
+    pub fn gather(
+        &mut self,
+        out: &mut Vec<u8>,
+        most_bytes: usize,
+        header: Header,
+        crowds_turn: bool,
+    ) {
         while out.len() < most_bytes {
             let (frame, start) = match self.begun.take() {
                 Some(begun) => *begun,

@@ -271,7 +271,12 @@ impl Stream {
         }
     }
 
-    fn seal(&mut self, plaintext: &mut Vec<u8>, header: Header, crowds_turn: bool) -> io::Result<()> {
+    fn seal(
+        &mut self,
+        plaintext: &mut Vec<u8>,
+        header: Header,
+        crowds_turn: bool,
+    ) -> io::Result<()> {
         plaintext.clear();
         self.has_sealed_own = self.queue.own_bytes() > 0;
         self.queue.gather(plaintext, self.write_bytes, header, crowds_turn);
@@ -282,4 +287,3 @@ impl Stream {
         self.tls.seal(plaintext)
     }
 }
-

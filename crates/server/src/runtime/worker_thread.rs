@@ -50,7 +50,15 @@ pub(super) fn start(shared: &Arc<Shared>, polls: Vec<Poll>) -> io::Result<()> {
 impl WorkerThread {
     pub fn new(shared: Arc<Shared>, thread: usize) -> Self {
         let (sets, ended) = ((0..shared.pool.workers()).map(|_| None).collect(), Instant::now());
-        Self { shared, thread, sets, gathering: Gathering::new(ended), ended, frames: 0, spared: Duration::ZERO }
+        Self {
+            shared,
+            thread,
+            sets,
+            gathering: Gathering::new(ended),
+            ended,
+            frames: 0,
+            spared: Duration::ZERO,
+        }
     }
 
     fn run(mut self, mut poll: Poll) -> io::Result<()> {

@@ -98,5 +98,13 @@ pub fn device_sets(chat: lanternpost_wire::ChatId) -> lanternpost_store::Query {
 
 pub fn closing(account: AccountId) -> Closure {
     let (name, signature) = ("someone".into(), Some(vec![1].into()));
-    Closure { account, name, at_ms: 1, signature, last_facts: Vec::new(), repeated_ms: None, part_signatures: None }
+    Closure {
+        account,
+        name,
+        at_ms: 1,
+        signature,
+        last_facts: Vec::new(),
+        repeated_ms: None,
+        part_signatures: None,
+    }
 }

@@ -97,7 +97,12 @@ impl Gateway {
         }
     }
 
-    fn fetch_journal(&mut self, cx: &mut Context, id @ (account, after): PageId, callers: Vec<Caller>) {
+    fn fetch_journal(
+        &mut self,
+        cx: &mut Context,
+        id @ (account, after): PageId,
+        callers: Vec<Caller>,
+    ) {
         self.journals.fetches.insert(id, Fetch { callers, next: Vec::new() });
         let freshness = if after == 0 { Freshness::Any } else { Freshness::BestEffort };
         let step = Step::Ask(Query::Facts { account, after, own: false }, freshness);
@@ -122,7 +127,9 @@ impl Gateway {
             self.call_done(cx, first, result.clone(), current);
         }
         match &result {
-            Ok(Outcome::Facts(page)) if callers.len() > 0 && after > 0 || after == 0 && !page.facts.is_empty() => {
+            Ok(Outcome::Facts(page))
+                if callers.len() > 0 && after > 0 || after == 0 && !page.facts.is_empty() =>
+            {
                 let receipts = receipt::for_page(&cx.config.receipt_key, page, None);
                 self.journals.keep(cx.now_ms, id, page.frame(0, receipts, is_current_for_all));
                 callers.for_each(|caller| self.answer_with_kept(cx, caller, id));

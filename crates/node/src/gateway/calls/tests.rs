@@ -1,7 +1,7 @@
 //! One gateway, whose peers' answers the test writes itself.
 
 use lanternpost_crypto::{Hash, Secret};
-use lanternpost_identity::{DeviceId, FactId};
+use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_replica::{Fate, MemoryDisk, NodeInfo};
 use lanternpost_store::{Claim, Query, SavedEntry};
 use lanternpost_wire::{Body, ChatId, Entry, Notice, Saved};
@@ -126,7 +126,7 @@ fn next_ask(gateway: &mut Gateway, cx: &mut Context) -> (u64, Barrier) {
 fn a_late_answer_without_a_barrier_is_not_taken_for_the_one_with() {
     serving().gateway(|gateway, cx| {
         let find = Step::Ask(Query::Find(Claim::Name("ada".into())), Freshness::Any);
-        gateway.router.route(cx, find.task(1), Waiter::Journal(ACCOUNT));
+        gateway.router.route(cx, find.task(1), Waiter::Journal((ACCOUNT, 0)));
         let (stale, barrier) = next_ask(gateway, cx);
         assert_eq!(barrier, Barrier::Without);
         // In a larger cluster another replica gives this denial, while the first is silent.
@@ -289,6 +289,34 @@ fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
 }
 
 #[test]
+fn a_crowd_shares_one_copy_of_a_journal_and_no_fetch_of_a_later_page_that_began_too_early() {
+    for after in [0, 3] {
+        serving().gateway(|gateway, cx| {
+            let (id, facts) =
+                ((AccountId([2; 32]), after), vec![(FactId([3; 32]), vec![0; 65].into())]);
+            let page =
+                lanternpost_wire::EncodedFacts { facts, next: after + 1, ..Default::default() };
+            (1..=200).for_each(|conn| connect_device(gateway, cx, conn));
+            for conn in 1..=200 {
+                gateway.admit(cx, conn, call(Request::Facts { account: id.0, after }, 40));
+            }
+            let mut answered = Vec::new();
+            for _ in 0..2 {
+                let found = Ok(lanternpost_store::Outcome::Facts(page.clone()));
+                gateway.journal_fetched(cx, id, found, true);
+                answered.push(cx.outputs.len());
+            }
+            assert_eq!(answered, [if after == 0 { 200 } else { 1 }, 200]);
+            let copies = cx.outputs.iter().filter(|it| matches!(it, Output::ToDevice { .. }));
+            assert!(copies.count() <= 66);
+            cx.outputs.clear();
+            gateway.journals.trim(cx.now_ms + 1_000);
+            assert_eq!(gateway.shared_memory.held_bytes(), 0);
+        });
+    }
+}
+
+#[test]
 fn no_call_waits_in_line_for_as_long_as_a_device_waits_for_an_answer() {
     serving().gateway(|gateway, cx| {
         connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
@@ -361,11 +389,17 @@ fn connect_device(gateway: &mut Gateway, cx: &mut Context, conn: ConnId) {
 
 #[test]
 fn an_accounts_open_answers_are_bounded_and_hold_up_none_of_its_other_devices() {
+    // Calls for the same page of a journal would share one fetch.
+    let mut afters = 1..;
+    let mut unlike = |request: &Request| match *request {
+        Request::Facts { account, .. } => Request::Facts { account, after: afters.next().unwrap() },
+        _ => request.clone(),
+    };
     for request in calls_for_pages() {
         serving().gateway(|gateway, cx| {
             for conn in 1..=16 {
                 connect_device(gateway, cx, conn);
-                (0..100).for_each(|_| gateway.admit(cx, conn, call(request.clone(), 40)));
+                (0..100).for_each(|_| gateway.admit(cx, conn, call(unlike(&request), 40)));
             }
             let open = |gateway: &mut Gateway, cx: &mut Context| {
                 gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
@@ -374,7 +408,7 @@ fn an_accounts_open_answers_are_bounded_and_hold_up_none_of_its_other_devices() 
             let before = open(gateway, cx);
             assert!((16..48).contains(&before), "{before} pages are open for {request:?}");
             connect_device(gateway, cx, 17);
-            gateway.admit(cx, 17, call(request.clone(), 40));
+            gateway.admit(cx, 17, call(unlike(&request), 40));
             assert_eq!(open(gateway, cx), before + 1, "{request:?}");
         });
     }

@@ -13,7 +13,9 @@ use lanternpost_store::{AccountChange, Bar, DeviceSet, Placed, SavedEntry};
 use lanternpost_wire::{Checkpoint, Notice, Role};
 
 pub(crate) use self::signals::{take_signals, watch_signals};
-use self::{framer::Framer, leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told};
+use self::{
+    framer::Framer, leases::Leasing, signals::SignalBatches, takeover::Takeovers, told::Told,
+};
 use crate::{
     ConnId, SharedMemory,
     gateway::{

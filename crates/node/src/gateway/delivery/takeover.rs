@@ -204,6 +204,12 @@ fn push(
     if sessions.user(conn).is_some_and(|user| user.trust == Trust::Watched) {
         cx.send(conn, frame);
     } else {
-        sessions.push_if_allowed(cx, router, conn, moment.at, crate::Output::ToDevice { conn, frame });
+        sessions.push_if_allowed(
+            cx,
+            router,
+            conn,
+            moment.at,
+            crate::Output::ToDevice { conn, frame },
+        );
     }
 }

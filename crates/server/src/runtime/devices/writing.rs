@@ -49,7 +49,11 @@ impl Device {
 
     /// The memory that it holds by its device's own doing.
     fn blamed_bytes(&self) -> usize {
-        self.held_bytes.saturating_sub(if self.stream.is_blocked() { 0 } else { self.stream.own_bytes() })
+        self.held_bytes.saturating_sub(if self.stream.is_blocked() {
+            0
+        } else {
+            self.stream.own_bytes()
+        })
     }
 }
 

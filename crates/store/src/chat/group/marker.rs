@@ -315,7 +315,8 @@ impl Step {
 
     fn unseat(&mut self, closed: Vec<Closed>, occasion: Occasion) {
         for closing in closed {
-            let (heads, closing) = (self.after.state.heads().to_vec(), closing.in_group(&self.chat));
+            let (heads, closing) =
+                (self.after.state.heads().to_vec(), closing.in_group(&self.chat));
             self.push(Fact::close(self.chat, heads, occasion.era, occasion.at_ms, closing));
         }
     }
