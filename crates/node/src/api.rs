@@ -69,6 +69,9 @@ pub struct Limits {
     /// The bytes of the frames that crowds of devices share, while they wait to be written.
     #[serde(skip)]
     pub shared_frame_bytes: usize,
+    /// The bytes of the entries that are kept for standbys.
+    #[serde(skip)]
+    pub moment_bytes: usize,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
     /// How much memory keeps the old history that was last read from the bucket.
@@ -88,6 +91,12 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// What one lane in `lanes` may have asked of a bucket, or keep for reads that it has refused.
+    pub fn old_history_queue_bytes(self, lanes: usize) -> usize {
+        crate::old_history::most_asked_bytes(self.for_lane(lanes).old_history_bytes)
+            + crate::old_history::MOST_KEPT_BYTES
+    }
+
     /// Those of one lane in `lanes`.
     pub(crate) fn for_lane(self, lanes: usize) -> Self {
         Self {
@@ -115,6 +124,7 @@ impl Default for Limits {
             moves_per_s: 500,
             account_file_bytes: 20 << 30,
             shared_frame_bytes: 256 << 20,
+            moment_bytes: usize::MAX,
             ring_bytes: 32 << 20,
             old_history_bytes: 64 << 20,
             inbox_bytes: 256 << 20,

@@ -46,3 +46,11 @@ impl ShardOldHistory {
         Some(Self { state, moved_bytes: kv.moved_bytes(), holdup })
     }
 }
+
+/// What a lane with a cache of this size may have asked for.
+pub(crate) fn most_asked_bytes(cache_bytes: usize) -> usize {
+    (2 * cache_bytes).clamp(8 << 20, 32 << 20)
+}
+
+/// What it keeps for reads that it has refused: that of a few of the largest.
+pub(crate) const MOST_KEPT_BYTES: usize = 16 << 20;

@@ -53,6 +53,12 @@ pub struct Tuning {
     pub regroup_after_bytes: u64,
     /// How many times as much it gathers before the second regrouping, and again before the third.
     pub regroup_growth: u64,
+    /// The most history that one step of regrouping holds in memory.
+    #[serde(skip)]
+    pub regroup_step_bytes: u64,
+    /// How many bytes of commands may be proposed and not yet applied.
+    #[serde(skip)]
+    pub proposed_bytes: u64,
     /// How fast a node sends copies of shards.
     pub copy_bytes_per_s: u64,
     /// The rest between two readings of all stored state, which look for damage.
@@ -70,7 +76,11 @@ impl Tuning {
     }
 
     pub(crate) fn tiers(&self) -> Tiers {
-        Tiers { first_bytes: self.regroup_after_bytes, growth: self.regroup_growth }
+        Tiers {
+            first_bytes: self.regroup_after_bytes,
+            growth: self.regroup_growth,
+            step_bytes: self.regroup_step_bytes,
+        }
     }
 }
 
@@ -89,6 +99,8 @@ impl Default for Tuning {
             retain_log_bytes: 1 << 30,
             regroup_after_bytes: 2 << 20,
             regroup_growth: 32,
+            regroup_step_bytes: u64::MAX,
+            proposed_bytes: 32 << 20,
             copy_bytes_per_s: 64 << 20,
             scrub_every_ms: 7 * 24 * 3_600 * 1_000,
             reserve_bytes: 16 << 20,

@@ -3,6 +3,7 @@
 //! A binary that runs a node should make [`Allocator`] its global allocator.
 
 pub mod audit;
+mod budget;
 pub mod control;
 mod count_file;
 pub mod counter;

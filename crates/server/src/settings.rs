@@ -135,16 +135,6 @@ impl Limits {
     pub(crate) fn memory_share(&self, parts: usize) -> usize {
         usize::try_from(self.memory_mib.saturating_mul(1 << 20)).unwrap_or(usize::MAX) / parts
     }
-
-    /// What devices' unfinished and unsent frames may hold.
-    pub(crate) fn socket_bytes(&self) -> usize {
-        self.memory_share(8).max(self.device_queue_bytes)
-    }
-
-    /// What may wait for one peer before its link is closed.
-    pub(crate) fn link_bytes(&self) -> usize {
-        self.memory_share(16).max(32 << 20)
-    }
 }
 
 /// Where a node that is reached at `addr` listens by default: on all interfaces, unless that is loopback.

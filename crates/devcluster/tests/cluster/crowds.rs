@@ -7,10 +7,9 @@ use lanternpost_identity::{
     create_account,
 };
 use lanternpost_wire::{
-    Answer, Append, BINDING_LABEL, Body, Call, ChatId, ENTRY_VERSION, Entry, Failure, FromNode,
+    Answer, Append, BINDING_LABEL, Body, ChatId, ENTRY_VERSION, Entry, Failure, FromNode,
     KeyRecord, MessageId, Notice, Origin, Request, RosterEntry, SignIn, SignUp, Tip, encode,
 };
-use tungstenite::Message;
 
 use crate::raw::{Guest, metric};
 use crate::world::{Cluster, wait_until};
@@ -26,9 +25,9 @@ struct Person {
 fn ask(guest: &mut Guest, request: &Request) -> Answer {
     let mut answer = None;
     wait_until("a call is answered", || {
-        guest.socket.send(Message::Binary(encode(&Call::new(0, request.clone())))).unwrap();
+        let call = guest.send(request.clone()).unwrap();
         let result = std::iter::repeat_with(|| guest.receive()).find_map(|it| match it {
-            FromNode::Answer { id: 0, result } => Some(result),
+            FromNode::Answer { id, result } if id == call => Some(result),
             _ => None,
         });
         assert!(!matches!(result, Some(Err(Failure::Denied(_)))), "{result:?}");
@@ -185,11 +184,9 @@ fn long_journals_that_many_accounts_ask_for_and_never_read_hold_bounded_memory()
         let mut askers = Vec::from_iter(askers.map(|it| it.connect(&cluster)));
         let before = calls();
         for asker in &mut askers {
-            for (id, after) in (1..=1_000).zip(afters.clone().cycle()) {
-                let call = Call::new(id, Request::Facts { account, after });
-                asker.socket.write(Message::Binary(encode(&call))).ok();
+            for after in afters.clone().cycle().take(1_000) {
+                asker.send(Request::Facts { account, after });
             }
-            asker.socket.flush().ok();
         }
         let ended = || metric(&cluster, "lanternpost_open_calls") == 0.0;
         wait_until("it has answered or hung up", || calls() > before + 1_000.0 && ended());

@@ -124,9 +124,15 @@ impl Guest {
         Self::try_connect(cluster).unwrap()
     }
 
-    pub fn call(&mut self, request: Request) -> Result<Answer, Failure> {
+    /// Returns the call's id, unless the node has hung up.
+    pub fn send(&mut self, request: Request) -> Option<u64> {
         self.calls += 1;
-        self.socket.send(Message::Binary(encode(&Call::new(self.calls, request)))).unwrap();
+        let sent = self.socket.send(Message::Binary(encode(&Call::new(self.calls, request))));
+        sent.ok().map(|()| self.calls)
+    }
+
+    pub fn call(&mut self, request: Request) -> Result<Answer, Failure> {
+        self.send(request).unwrap();
         match self.receive() {
             FromNode::Answer { id, result } if id == self.calls => result,
             other => panic!("not the answer: {other:?}"),

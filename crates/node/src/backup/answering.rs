@@ -6,9 +6,8 @@ use lanternpost_replica::LogRead;
 
 use super::{Answer, Fetched, Stretch, Want};
 
-/// The most of one log in an answer, and of all together.
+/// The most of one log in an answer.
 const SHARD_BYTES: usize = 4 << 20;
-const ANSWER_BYTES: usize = 32 << 20;
 
 /// An answer for a follower, to be finished on a thread that may wait for the disk.
 pub struct Answering {
@@ -36,12 +35,12 @@ impl Answering {
         self
     }
 
-    /// Does the reading.
-    pub fn run(mut self) -> Answer {
+    /// Does the reading, of about `most_bytes` at most.
+    pub fn run(mut self, most_bytes: usize) -> Answer {
         if let Answer::Fetched(Fetched { stretches, lacks, .. }) = &mut self.answer {
             let mut bytes = 0;
             for (want, read) in self.reads {
-                if bytes >= ANSWER_BYTES {
+                if bytes >= most_bytes {
                     break;
                 }
                 let Some(entries) = read.and_then(|read| read.run(SHARD_BYTES)) else {

@@ -188,7 +188,7 @@ impl Gateway {
             catch_up: CatchUp::new(place.1),
             renewals: Renewals::default(),
             journals: Journals::new(shared_memory.clone()),
-            pushes: Pushes::new(shared_memory.clone()),
+            pushes: Pushes::new(shared_memory.clone(), config.limits.moment_bytes / place.1),
             shared_memory,
             notices: Notices::new(cluster, place.1),
             pulses: Pulses::default(),

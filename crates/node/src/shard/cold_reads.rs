@@ -30,9 +30,8 @@ const HURRY_BYTES: u64 = 4 << 20;
 const ASK_AGAIN_MS: u64 = 10_000;
 /// For how long the bucket counts as silent after a request has gone unanswered.
 const SILENT_MS: u64 = 10_000;
-/// A read is refused while so many requests are out, or requests for this much.
+/// A read is refused while so many requests are out, or requests for too much.
 const MOST_REQUESTS: usize = 512;
-const MOST_ASKED_BYTES: u64 = 32 << 20;
 /// So many objects that could not be read are remembered.
 const MOST_FAILURES: usize = 64;
 /// How often each is tried again, which shows when it is back.
@@ -61,6 +60,7 @@ pub(super) struct ColdReads {
     /// When each run was last asked for, while that request is out.
     asked: BTreeMap<Run, u64>,
     asked_bytes: u64,
+    most_asked_bytes: u64,
     last_ticket: u64,
     silent_until_ms: u64,
     failures: BTreeMap<(ShardId, ObjectId), FailedRun>,
@@ -110,6 +110,7 @@ impl ColdReads {
             cache,
             kept,
             asked_bytes,
+            most_asked_bytes: crate::old_history::most_asked_bytes(cache_bytes) as u64,
             waiting,
             requests,
             asked,
@@ -145,7 +146,7 @@ impl ColdReads {
         let is_due = |run: &Run| self.asked.get(run).is_none_or(|it| now_ms >= it + ASK_AGAIN_MS);
         let due = Vec::from_iter(fetched.wanted.iter().copied().filter(is_due));
         let has_room = due.is_empty()
-            || (self.requests.len() < MOST_REQUESTS && self.asked_bytes < MOST_ASKED_BYTES);
+            || (self.requests.len() < MOST_REQUESTS && self.asked_bytes < self.most_asked_bytes);
         let follows = |a: &Run, b: &Run| (a.object, a.offset + a.bytes) == (b.object, b.offset);
         for runs in due.chunk_by(follows).filter(|_| has_room) {
             let (shard, runs) = (*shard, runs.into());

@@ -8,8 +8,7 @@ use lanternpost_replica::{Fetched, Run, RunRecords};
 
 /// Longer than the slowest request and a device's longest pause together.
 const KEEP_MS: u64 = 60_000;
-/// That of a few of the largest reads.
-const MOST_BYTES: u64 = 16 << 20;
+const MOST_BYTES: u64 = crate::old_history::MOST_KEPT_BYTES as u64;
 
 #[derive(Debug, Default)]
 pub(super) struct KeptRuns {

@@ -69,7 +69,7 @@ impl State {
         due.sort_by_key(|(_, layout, at)| {
             (layout.generations[*at].tier, !layout.generations[*at].is_half_moved())
         });
-        let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).max(1);
+        let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).min(tiers.step_bytes).max(1);
         let mut budget = Budget { bytes, extents: STEP_EXTENTS, until: Instant::now() + STEP_TIME };
         let mut gone = Vec::new();
         for (flushed, mut layout, at) in due {

@@ -16,14 +16,15 @@ const NOTICE_MS: u64 = 1_000;
 /// How much may wait before a leader refuses a command.
 struct Bounds {
     flushes: u64,
+    /// Beyond the usual ones.
     proposed_bytes: u64,
     backlog_bytes: usize,
 }
 
-const USUAL: Bounds = Bounds { flushes: 4, proposed_bytes: 32 << 20, backlog_bytes: BACKLOG_BYTES };
+const USUAL: Bounds = Bounds { flushes: 4, proposed_bytes: 0, backlog_bytes: BACKLOG_BYTES };
 /// The lane's followers alone can bring it to eight flushes, so the reserve lies above that.
 const URGENT: Bounds =
-    Bounds { flushes: 10, proposed_bytes: 36 << 20, backlog_bytes: 2 * BACKLOG_BYTES };
+    Bounds { flushes: 10, proposed_bytes: 4 << 20, backlog_bytes: 2 * BACKLOG_BYTES };
 
 impl<M: Machine> Group<M> {
     /// Why a serving leader can't take a write now, if it can't.
@@ -38,7 +39,8 @@ impl<M: Machine> Group<M> {
         }
         let is_past = |it: Bounds| {
             cx.is_backed_up(it.flushes)
-                || cx.shared.proposed_bytes > it.proposed_bytes
+                || cx.shared.proposed_bytes
+                    > cx.control.config.tuning.proposed_bytes + it.proposed_bytes
                 || self.has_backlog_over(it.backlog_bytes)
         };
         let is_urgent = || self.replica.shard() != MAP_GROUP && M::is_urgent(command);

@@ -49,8 +49,10 @@ impl Backup {
         };
         let answers = visit_lanes(shared, take).await?.into_iter();
         let answering = answers.reduce(Answering::join).context("a node has a lane")?;
+        let most_bytes = shared.settings.limits.follower_bytes();
         *self = Self::Answer(
-            spawn_blocking(|| lanternpost_wire::cbor::to_vec(&answering.run())).await?,
+            spawn_blocking(move || lanternpost_wire::cbor::to_vec(&answering.run(most_bytes)))
+                .await?,
         );
         Ok(())
     }

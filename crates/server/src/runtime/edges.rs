@@ -58,7 +58,7 @@ impl Edges {
         let edges = Self {
             threads: runtimes.iter().map(|it| it.handle().clone()).collect(),
             dealt: AtomicUsize::new(0),
-            budget: Budget::new(limits.socket_bytes()),
+            budget: Budget::new(limits.stream_bytes()),
             streams: Arc::new(Semaphore::new(streams.min(Semaphore::MAX_PERMITS))),
             arrivals,
             fronts: Mutex::default(),

@@ -69,7 +69,7 @@ impl Files {
         };
         let service = FileService::start(config, offloading_to(&threads));
         let runtime = offloading_to(&upkeep);
-        let mut pace = lanternpost_bucket::Pace::within(settings.limits.memory_share(1));
+        let mut pace = settings.limits.bucket_pace();
         if shared.faults.borrow().hurries_bucket {
             (pace.pack_ms, pace.fold_ms, pace.folds_per_copy) = (200, 1_000, 2);
             (pace.settle_ms, pace.trim_ms) = (500, 500);

@@ -570,7 +570,7 @@ impl World {
             },
             move |world, answering| {
                 let now_ms = world.now_ms;
-                let answer = answering.flatten().map(Answering::run);
+                let answer = answering.flatten().map(|it| it.run(32 << 20));
                 world.feed_backup(run, |process| match answer {
                     Some(answer) => process.follower.answered(node, answer, now_ms),
                     None => process.follower.unanswered(node),

@@ -42,9 +42,9 @@ pub(crate) struct Pushes {
 }
 
 impl Pushes {
-    pub fn new(memory: SharedMemory) -> Self {
-        let (told, leasing, signals, takeovers) = Default::default();
-        Self { memory, told, leasing, signals, takeovers }
+    pub fn new(memory: SharedMemory, moment_bytes: usize) -> Self {
+        let (told, leasing, signals) = Default::default();
+        Self { memory, told, leasing, signals, takeovers: Takeovers::within(moment_bytes) }
     }
 
     /// `conn` has been answered that the entry at `place` is saved, and needs no push of it.

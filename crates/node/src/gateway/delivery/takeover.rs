@@ -67,12 +67,17 @@ pub(crate) struct Takeovers {
     /// The number of the oldest.
     first: u64,
     bytes: usize,
+    most_bytes: usize,
     /// The nodes whose standbys here have taken over, and since when.
     lost: BTreeMap<NodeId, u64>,
     pub resting: Resting,
 }
 
 impl Takeovers {
+    pub(super) fn within(bytes: usize) -> Self {
+        Self { most_bytes: bytes.min(MOST_BYTES), ..Self::default() }
+    }
+
     /// Keeps an entry for `reader`, whose standbys take over first if they watch a node that is lost.
     pub(super) fn keep(
         &mut self,
@@ -107,7 +112,7 @@ impl Takeovers {
         self.resting.sweep(now_ms);
         while let Some(old) = self
             .moments
-            .pop_front_if(|it| self.bytes > MOST_BYTES || it.at_ms + MOMENTS_MS < now_ms)
+            .pop_front_if(|it| self.bytes > self.most_bytes || it.at_ms + MOMENTS_MS < now_ms)
         {
             self.bytes -= old.bytes();
             self.first += 1;

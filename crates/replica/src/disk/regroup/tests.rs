@@ -15,7 +15,7 @@ use crate::moved;
 
 const SLOT: Slot = 1;
 const LOGS: u64 = 12;
-const TINY: Tiers = Tiers { first_bytes: 300, growth: 5 };
+const TINY: Tiers = Tiers { first_bytes: 300, growth: 5, step_bytes: u64::MAX };
 
 /// A store, and the records that it should have.
 struct Rig {
