@@ -12,6 +12,9 @@ use crate::{Liveness, NodeId, Version};
 const FRAME_BYTES: usize = 1 << 20;
 /// How many of a peer's incarnations are remembered. A run may end before it has heard of the last.
 const INCARNATIONS: usize = 4;
+/// A link that often stalls may be quiet for so many such stalls, up to so many times the usual limit.
+const TAILS_PER_SILENCE: u64 = 6;
+const MOST_FOR_NOISE: u64 = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Links {
@@ -32,6 +35,8 @@ pub(crate) struct Peer {
     /// How long it may stay quiet now, and what its own false alarms add to that.
     pub limit_ms: u64,
     pub patience: Patience,
+    /// The stalls that its link has every few seconds.
+    pub tail_ms: u64,
     /// When it was last heard, if it has since been given up on a link that is still open.
     given_up: Option<u64>,
     pub liveness: Liveness,
@@ -64,6 +69,7 @@ impl Links {
             heard_ms: None,
             limit_ms: 0,
             patience: Patience::default(),
+            tail_ms: 0,
             given_up: None,
             liveness: Liveness::Down,
             since_ms: now_ms,
@@ -151,11 +157,17 @@ impl Peer {
         }
     }
 
+    /// How long it may stay quiet, if this node is not late itself.
+    pub(crate) fn allowed_ms(&self, usual_ms: u64) -> u64 {
+        let for_noise_ms = (TAILS_PER_SILENCE * self.tail_ms).min(MOST_FOR_NOISE * usual_ms);
+        let for_noise_ms = if crate::variant('s') { 0 } else { for_noise_ms };
+        self.patience.limit_ms(usual_ms).max(self.heartbeat.silence_ms).max(for_noise_ms)
+    }
+
     /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
     pub(crate) fn judge(&mut self, run: u32, now_ms: u64, usual_ms: u64, own_ms: u64) -> Liveness {
         if let Some(heard_ms) = self.heard_ms {
-            self.limit_ms =
-                self.patience.limit_ms(usual_ms).max(own_ms).max(self.heartbeat.silence_ms);
+            self.limit_ms = self.allowed_ms(usual_ms).max(own_ms);
             if now_ms - heard_ms >= self.limit_ms {
                 self.give_up();
             }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Cause, Liveness, NodeState, Stage, lane_of_host};
+use lanternpost_replica::{Cause, Liveness, NodeState, Stage, lane_of_host, variant};
 use lanternpost_wire::NodeId;
 
 use crate::{Limits, view::ClusterView};
@@ -104,7 +104,9 @@ impl Fitness {
             .filter_map(|slow| Some((slow.node, cluster.slow_stage(slow.node)?)));
         let slow = BTreeMap::from_iter(slow);
         let doubted = self.worth_doubting(&slow, now_ms);
-        let mut unfit = match has_crowd {
+        let now = slow.iter().filter(|it| *it.1 < Stage::Lull && !variant('p')).map(|it| *it.0);
+        let doubted = if variant('d') { doubted } else { now.collect() };
+        let mut unfit = match has_crowd || !variant('d') {
             true => Unfit { lost: still_lost, doubted },
             false => Unfit { lost: slow.into_keys().collect(), ..Unfit::default() },
         };

@@ -37,6 +37,9 @@ impl NodeControl {
             self.speeds.find_lags(|node| behind.contains(&node));
             self.speeds.add_trips(self.lane.take_trips());
             self.speeds.close_window(zone);
+            for (node, peer) in &mut self.links.peers {
+                peer.tail_ms = self.speeds.tail_ms(*node);
+            }
             if self.heartbeat.suspects != self.speeds.votes() {
                 (cx.shared.news, cx.shared.must_review) = (true, true);
             }

@@ -28,8 +28,7 @@ impl NodeControl {
         let Some(map) = &self.hosts else { return Vec::new() };
         let zone = |node| map.nodes.get(&node).map(|it| it.info.zone.as_str());
         let heard = self.links.peers.iter().filter_map(|(&node, peer)| {
-            let limit_ms = peer.patience.limit_ms(self.config.tuning.silence_ms);
-            let limit_ms = limit_ms.max(peer.heartbeat.silence_ms);
+            let limit_ms = peer.allowed_ms(self.config.tuning.silence_ms);
             Some(Heard { node, at_ms: peer.heard_ms?, zone: zone(node)?, limit_ms })
         });
         // An idle link may skip a heartbeat.
@@ -44,7 +43,11 @@ impl NodeControl {
             others.sort_by_key(|it| it.at_ms);
             let read_ms = others.get(others.len().saturating_sub(1) / 2).map_or(0, |it| it.at_ms);
             let least_ms = within.iter().map(|it| quiet_ms(it.limit_ms)).min().unwrap_or(0);
-            within.len() > 1 && within.iter().all(is_overdue)
+            // If nothing else has come meanwhile either, this node's own line may have stalled.
+            let is_line_up = |it: &Heard| {
+                crate::variant('z') || others.last().is_some_and(|last| last.at_ms >= it.at_ms + self.config.tuning.heartbeat_ms)
+            };
+            within.len() > 1 && within.iter().all(|it| is_overdue(it) && is_line_up(it))
                 || within.len() >= MANY_NODES
                     && within.iter().all(|it| read_ms >= it.at_ms + least_ms)
         };

@@ -164,6 +164,15 @@ fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     values.into_iter().nth(middle)
 }
 
+/// The highest figure that is left once a suspect and the worst of these others fill all `places`.
+///
+/// Any node touches more than a hundredth of the messages, so that one sets the p99 whoever is demoted.
+fn worst_kept(others_ms: impl Iterator<Item = u64>, places: usize) -> u64 {
+    let mut others_ms = Vec::from_iter(others_ms);
+    others_ms.sort_unstable();
+    others_ms.into_iter().rev().take(places.max(1)).next_back().unwrap_or(0)
+}
+
 fn usual(trips: impl Iterator<Item = Trips> + Clone) -> Option<Trips> {
     let least_ms = median(trips.clone().map(|trips| trips.least_ms))?;
     Some(Trips { least_ms, most_ms: median(trips.map(|trips| trips.most_ms))? })
@@ -205,6 +214,11 @@ impl Speeds {
     pub(crate) fn write_ms(&self, node: NodeId) -> u64 {
         let of_peer = |peer: &Watched| peer.write_ms.max(peer.timing.vitals.write_ms);
         self.peers.get(&node).map_or(self.write_ms, of_peer).unwrap_or(0)
+    }
+
+    /// The stalls that the link to a peer has every few seconds.
+    pub(crate) fn tail_ms(&self, peer: NodeId) -> u64 {
+        self.peers.get(&peer).map_or(0, |it| it.noise.tail_ms)
     }
 
     /// Takes the number of the write to the log that is out now, if one is.
@@ -316,13 +330,16 @@ impl Speeds {
         // If most links lose packets, the fault is this node's, or everyone's.
         let lossy = self.peers.values().filter(|peer| peer.suspicion.has_lost_packets()).count();
         let is_loss_rare = lossy <= (self.peers.len() / 4).max(1);
+        let places = votes::places(heard.len() + 1);
         for (&node, peer) in &mut self.peers {
             let own = heard.iter().find(|it| it.node == node);
             let others = heard.iter().filter(|it| it.node != node);
             let vitals = peer.timing.vitals;
             let stall_ms = median(others.clone().map(|it| it.of_late.most_ms - it.best_ms));
             let tail_ms = median(others.clone().map(|it| it.tail_ms)).unwrap_or(0);
-            peer.usual_tail_ms = tail_ms;
+            let worst_tail_ms = worst_kept(others.clone().map(|it| it.tail_ms), places);
+            let worst_tail_ms = if crate::variant('a') { tail_ms } else { worst_tail_ms };
+            peer.usual_tail_ms = worst_tail_ms;
             let is_calm = stall_ms.is_some_and(|ms| ms < OVERLOAD_MS);
             // A peer that said nothing is silent, which is for failover to deal with.
             peer.busy_windows = peer.busy_windows << 1 | u8::from(vitals.is_busy);
@@ -337,12 +354,12 @@ impl Speeds {
                 };
                 let usual = usual(beside.map(|other| other.of_late))
                     .or_else(|| usual(others.clone().map(as_far)));
-                late_trip_ms(own.trips, usual?, tail_ms)
+                late_trip_ms(own.trips, usual?, tail_ms, worst_tail_ms)
             });
             let usual_write_ms =
                 median(others.filter_map(|other| other.write_ms).chain(self.write_ms));
             let is_late =
-                |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual, tail_ms));
+                |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual, worst_tail_ms));
             let suspicion = &mut peer.suspicion;
             suspicion.link.push(trip_ms);
             let theirs_ms = std::mem::take(&mut peer.timing.usual_trip_ms);

@@ -63,7 +63,7 @@ impl History {
             || meets(self.long_stalls, LONG_STALLS)
             || meets(self.severe_stalls & !(self.severe_stalls >> 1), SEPARATE_STALLS);
         meets(self.windows, STEADY)
-            || recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
+            || !crate::variant('r') && recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
     }
 
     fn late_windows(&self) -> u32 {
@@ -82,16 +82,20 @@ fn count(windows: u64, latest: u32) -> u32 {
 
 /// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
 /// let pass, or twice the `tail_ms` that the usual link has, and a little more.
-pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64) -> Option<u64> {
+pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64, worst_ms: u64) -> Option<u64> {
     let most_ms = usual.most_ms.max(tail_ms);
     let is_late = trips.least_ms > usual.least_ms + most_ms + DELAY_MS
-        || trips.most_ms > 2 * most_ms + STALL_MS;
+        || trips.most_ms > (2 * most_ms).max(times() * worst_ms) + STALL_MS;
     is_late.then_some(trips.most_ms)
 }
 
 /// A stall of the process holds up its writes too.
 pub(super) fn is_late_write(write_ms: u64, usual_ms: u64, tail_ms: u64) -> bool {
-    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS + tail_ms)
+    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS + times().max(1) * tail_ms)
+}
+
+fn times() -> u64 {
+    if crate::variant('a') { 0 } else if crate::variant('3') { 3 } else { 4 }
 }
 
 #[derive(Clone, Default)]
@@ -189,7 +193,7 @@ impl Suspicion {
         let is_delayed = std::mem::take(&mut self.is_delayed);
         let is_late_link = is_delayed
             || self.link.is_suspect(usual_link)
-            || is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
+            || !crate::variant('l') && is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
         let found = match (is_late_link, self.disk.is_suspect(usual_disk)) {
             (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),
             (true, _) => Some((Cause::Link, &self.link)),

@@ -72,7 +72,10 @@ pub(super) fn tally(ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<(Slow,
     };
     let mut found: Vec<_> = ballots.iter().filter_map(verdict).collect();
     found.sort_by_key(|(rank, (slow, _))| (*rank, slow.node));
-    // The rest must be most of those that are up, and able to carry the load.
-    let places = (ballots.len().saturating_sub(1) / 2).min((ballots.len() / 6).max(2));
-    found.into_iter().take(places).map(|(_, verdict)| verdict).collect()
+    found.into_iter().take(places(ballots.len())).map(|(_, verdict)| verdict).collect()
+}
+
+/// How many of the nodes that are `up` may be demoted. The rest must be most, and able to carry the load.
+pub(super) fn places(up: usize) -> usize {
+    (up.saturating_sub(1) / 2).min((up / 6).max(2))
 }

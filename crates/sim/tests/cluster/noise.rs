@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_sim::{Drag, Setup, Who, World};
 use lanternpost_wire::NodeId;
+use rand::RngExt;
 
 use crate::slow_nodes::Town;
 
@@ -19,6 +20,8 @@ struct City {
     town: Town,
     /// Those who neither write nor are written to, each with the nodes that it was connected to.
     idle: Vec<(Who, Vec<NodeId>)>,
+    /// Writes to them, where a story says so.
+    herald: Who,
 }
 
 impl City {
@@ -29,7 +32,8 @@ impl City {
         let world = &mut town.world;
         let idle = Vec::from_iter((0..IDLE).map(|at| world.sign_up(&format!("idle{at}")).0));
         world.run_for(15_000);
-        Self { idle: idle.into_iter().map(|who| (who, world.nodes_of(who))).collect(), town }
+        let idle = idle.into_iter().map(|who| (who, world.nodes_of(who))).collect();
+        Self { idle, herald: town.first(), town }
     }
 
     /// Some machines are noisier than others.
@@ -97,6 +101,81 @@ fn sweep() {
                     "noise {noise_ms}: {demotions} demotions, {demoted:.1} at a time, p99 {p99}, {dials} dials, {moved} idle devices \
                      moved; with a late node, p99 {late_p99}, or {settled_p99} after 2 s, and {} moved",
                     city.moved()
+                );
+            });
+        }
+    });
+}
+
+/// What hosts withhold from twelve machines: from a twentieth of the time to a third.
+const UNEVEN_MS: [u64; 12] = [8, 12, 45, 10, 20, 8, 14, 32, 10, 12, 24, 10];
+
+/// What a spell on machines of uneven noise cost.
+#[derive(Debug, Default)]
+struct Unrest {
+    /// How often an idle device changed its node, and its standby's.
+    moves: [usize; 2],
+    /// On average, and the least share of its shards that any node led, in percent.
+    demoted: f64,
+    least_led: usize,
+    p99_ms: u64,
+}
+
+impl City {
+    /// Each idle device gets a message about once in 45 s, as at the daily peak. Hosts change every 30 s.
+    fn endure(&mut self, secs: u64, percent: u64) -> Unrest {
+        let (ids, from_ms) = (self.town.world.node_ids(), self.town.world.now_ms());
+        let shares = Vec::from_iter(ids.iter().map(|id| self.town.world.leading(*id)));
+        let (mut unrest, mut led) = (Unrest::default(), vec![0; ids.len()]);
+        for step in 0..10 * secs as usize {
+            let world = &mut self.town.world;
+            for id in ids.iter().filter(|id| (step + 25 * usize::from(**id)) % 300 == 0 || step == 0) {
+                let wobble = world.rng.random_range(70..=130);
+                let noise_ms = UNEVEN_MS[usize::from(*id) % 12] * percent * wobble / 10_000;
+                world.set_drag(*id, Drag { noise_ms, ..Drag::default() });
+            }
+            if step % 2 == 0 {
+                let reader = world.rng.random_range(0..IDLE);
+                world.start_send(self.herald, &format!("@idle{reader}"), "news");
+            }
+            self.town.chat(100);
+            let world = &self.town.world;
+            for (who, before) in &mut self.idle {
+                let now = world.nodes_of(*who);
+                if now.len() == 2 && now != *before {
+                    unrest.moves[usize::from(now[0] == before[0])] += 1;
+                    *before = now;
+                }
+            }
+            unrest.demoted += world.lanes(1)[0].host().slow_nodes().count() as f64 / (10 * secs) as f64;
+            led.iter_mut().zip(&ids).for_each(|(sum, id)| *sum += world.leading(*id));
+        }
+        let to_ms = self.town.world.now_ms();
+        self.town.chat(2_000);
+        let percent = |(led, share): (&usize, &usize)| 10 * led / share / secs as usize;
+        unrest.least_led = led.iter().zip(&shares).map(percent).min().expect("there are nodes");
+        Unrest { p99_ms: self.town.waits_ms((from_ms, to_ms)).0, ..unrest }
+    }
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn uneven_sweep() {
+    std::thread::scope(|scope| {
+        for percent in [50, 100, 150] {
+            scope.spawn(move || {
+                let mut city = City::new(12, 8);
+                let onset = city.endure(20, percent);
+                let unrest = city.endure(120, percent);
+                let noise_ms = UNEVEN_MS[1] * percent / 100;
+                city.town.world.set_drag(1, Drag { delay_ms: 150, noise_ms, ..Drag::default() });
+                let from_ms = city.town.world.now_ms();
+                let (.., late_p99) = city.watch(10);
+                let (settled_p99, _) = city.town.waits_ms((from_ms + 2_000, from_ms + 10_000));
+                println!(
+                    "{percent}%: at the onset {:?} moves; then {unrest:.1?}; with a late node, p99 {late_p99}, \
+                     or {settled_p99} after 2 s",
+                    onset.moves
                 );
             });
         }

@@ -73,6 +73,10 @@ impl Town {
         town
     }
 
+    pub fn first(&self) -> Who {
+        self.people[0]
+    }
+
     fn next(&self, at: usize) -> String {
         format!("@user{}", (at + 1) % self.people.len())
     }

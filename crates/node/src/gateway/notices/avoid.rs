@@ -208,7 +208,7 @@ impl Avoid {
     /// The idle connections whose turn has come to leave this node.
     fn drained(&mut self, cx: &Context, sessions: &Sessions) -> Vec<ConnId> {
         let now_us = cx.now_ms * 1_000;
-        let Some((at_us, left)) = self.drain.as_mut().filter(|it| it.0 <= now_us) else {
+        let Some((at_us, left)) = self.drain.as_mut().filter(|it| it.0 <= now_us && lanternpost_replica::variant('d')) else {
             return Vec::new();
         };
         if left.is_empty() {
