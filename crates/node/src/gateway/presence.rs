@@ -121,7 +121,8 @@ pub(super) fn first_choice(shard: ShardId, cluster: ClusterView) -> Option<NodeI
     }
 }
 
-fn is_well(node: NodeId, cluster: ClusterView) -> bool {
+/// Whether a node is up, and not demoted.
+pub(super) fn is_well(node: NodeId, cluster: ClusterView) -> bool {
     cluster.liveness(host_id(node, cluster.lane().index)) == Liveness::Up
         && cluster.slow_nodes().all(|it| node_of_host(it.node) != node)
 }

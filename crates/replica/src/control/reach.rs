@@ -1,4 +1,4 @@
-//! Finds out that a node is cut off from another which the rest still reach.
+//! Finds out that a node is cut off from another which the rest still reach, or that their link is clogged.
 //!
 //! Both then hand over what they lead. Only if that leaves a shard out of reach do they go through a third node.
 
@@ -18,7 +18,10 @@ impl NodeControl {
     /// The cluster's nodes that this one has no working link to.
     pub(super) fn unreached(&self) -> BTreeSet<NodeId> {
         self.others()
-            .filter(|node| self.links.up(*node).is_none_or(|it| it.is_relayed_link))
+            .filter(|node| {
+                self.links.up(*node).is_none_or(|it| it.is_relayed_link)
+                    || self.speeds.is_clogged(*node)
+            })
             .collect()
     }
 

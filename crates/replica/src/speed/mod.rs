@@ -4,6 +4,7 @@
 //! heartbeats. Every node then counts the same votes. A verdict decides only who should lead and
 //! where devices should connect. A slow node stores, acknowledges and votes like any other.
 
+mod clog;
 mod delay;
 mod noise;
 mod suspicion;
@@ -18,6 +19,7 @@ use std::fmt;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use self::clog::Clog;
 use self::delay::LEAST_DELAY_MS;
 use self::noise::Noise;
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
@@ -104,6 +106,7 @@ struct Watched {
     timing: LinkTiming,
     suspicion: Suspicion,
     noise: Noise,
+    clog: Clog,
     /// The tail of the usual other link, within which nothing is held against this one.
     usual_tail_ms: u64,
     /// The shortest round trip ever.
@@ -216,6 +219,11 @@ impl Speeds {
         self.peers.get(&node).map_or(self.write_ms, of_peer).unwrap_or(0)
     }
 
+    /// Whether the link to a peer is too thin for its traffic, and neither end is to blame.
+    pub(crate) fn is_clogged(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.clog.is_on(self.now_ms)) && !self.is_slow(peer)
+    }
+
     /// The stalls that the link to a peer has every few seconds.
     pub(crate) fn tail_ms(&self, peer: NodeId) -> u64 {
         self.peers.get(&peer).map_or(0, |it| it.noise.tail_ms)
@@ -324,6 +332,8 @@ impl Speeds {
                 peer.distance_ms.filter(|_| [self.vitals, peer.timing.vitals].iter().any(is_late));
             peer.distance_ms = Some(kept_ms.unwrap_or(u64::MAX).min(trips.least_ms));
             peer.noise.note(trips);
+            let usual_ms = self.vitals.trip_ms.max(peer.timing.vitals.trip_ms);
+            peer.clog.note(self.now_ms, trips.least_ms, usual_ms);
             let (zone, tail_ms, write_ms) = (zone(node), peer.noise.tail_ms, peer.write_ms);
             heard.push(Heard { node, zone, trips, of_late, best_ms, tail_ms, write_ms });
         }

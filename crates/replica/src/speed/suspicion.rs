@@ -115,19 +115,39 @@ pub(super) struct Suspicion {
     pub vote: Option<Vote>,
     /// Since when the peer has been a suspect, without a break.
     suspect_since_ms: Option<u64>,
-    /// Until when the vote stands, once most nodes have shared it.
-    held_until_ms: Option<u64>,
-    demotions: u32,
+    /// The vote stands this long, once most nodes have shared it.
+    hold: Hold,
+}
+
+/// How long a finding stands after its last sign.
+#[derive(Clone, Default)]
+pub(super) struct Hold {
+    until_ms: Option<u64>,
+    relapses: u32,
+}
+
+impl Hold {
+    pub(super) fn renew(&mut self, now_ms: u64) {
+        if !self.is_on(now_ms) {
+            let is_relapse = self.until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
+            self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
+        }
+        self.until_ms = Some(now_ms + self.length_ms());
+    }
+
+    pub(super) fn is_on(&self, now_ms: u64) -> bool {
+        Some(now_ms) < self.until_ms
+    }
+
+    fn length_ms(&self) -> u64 {
+        FIRST_HOLD_MS << self.relapses.min(MOST_DOUBLINGS)
+    }
 }
 
 impl Suspicion {
     /// The peer has been demoted. This node joins the vote, so that the verdict does
     /// not hang on a single vote.
     pub(super) fn hold(&mut self, verdict: Slow, now_ms: u64) {
-        let is_rollback = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
-        if !self.is_held(now_ms) {
-            self.demotions = if is_rollback { self.demotions + 1 } else { 0 };
-        }
         let Slow { node, cause, took_ms, .. } = verdict;
         self.vote.get_or_insert(Vote {
             node,
@@ -136,7 +156,7 @@ impl Suspicion {
             stage: Stage::Lull,
             is_demoted: true,
         });
-        self.held_until_ms = Some(now_ms + self.hold_ms());
+        self.hold.renew(now_ms);
     }
 
     /// Suspects a delayed peer without waiting for the window's end. Says whether that is news.
@@ -173,14 +193,6 @@ impl Suspicion {
         [self.link.late_windows(), self.disk.late_windows()]
     }
 
-    fn is_held(&self, now_ms: u64) -> bool {
-        self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms)
-    }
-
-    fn hold_ms(&self) -> u64 {
-        FIRST_HOLD_MS << self.demotions.min(MOST_DOUBLINGS)
-    }
-
     /// Brings the vote up to date at the end of a window, given the usual peer's late windows.
     pub(super) fn review(
         &mut self,
@@ -189,7 +201,7 @@ impl Suspicion {
         is_loss_rare: bool,
         [usual_link, usual_disk]: [u32; 2],
     ) {
-        let is_held = self.is_held(now_ms);
+        let is_held = self.hold.is_on(now_ms);
         let is_delayed = std::mem::take(&mut self.is_delayed);
         let is_late_link = is_delayed
             || self.link.is_suspect(usual_link)
@@ -203,7 +215,7 @@ impl Suspicion {
         let Some((cause, history)) = found else {
             let held = self.vote.filter(|_| is_held);
             // One that recovers gives way to any other suspect, so a short lull must not count.
-            let is_recovering = self.held_until_ms <= Some(now_ms + self.hold_ms() / 2);
+            let is_recovering = !self.hold.is_on(now_ms + self.hold.length_ms() / 2);
             let stage = if is_recovering { Stage::Recovering } else { Stage::Lull };
             self.suspect_since_ms = None;
             return self.vote = held.map(|vote| Vote { stage, ..vote });
@@ -217,7 +229,7 @@ impl Suspicion {
         let fresh = Vote { node, cause, took_ms: history.late_ms, stage, is_demoted: false };
         self.vote = Some(Vote { stage, ..kept.unwrap_or(fresh) });
         if is_held && is_late {
-            self.held_until_ms = Some(now_ms + self.hold_ms());
+            self.hold.renew(now_ms);
         }
     }
 }

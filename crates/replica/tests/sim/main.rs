@@ -17,6 +17,7 @@ mod lost_history;
 mod old_disks;
 mod real_disk;
 mod returns;
+mod noise;
 mod slow;
 mod splice;
 mod toy;

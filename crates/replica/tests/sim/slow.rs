@@ -1,6 +1,6 @@
 //! Nodes that are slow without having failed, and nodes that only seem so.
 
-use lanternpost_replica::{Cause, NodeId, Role};
+use lanternpost_replica::{Cause, Liveness, NodeId, Role};
 use rand::RngExt;
 
 use crate::world::{Drag, World};
@@ -431,4 +431,52 @@ fn no_node_is_demoted_while_a_third_of_them_are_busy() {
     none_is_demoted(&mut world, 5_000, |_| {});
     world.host(1).set_busy(false);
     world.run_until(5_000, |world| leads(world, 3) == 0);
+}
+
+/// Lets the queues of these links grow to 3 s, as those of thin links do, which are never silent.
+fn clog(world: &mut World, links: &[(NodeId, NodeId)]) {
+    for ms in (0..3_000).step_by(10) {
+        world.queues_ms.extend(links.iter().map(|link| (*link, ms)));
+        world.run(10);
+    }
+}
+
+#[test]
+fn both_ends_of_one_clogged_link_hand_over_until_it_has_long_been_clear() {
+    let mut world = World::serving(20, 5, 15, 3);
+    let led = |world: &mut World| [1, 2, 3].map(|id| world.host(id).leading().min(1));
+    clog(&mut world, &[(1, 2)]);
+    world.run_until(8_000, |world| led(world) == [0, 0, 1]);
+    world.queues_ms.clear();
+    assert!(world.run_until(50_000, |world| led(world) == [1, 1, 1]) > 25_000);
+    assert!(!world.has_demoted);
+}
+
+#[test]
+fn a_node_whose_links_are_all_clogged_costs_no_other_its_shards() {
+    let mut world = World::serving(21, 5, 15, 3);
+    world.host(1).set_busy(true);
+    clog(&mut world, &[2, 3, 4, 5].map(|id| (1, id)));
+    for _ in 0..20 {
+        world.run(500);
+        assert!((2..=5).all(|id| world.host(id).leading() > 0));
+    }
+}
+
+#[test]
+fn a_node_whose_own_line_stalls_briefly_gives_no_zone_up() {
+    let mut world = World::new(22, 6, 12, 3);
+    world.set_zones(3, 0, 0);
+    (1..=6).for_each(|id| world.start(id));
+    world.settle();
+    world.run(12_000);
+    let led = world.host(1).leading();
+    world.isolate(1);
+    for _ in 0..20 {
+        world.run(10);
+        assert!((2..=6).all(|id| world.host(1).liveness(id) == Liveness::Up));
+    }
+    world.cuts.clear();
+    world.run(1_000);
+    assert_eq!(world.host(1).leading(), led);
 }

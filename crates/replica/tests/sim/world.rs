@@ -27,6 +27,8 @@ pub struct World {
     pub config: Config,
     /// Directions in which frames are held up, with the link still open.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Added to all that the first of a pair sends to the second.
+    pub queues_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The frames in flight on each open link, with their arrival times.
     links: BTreeMap<(NodeId, NodeId), std::collections::VecDeque<Flying>>,
     pub checker: Checker,
@@ -106,6 +108,7 @@ impl World {
                 tuning,
             },
             cuts: BTreeSet::new(),
+            queues_ms: BTreeMap::new(),
             links: BTreeMap::new(),
             checker: Checker::default(),
             load: 0.2,
@@ -491,6 +494,7 @@ impl World {
                     let (zones, far, one_way_ms) = self.zones;
                     let is_far = id % zones != to % zones && (id % zones).min(to % zones) < far;
                     let at_ms = at_ms + node.drag.delay_ms + if is_far { one_way_ms } else { 0 };
+                    let at_ms = at_ms + self.queues_ms.get(&(id, to)).unwrap_or(&0);
                     let to = if self.links.contains_key(&(id, to)) { to } else { TWIN + to };
                     self.links.get_mut(&(id, to)).into_iter().for_each(|frames| {
                         // It passes the bulk frames that are due later. Others ride with it.

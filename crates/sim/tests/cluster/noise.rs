@@ -13,6 +13,7 @@ use crate::slow_nodes::Town;
 
 const TALKERS: usize = 48;
 const IDLE: usize = 240;
+const SHARDS_EACH: u16 = 4;
 /// A bare round trip then takes about 22 ms at p90 and 75 at p99, as it did on crowded virtual machines.
 const NOISE_MS: u64 = 20;
 
@@ -26,7 +27,7 @@ struct City {
 
 impl City {
     fn new(nodes: u16, gap_ms: u64) -> Self {
-        let mut setup = Setup { nodes, zones: 3, shards: 4 * nodes, ..Setup::default() };
+        let mut setup = Setup { nodes, zones: 3, shards: SHARDS_EACH * nodes, ..Setup::default() };
         setup.limits.moves_per_s = 5;
         let mut town = Town::with(setup, TALKERS, gap_ms);
         let world = &mut town.world;
@@ -125,7 +126,6 @@ impl City {
     /// Each idle device gets a message about once in 45 s, as at the daily peak. Hosts change every 30 s.
     fn endure(&mut self, secs: u64, percent: u64) -> Unrest {
         let (ids, from_ms) = (self.town.world.node_ids(), self.town.world.now_ms());
-        let shares = Vec::from_iter(ids.iter().map(|id| self.town.world.leading(*id)));
         let (mut unrest, mut led) = (Unrest::default(), vec![0; ids.len()]);
         for step in 0..10 * secs as usize {
             let world = &mut self.town.world;
@@ -152,8 +152,8 @@ impl City {
         }
         let to_ms = self.town.world.now_ms();
         self.town.chat(2_000);
-        let percent = |(led, share): (&usize, &usize)| 10 * led / share / secs as usize;
-        unrest.least_led = led.iter().zip(&shares).map(percent).min().expect("there are nodes");
+        let least = led.into_iter().min().expect("there are nodes");
+        unrest.least_led = 10 * least / usize::from(SHARDS_EACH) / secs as usize;
         Unrest { p99_ms: self.town.waits_ms((from_ms, to_ms)).0, ..unrest }
     }
 }
@@ -165,17 +165,16 @@ fn uneven_sweep() {
         for percent in [50, 100, 150] {
             scope.spawn(move || {
                 let mut city = City::new(12, 8);
-                let onset = city.endure(20, percent);
-                let unrest = city.endure(120, percent);
+                let onset = city.endure(50, percent).moves;
+                let Unrest { moves, demoted, least_led, p99_ms } = city.endure(120, percent);
                 let noise_ms = UNEVEN_MS[1] * percent / 100;
                 city.town.world.set_drag(1, Drag { delay_ms: 150, noise_ms, ..Drag::default() });
                 let from_ms = city.town.world.now_ms();
                 let (.., late_p99) = city.watch(10);
                 let (settled_p99, _) = city.town.waits_ms((from_ms + 2_000, from_ms + 10_000));
                 println!(
-                    "{percent}%: at the onset {:?} moves; then {unrest:.1?}; with a late node, p99 {late_p99}, \
-                     or {settled_p99} after 2 s",
-                    onset.moves
+                    "{percent}%: {onset:?} moves at the onset; then {moves:?}, with {demoted:.1} demoted, one node \
+                     leading {least_led}%, and a p99 of {p99_ms}; with a late node {late_p99}, or {settled_p99} after 2 s"
                 );
             });
         }

@@ -35,6 +35,8 @@ pub(crate) struct Resting {
     /// When the device that was last told to wait is to sign in.
     last_turn_ms: u64,
     settled_ms: u64,
+    /// How many nodes were lost when the crowd came. Every node then has a crowd, so they share the pace of one.
+    lost_nodes: usize,
     /// Each with its time. Some may have signed in or gone since.
     line: VecDeque<(ConnId, u64)>,
     /// Each with when its call lapses.
@@ -42,8 +44,8 @@ pub(crate) struct Resting {
 }
 
 impl Resting {
-    pub(super) fn expect_crowd(&mut self, now_ms: u64) {
-        self.settled_ms = now_ms + SETTLE_MS;
+    pub(super) fn expect_crowd(&mut self, now_ms: u64, lost_nodes: usize) {
+        (self.settled_ms, self.lost_nodes) = (now_ms + SETTLE_MS, lost_nodes);
         self.last_turn_ms = self.last_turn_ms.max(self.settled_ms + FEW as u64 * GAP_MS);
     }
 
@@ -81,7 +83,8 @@ impl Resting {
         self.called.retain(|&(conn, lapse_ms)| {
             cx.now_ms < lapse_ms && sessions.user(conn).is_some_and(is_coming)
         });
-        let most = MOST_CALLED.min(self.called.len() + CALLED_PER_SWEEP);
+        let pace = CALLED_PER_SWEEP.div_ceil(self.lost_nodes.max(1));
+        let most = MOST_CALLED.min(self.called.len() + pace);
         while self.called.len() < most
             && let Some((conn, _)) = self.line.pop_front()
         {

@@ -141,7 +141,7 @@ impl Takeovers {
         }
         let is_hit = |it: &Session| it.watches.is_some_and(|node| new.contains(&node));
         if sessions.watching(&new).nth(FEW).is_some() {
-            self.resting.expect_crowd(cx.now_ms);
+            self.resting.expect_crowd(cx.now_ms, self.lost.len());
         }
         let readers = self.moments.iter().flat_map(|it| sessions.of(&it.reader));
         readers.map(|(conn, _)| conn).filter(|it| sessions.get(*it).is_some_and(is_hit)).collect()

@@ -15,6 +15,7 @@ use lanternpost_wire::{NodeId, Notice};
 use super::avoid::Avoid;
 use crate::gateway::{
     Context,
+    presence::is_well,
     sessions::{Sessions, User},
 };
 use crate::{ConnId, view::ClusterView};
@@ -84,12 +85,15 @@ impl Homes {
     }
 
     /// Invites those whose turn has come, and returns whether any are still on their way.
+    ///
+    /// Homes that return together, as a zone's do, share the pace of one.
     pub fn invite(&mut self, cx: &mut Context, sessions: &mut Sessions, avoid: &mut Avoid) -> bool {
+        let homes = self.ways.len() as u64;
         self.ways.retain(|home, way| {
             way.invited.retain(|(conn, _)| sessions.get(*conn).is_some());
             let lapsed = way.invited.extract_if(.., |(_, at_ms)| *at_ms <= cx.now_ms);
             self.lapsed.extend(lapsed.map(|(conn, _)| (conn, cx.now_ms + AGAIN_MS)));
-            way.invite(cx, sessions, avoid, *home, self.residents);
+            way.invite(cx, sessions, avoid, *home, homes * way.gap_us(cx, self.residents));
             !way.uninvited.is_empty() || !way.invited.is_empty()
         });
         !self.ways.is_empty()
@@ -132,7 +136,8 @@ impl Homes {
                 Some((home, false)) => {
                     // It may have signed in here just before that node gave the shard up.
                     user.home.take_if(|told| *told == home && home != me);
-                    self.early += usize::from(home != me && cluster.liveness(home) == Liveness::Up);
+                    // A demoted node may lead nothing for as long as it runs.
+                    self.early += usize::from(home != me && is_well(home, cluster));
                 }
                 None => {}
             }
@@ -158,9 +163,8 @@ impl Way {
         sessions: &mut Sessions,
         avoid: &mut Avoid,
         home: NodeId,
-        residents: u64,
+        gap_us: u64,
     ) {
-        let gap_us = self.gap_us(cx, residents);
         let window = (WINDOW_MS * 1_000 / gap_us).max(LEAST_WINDOW) as usize;
         self.next_us = self.next_us.max(cx.now_ms.saturating_sub(BURST_MS) * 1_000);
         while self.next_us < cx.now_ms * 1_000
