@@ -107,7 +107,9 @@ impl Known {
     /// still gets one. A node that gave no list comes first all the same, since it may be back by now.
     /// One whose link is down comes last: that is dialled every second, and a caller would wait for the dial.
     fn addresses_for(&self, id: NodeId) -> Vec<String> {
-        if let Some(node) = self.nodes.get(&id).filter(|it| it.answered != Some(false) && !it.is_unheard) {
+        if let Some(node) =
+            self.nodes.get(&id).filter(|it| it.answered != Some(false) && !it.is_unheard)
+        {
             return vec![node.addr.clone()];
         }
         let mut all = Vec::from_iter(&self.nodes);
@@ -312,7 +314,9 @@ mod tests {
     #[test]
     fn a_tunnel_to_a_node_whose_link_is_silent_leads_to_one_that_is_heard() {
         let mut known = Known::default();
-        ["n1", "n2", "n3"].iter().for_each(|it| known.add(it, list(&[1, 2, 3], Retired::default())));
+        ["n1", "n2", "n3"]
+            .iter()
+            .for_each(|it| known.add(it, list(&[1, 2, 3], Retired::default())));
         ["n1", "n2"].iter().for_each(|it| known.note_link(it, false));
         assert_eq!(known.addresses_for(1), ["n3", "n1", "n2"]);
     }

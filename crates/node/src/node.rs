@@ -827,7 +827,7 @@ impl NodeLane {
         let now_ms = self.now_ms();
         let connections = self.stats().connections;
         self.relay.fitness.connections = connections;
-        let is_filling = self.influx.is_on(now_ms, connections) && !lanternpost_replica::variant('i');
+        let is_filling = self.influx.is_on(now_ms, connections);
         self.host.set_filling(is_filling);
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         let unix_ms = self.time.unix_ms();

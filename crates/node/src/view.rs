@@ -1,11 +1,11 @@
 //! What a gateway may know of the cluster without asking. None of it names a replica's state, and
 //! every worker holds a copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternpost_replica::{
-    ClusterMap, HostId, Lane, Liveness, ShardId, Slow, Stage, lane_of, node_of_host,
+    ClusterMap, HostId, Lane, Liveness, ShardId, Slow, lane_of, node_of_host,
 };
 use lanternpost_store::Times;
 use lanternpost_wire::{Failure, NodeId, Outage, Retired, Version};
@@ -23,7 +23,7 @@ pub(crate) struct Snapshot {
     leaders: Vec<Option<NodeId>>,
     liveness: BTreeMap<NodeId, Liveness>,
     slow_nodes: Vec<Slow>,
-    slow_stages: BTreeMap<NodeId, Stage>,
+    still_slow: BTreeSet<NodeId>,
     distance_ms: u64,
     patience: u64,
     era: u64,
@@ -52,7 +52,7 @@ impl Snapshot {
             leaders: (0..shards).map(|shard| host.leader(shard)).collect(),
             liveness: nodes.map(|node| (node, host.liveness(node))).collect(),
             slow_nodes: host.slow_nodes().collect(),
-            slow_stages: host.slow_stages().clone(),
+            still_slow: host.still_slow().clone(),
             distance_ms: host.distance_ms(),
             patience: host.patience(),
             era: host.era(),
@@ -138,8 +138,8 @@ impl<'a> ClusterView<'a> {
         self.snapshot.slow_nodes.iter().copied()
     }
 
-    pub fn slow_stage(self, node: NodeId) -> Option<Stage> {
-        self.snapshot.slow_stages.get(&node).copied()
+    pub fn is_still_slow(self, node: NodeId) -> bool {
+        self.snapshot.still_slow.contains(&node)
     }
 
     pub fn distance_ms(self) -> u64 {

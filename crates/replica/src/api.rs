@@ -184,7 +184,7 @@ pub enum Event<O> {
         /// Its new state.
         liveness: Liveness,
     },
-    /// A node has become [slow](crate::Host::slow_nodes), or for another cause or at another stage, or no longer is.
+    /// A node has become [slow](crate::Host::slow_nodes), or for another cause, or looks well again, or no longer is.
     Verdict,
     /// [`Host::map`](crate::Host::map) changed, and perhaps [`Host::peers`](crate::Host::peers).
     MapChanged,

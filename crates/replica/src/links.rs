@@ -160,7 +160,6 @@ impl Peer {
     /// How long it may stay quiet, if this node is not late itself.
     pub(crate) fn allowed_ms(&self, usual_ms: u64) -> u64 {
         let for_noise_ms = (TAILS_PER_SILENCE * self.tail_ms).min(MOST_FOR_NOISE * usual_ms);
-        let for_noise_ms = if crate::variant('s') { 0 } else { for_noise_ms };
         self.patience.limit_ms(usual_ms).max(self.heartbeat.silence_ms).max(for_noise_ms)
     }
 

@@ -2,10 +2,11 @@
 //!
 //! Moving a large crowd costs more than a short fault does, and makes other nodes late. So a node with a
 //! crowd is first only doubted, which moves no idle device, and costs next to nothing to take back.
+//! Only a silence that lasts moves those too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_replica::{Cause, Liveness, NodeState, Stage, lane_of_host, variant};
+use lanternpost_replica::{Cause, Liveness, NodeState, lane_of_host};
 use lanternpost_wire::NodeId;
 
 use crate::{Limits, view::ClusterView};
@@ -19,8 +20,6 @@ const ISOLATED_MS: u64 = 50;
 const CROWD_MS: u64 = 1_000;
 /// How long a silent node with a crowd is only doubted. Its idle devices have no second link meanwhile.
 const SILENT_MS: u64 = 2_000;
-/// A slow node is doubted at once if no other has turned slow for this long, and else once its trouble lasts.
-const CALM_MS: u64 = 30_000;
 
 /// The nodes that devices should leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,23 +38,11 @@ impl Unfit {
     }
 }
 
-/// How a node has fared since its demotion.
-#[derive(Clone, Copy, Debug)]
-enum Doubt {
-    NotYet,
-    First,
-    Lifted,
-    /// Each change is news for all its devices' standbys, so this one outlasts lulls.
-    Again,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Fitness {
     heard_ms: BTreeMap<NodeId, u64>,
     isolated_since_ms: Option<u64>,
     silent_since_ms: BTreeMap<NodeId, u64>,
-    demoted: BTreeMap<NodeId, Doubt>,
-    calm_from_ms: u64,
     limits: Limits,
     /// This node's, which stand for any other's.
     pub connections: u64,
@@ -101,14 +88,14 @@ impl Fitness {
         let slow = cluster
             .slow_nodes()
             .filter(|slow| slow.cause != Cause::Disk && lane_of_host(slow.node) == 0)
-            .filter_map(|slow| Some((slow.node, cluster.slow_stage(slow.node)?)));
-        let slow = BTreeMap::from_iter(slow);
-        let doubted = self.worth_doubting(&slow, now_ms);
-        let now = slow.iter().filter(|it| *it.1 < Stage::Lull && !variant('p')).map(|it| *it.0);
-        let doubted = if variant('d') { doubted } else { now.collect() };
-        let mut unfit = match has_crowd || !variant('d') {
-            true => Unfit { lost: still_lost, doubted },
-            false => Unfit { lost: slow.into_keys().collect(), ..Unfit::default() },
+            .map(|slow| slow.node);
+        let mut unfit = match has_crowd {
+            // A verdict stands for long after the trouble.
+            true => Unfit {
+                lost: still_lost,
+                doubted: slow.filter(|it| cluster.is_still_slow(*it)).collect(),
+            },
+            false => Unfit { lost: slow.collect(), ..Unfit::default() },
         };
         if unfit.lost.contains(&me) {
             return Some(unfit);
@@ -136,49 +123,5 @@ impl Fitness {
             if is_lost { &mut unfit.lost } else { &mut unfit.doubted }.insert(node);
         }
         Some(Unfit { doubted: &unfit.doubted - &unfit.lost, ..unfit })
-    }
-
-    /// A verdict stands for long after the trouble, and noise brings one after another. So of the `slow`
-    /// nodes, one is doubted only while it is slow now, and has been for long or turned so in calm.
-    fn worth_doubting(&mut self, slow: &BTreeMap<NodeId, Stage>, now_ms: u64) -> BTreeSet<NodeId> {
-        self.demoted.retain(|node, _| slow.contains_key(node));
-        let is_worth = |&(node, stage): &(&NodeId, &Stage)| {
-            let doubt = self.demoted.entry(*node).or_insert_with(|| {
-                let was_calm =
-                    std::mem::replace(&mut self.calm_from_ms, now_ms + CALM_MS) <= now_ms;
-                if was_calm { Doubt::First } else { Doubt::NotYet }
-            });
-            *doubt = match (*doubt, *stage) {
-                (Doubt::NotYet, Stage::Lasting) => Doubt::First,
-                (Doubt::First, Stage::Lull) | (Doubt::First | Doubt::Again, Stage::Recovering) => {
-                    Doubt::Lifted
-                }
-                (Doubt::Lifted, Stage::Lasting | Stage::Slow) => Doubt::Again,
-                (doubt, _) => doubt,
-            };
-            matches!(doubt, Doubt::First | Doubt::Again)
-        };
-        slow.iter().filter(is_worth).map(|(node, _)| *node).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_is_doubted_only_while_it_is_slow_and_has_been_for_long_or_turned_so_in_calm() {
-        use Stage::{Lasting, Lull, Recovering, Slow};
-        let mut fitness = Fitness::default();
-        let mut doubted = |secs: u64, slow: &[(NodeId, Stage)]| {
-            Vec::from_iter(fitness.worth_doubting(&slow.iter().copied().collect(), secs * 1_000))
-        };
-        assert_eq!(doubted(0, &[(1, Slow)]), [1]);
-        assert!(doubted(5, &[(1, Lull), (2, Slow)]).is_empty());
-        assert_eq!(doubted(12, &[(1, Slow), (2, Lasting)]), [1, 2]);
-        assert_eq!(doubted(13, &[(1, Lull), (2, Lull)]), [1]);
-        assert!(doubted(30, &[(1, Recovering)]).is_empty());
-        assert!(doubted(34, &[(3, Slow)]).is_empty());
-        assert_eq!(doubted(64, &[(3, Slow), (4, Slow)]), [4]);
     }
 }

@@ -79,9 +79,9 @@ impl NodeControl {
             _ => None,
         };
         let ballots: Vec<_> = members.clone().filter_map(ballot).collect();
-        let (stages, members) = (self.speeds.stages.clone(), members.count());
+        let (still_slow, members) = (self.speeds.still_slow.clone(), members.count());
         let changed = self.speeds.count(&ballots, members);
-        if !changed.is_empty() || stages != self.speeds.stages {
+        if !changed.is_empty() || still_slow != self.speeds.still_slow {
             cx.shared.events.push_back(Event::Verdict);
         }
         for node in changed {

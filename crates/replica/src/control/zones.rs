@@ -45,7 +45,9 @@ impl NodeControl {
             let least_ms = within.iter().map(|it| quiet_ms(it.limit_ms)).min().unwrap_or(0);
             // If nothing else has come meanwhile either, this node's own line may have stalled.
             let is_line_up = |it: &Heard| {
-                crate::variant('z') || others.last().is_some_and(|last| last.at_ms >= it.at_ms + self.config.tuning.heartbeat_ms)
+                others
+                    .last()
+                    .is_some_and(|last| last.at_ms >= it.at_ms + self.config.tuning.heartbeat_ms)
             };
             within.len() > 1 && within.iter().all(|it| is_overdue(it) && is_line_up(it))
                 || within.len() >= MANY_NODES

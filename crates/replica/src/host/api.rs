@@ -319,9 +319,9 @@ impl<M: Machine> Host<M> {
         self.control.slow_nodes()
     }
 
-    /// How each of those is doing now. A verdict stands for long after the trouble.
-    pub fn slow_stages(&self) -> &std::collections::BTreeMap<NodeId, crate::Stage> {
-        &self.control.speeds.stages
+    /// Those of them that do not look well yet.
+    pub fn still_slow(&self) -> &std::collections::BTreeSet<NodeId> {
+        &self.control.speeds.still_slow
     }
 
     /// Whether this node is demoted since its replicas fell behind, and they still are.

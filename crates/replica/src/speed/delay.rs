@@ -8,8 +8,7 @@ pub(super) const LEAST_DELAY_MS: u64 = 50;
 /// The stream must last this long, and have at least this many frames in each round trip.
 const STREAM_MS: u64 = 20;
 const FRAMES_PER_TRIP: u64 = 3;
-/// Where every link queues now and then, it must outlast the usual stall so many times, up to a limit.
-const TAILS_PER_STREAM: u64 = 4;
+/// Where every link queues now and then, it must outlast that noise, up to a limit.
 const LONGEST_STREAM_MS: u64 = 1_000;
 
 /// A link's latest round trips.
@@ -32,8 +31,8 @@ impl Delay {
     }
 
     /// Whether the frame that came at `now_ms` was part of a stream that proves a delay.
-    pub(super) fn is_proven(&self, now_ms: u64, usual_tail_ms: u64) -> bool {
-        let stream_ms = (TAILS_PER_STREAM * usual_tail_ms).clamp(STREAM_MS, LONGEST_STREAM_MS);
+    pub(super) fn is_proven(&self, now_ms: u64, noise_ms: u64) -> bool {
+        let stream_ms = noise_ms.clamp(STREAM_MS, LONGEST_STREAM_MS);
         self.at_ms == now_ms && self.late_since_ms.is_some_and(|it| now_ms >= it + stream_ms)
     }
 

@@ -13,7 +13,7 @@ mod tests;
 mod timing;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use minicbor::{Decode, Encode};
@@ -25,7 +25,7 @@ use self::noise::Noise;
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
 pub(crate) use self::timing::Stamp;
 use self::timing::{LinkTiming, OwnTiming, Trips, Vitals};
-pub use self::votes::Stage;
+use self::votes::Stage;
 pub(crate) use self::votes::Vote;
 use crate::{NodeId, ShardId};
 
@@ -35,6 +35,8 @@ const WINDOW_MS: u64 = 250;
 const STAMP_MS: u64 = 10;
 /// If the usual link stalls for this long, the cluster or the observer is overloaded.
 const OVERLOAD_MS: u64 = 50;
+/// A peer's stalls count from this many times the tail of the worst link that would stay in use.
+const TAILS_LET_PASS: u64 = 4;
 /// A round trip that is this many times as long as either node's pauses is the link's doing.
 const PAUSES_PER_TRIP: u64 = 16;
 /// A node that is well again gets its shards back over this long.
@@ -107,8 +109,8 @@ struct Watched {
     suspicion: Suspicion,
     noise: Noise,
     clog: Clog,
-    /// The tail of the usual other link, within which nothing is held against this one.
-    usual_tail_ms: u64,
+    /// The stalls that are not held against it, since other links are not much better.
+    noise_ms: u64,
     /// The shortest round trip ever.
     best_ms: Option<u64>,
     /// The shortest since the last window in which neither node kept frames waiting.
@@ -135,8 +137,8 @@ pub(crate) struct Speeds {
     window_ends_ms: u64,
     /// Each verdict in force, and since when.
     verdicts: BTreeMap<NodeId, (Slow, u64)>,
-    /// How each of those nodes is doing now.
-    pub(crate) stages: BTreeMap<NodeId, Stage>,
+    /// Those of them that do not look well yet.
+    pub(crate) still_slow: BTreeSet<NodeId>,
     /// From when each node last got its shards back, and over how long.
     returns: BTreeMap<NodeId, (u64, u64)>,
     /// The driver's time, which unlike the host's goes on during a stall.
@@ -169,7 +171,7 @@ fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
 
 /// The highest figure that is left once a suspect and the worst of these others fill all `places`.
 ///
-/// Any node touches more than a hundredth of the messages, so that one sets the p99 whoever is demoted.
+/// Any node touches over a hundredth of the messages, so the worst that is kept sets the p99.
 fn worst_kept(others_ms: impl Iterator<Item = u64>, places: usize) -> u64 {
     let mut others_ms = Vec::from_iter(others_ms);
     others_ms.sort_unstable();
@@ -274,7 +276,7 @@ impl Speeds {
     ) -> bool {
         let stands_out = |(&node, peer): (&NodeId, &Watched)| {
             let LinkTiming { delay, vitals, .. } = &peer.timing;
-            if !delay.is_proven(self.now_ms, peer.usual_tail_ms)
+            if !delay.is_proven(self.now_ms, peer.noise_ms)
                 || vitals.is_busy
                 || peer.busy_windows != 0
                 || !is_settled(node)
@@ -348,8 +350,7 @@ impl Speeds {
             let stall_ms = median(others.clone().map(|it| it.of_late.most_ms - it.best_ms));
             let tail_ms = median(others.clone().map(|it| it.tail_ms)).unwrap_or(0);
             let worst_tail_ms = worst_kept(others.clone().map(|it| it.tail_ms), places);
-            let worst_tail_ms = if crate::variant('a') { tail_ms } else { worst_tail_ms };
-            peer.usual_tail_ms = worst_tail_ms;
+            peer.noise_ms = TAILS_LET_PASS * worst_tail_ms;
             let is_calm = stall_ms.is_some_and(|ms| ms < OVERLOAD_MS);
             // A peer that said nothing is silent, which is for failover to deal with.
             peer.busy_windows = peer.busy_windows << 1 | u8::from(vitals.is_busy);
@@ -364,18 +365,20 @@ impl Speeds {
                 };
                 let usual = usual(beside.map(|other| other.of_late))
                     .or_else(|| usual(others.clone().map(as_far)));
-                late_trip_ms(own.trips, usual?, tail_ms, worst_tail_ms)
+                late_trip_ms(own.trips, usual?, tail_ms, peer.noise_ms)
             });
             let usual_write_ms =
                 median(others.filter_map(|other| other.write_ms).chain(self.write_ms));
-            let is_late =
-                |ms: &u64| usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual, worst_tail_ms));
+            let is_late = |ms: &u64| {
+                usual_write_ms.is_some_and(|usual| is_late_write(*ms, usual, peer.noise_ms))
+            };
+            let write_ms = own.and(vitals.write_ms).filter(is_late);
             let suspicion = &mut peer.suspicion;
-            suspicion.link.push(trip_ms);
+            suspicion.link.push(trip_ms, peer.noise_ms);
             let theirs_ms = std::mem::take(&mut peer.timing.usual_trip_ms);
             suspicion.note_usual_trip(theirs_ms.max(self.vitals.trip_ms));
-            suspicion.pauses.push(trip_ms.filter(|ms| vitals.paused_ms >= (ms / 4).max(10)));
-            suspicion.disk.push(own.and(vitals.write_ms).filter(is_late));
+            suspicion.pauses.push(trip_ms.filter(|ms| vitals.paused_ms >= (ms / 4).max(10)), 0);
+            suspicion.disk.push(write_ms, peer.noise_ms);
         }
         let late: Vec<_> =
             self.peers.iter().map(|(node, it)| (*node, it.suspicion.late_windows())).collect();
@@ -401,9 +404,9 @@ impl Speeds {
     pub(crate) fn count(&mut self, ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<NodeId> {
         let mut before = std::mem::take(&mut self.verdicts);
         let mut changed = Vec::new();
-        self.stages.clear();
+        self.still_slow.clear();
         for (slow, stage) in votes::tally(ballots, members) {
-            self.stages.insert(slow.node, stage);
+            self.still_slow.extend((stage < Stage::Lull).then_some(slow.node));
             let old = before.remove(&slow.node);
             if old.is_none() {
                 self.peers.entry(slow.node).and_modify(|it| it.suspicion.hold(slow, self.now_ms));

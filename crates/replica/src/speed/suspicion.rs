@@ -49,10 +49,12 @@ pub(super) struct History {
 }
 
 impl History {
-    pub(super) fn push(&mut self, late_ms: Option<u64>) {
+    /// A stall is long by what it has beyond the noise.
+    pub(super) fn push(&mut self, late_ms: Option<u64>, noise_ms: u64) {
+        let is_over = |ms: u64| u64::from(late_ms >= Some(noise_ms + ms));
         self.windows = self.windows << 1 | u64::from(late_ms.is_some());
-        self.long_stalls = self.long_stalls << 1 | u64::from(late_ms >= Some(LONG_STALL_MS));
-        self.severe_stalls = self.severe_stalls << 1 | u64::from(late_ms >= Some(SEVERE_STALL_MS));
+        self.long_stalls = self.long_stalls << 1 | is_over(LONG_STALL_MS);
+        self.severe_stalls = self.severe_stalls << 1 | is_over(SEVERE_STALL_MS);
         self.late_ms = late_ms.unwrap_or(self.late_ms);
     }
 
@@ -63,7 +65,7 @@ impl History {
             || meets(self.long_stalls, LONG_STALLS)
             || meets(self.severe_stalls & !(self.severe_stalls >> 1), SEPARATE_STALLS);
         meets(self.windows, STEADY)
-            || !crate::variant('r') && recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
+            || recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
     }
 
     fn late_windows(&self) -> u32 {
@@ -81,21 +83,17 @@ fn count(windows: u64, latest: u32) -> u32 {
 }
 
 /// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
-/// let pass, or twice the `tail_ms` that the usual link has, and a little more.
-pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64, worst_ms: u64) -> Option<u64> {
+/// let pass, or twice the `tail_ms` that the usual link has, or any stall within the noise, and a little more.
+pub(super) fn late_trip_ms(trips: Trips, usual: Trips, tail_ms: u64, noise_ms: u64) -> Option<u64> {
     let most_ms = usual.most_ms.max(tail_ms);
     let is_late = trips.least_ms > usual.least_ms + most_ms + DELAY_MS
-        || trips.most_ms > (2 * most_ms).max(times() * worst_ms) + STALL_MS;
+        || trips.most_ms > (2 * most_ms).max(noise_ms) + STALL_MS;
     is_late.then_some(trips.most_ms)
 }
 
 /// A stall of the process holds up its writes too.
-pub(super) fn is_late_write(write_ms: u64, usual_ms: u64, tail_ms: u64) -> bool {
-    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS + times().max(1) * tail_ms)
-}
-
-fn times() -> u64 {
-    if crate::variant('a') { 0 } else if crate::variant('3') { 3 } else { 4 }
+pub(super) fn is_late_write(write_ms: u64, usual_ms: u64, noise_ms: u64) -> bool {
+    write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS + noise_ms)
 }
 
 #[derive(Clone, Default)]
@@ -173,7 +171,7 @@ impl Suspicion {
     /// Takes whether the peer is, unlike most, too busy for its replicas to keep up.
     pub(super) fn note_lag(&mut self, is_lagging: bool, now_ms: u64) {
         self.lags_since_ms = is_lagging.then(|| self.lags_since_ms.unwrap_or(now_ms));
-        self.lag.push(self.lags_since_ms.map(|it| now_ms - it).filter(|ms| *ms >= LAG_MS));
+        self.lag.push(self.lags_since_ms.map(|it| now_ms - it).filter(|ms| *ms >= LAG_MS), 0);
     }
 
     /// Takes the longest round trip of this window on the usual link of either node.
@@ -205,7 +203,7 @@ impl Suspicion {
         let is_delayed = std::mem::take(&mut self.is_delayed);
         let is_late_link = is_delayed
             || self.link.is_suspect(usual_link)
-            || !crate::variant('l') && is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
+            || is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
         let found = match (is_late_link, self.disk.is_suspect(usual_disk)) {
             (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),
             (true, _) => Some((Cause::Link, &self.link)),

@@ -105,7 +105,7 @@ fn stalls_that_the_others_have_had_lately_make_no_suspect_but_a_steady_delay_doe
         !speeds.votes().is_empty()
     };
     assert_eq!(
-        [after_noise(1, 120), after_noise(1, 200), after_noise(90, 91)],
+        [after_noise(1, 250), after_noise(1, 300), after_noise(90, 91)],
         [false, true, true]
     );
 }

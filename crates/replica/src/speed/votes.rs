@@ -25,7 +25,7 @@ pub(crate) struct Vote {
 
 /// How a suspect is doing now, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub enum Stage {
+pub(crate) enum Stage {
     /// It is slow, and has been for longer than a passing spell.
     #[n(0)]
     Lasting,

@@ -129,7 +129,9 @@ impl City {
         let (mut unrest, mut led) = (Unrest::default(), vec![0; ids.len()]);
         for step in 0..10 * secs as usize {
             let world = &mut self.town.world;
-            for id in ids.iter().filter(|id| (step + 25 * usize::from(**id)) % 300 == 0 || step == 0) {
+            for id in
+                ids.iter().filter(|id| (step + 25 * usize::from(**id)) % 300 == 0 || step == 0)
+            {
                 let wobble = world.rng.random_range(70..=130);
                 let noise_ms = UNEVEN_MS[usize::from(*id) % 12] * percent * wobble / 10_000;
                 world.set_drag(*id, Drag { noise_ms, ..Drag::default() });
@@ -147,7 +149,8 @@ impl City {
                     *before = now;
                 }
             }
-            unrest.demoted += world.lanes(1)[0].host().slow_nodes().count() as f64 / (10 * secs) as f64;
+            unrest.demoted +=
+                world.lanes(1)[0].host().slow_nodes().count() as f64 / (10 * secs) as f64;
             led.iter_mut().zip(&ids).for_each(|(sum, id)| *sum += world.leading(*id));
         }
         let to_ms = self.town.world.now_ms();
@@ -260,11 +263,22 @@ fn a_standby_that_stays_on_a_late_node_takes_over_from_one_that_freezes() {
 }
 
 #[test]
-fn a_node_that_stays_late_is_emptied_at_the_pace_of_a_planned_move() {
+fn a_node_that_stays_late_keeps_its_idle_devices_and_holds_up_no_message() {
     let mut city = City::new(6, 20);
-    let before = city.at(2);
     city.town.world.set_drag(2, Drag { delay_ms: 150, ..Drag::default() });
-    city.town.chat(24_000);
-    let left = before - city.at(2);
-    assert!((15..=45).contains(&left), "{left} of {before}");
+    city.town.chat(2_000);
+    let span = city.town.chat(22_000);
+    city.town.chat(1_000);
+    assert!(city.at(2) > 0 && city.moved() == 0, "{} moved", city.moved());
+    assert!(city.town.waits_ms(span).1 <= 50, "{:?}", city.town.waits_ms(span));
+}
+
+#[test]
+fn a_cluster_is_at_rest_although_a_demoted_node_has_devices_elsewhere() {
+    let mut city = City::new(6, 20);
+    city.town.world.set_drag(2, Drag { delay_ms: 150, ..Drag::default() });
+    city.town.chat(5_000);
+    let world = &city.town.world;
+    let away = |id| world.node(id).map(|it| it.stats().away_from_home);
+    assert_eq!(world.node_ids().into_iter().filter_map(away).sum::<u64>(), 0);
 }

@@ -28,8 +28,6 @@ const MOST_PER_SWEEP: usize = 320;
 const URGENT_PER_MOVE: u64 = 32;
 /// After those with news and so many more, it goes to a quarter as many. Such a crowd comes through fronts, which have it wait.
 const QUICKLY_TOLD: usize = 2_000;
-/// A node that has been doubted for this long tells its idle connections too, at the pace of a planned move.
-const DRAIN_AFTER_MS: u64 = 20_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Avoid {
@@ -48,8 +46,6 @@ pub(super) struct Avoid {
     urgent_at_us: u64,
     /// How many more are told at the full pace.
     quick: usize,
-    /// While this node is doubted: when the next idle connection is told so, and those that are left.
-    drain: Option<(u64, Vec<ConnId>)>,
     /// The node's, which share its paces.
     workers: usize,
 }
@@ -83,9 +79,8 @@ impl Avoid {
         self.unfit.lost.contains(&node) || self.unfit.doubted.contains(&node)
     }
 
-    /// Whether this node is.
-    pub fn is_doubted(&self) -> bool {
-        self.drain.is_some()
+    pub fn is_doubted(&self, node: NodeId) -> bool {
+        self.unfit.doubted.contains(&node)
     }
 
     /// Names the lost nodes, and a doubted one that the connection watches, or already knows to be this one.
@@ -144,9 +139,7 @@ impl Avoid {
             true => sessions.matching(|_| true),
             false => sessions.watching(&changed).collect(),
         };
-        if doubted.contains(&me) {
-            self.drain.get_or_insert(((now_ms + DRAIN_AFTER_MS) * 1_000, Vec::new()));
-        } else if self.drain.take().is_some() {
+        if before.doubted.contains(&me) && !doubted.contains(&me) {
             concerned.extend(sessions.matching(|it| it.avoids_this_node));
         }
         // A node that all should leave has no better use for its time.
@@ -200,24 +193,5 @@ impl Avoid {
         let Avoid { untold, told_per_sweep, .. } = self;
         let told = untold.split_off(untold.len().saturating_sub(*told_per_sweep));
         told.into_iter().for_each(|conn| self.advise(cx, sessions, conn));
-        for conn in self.drained(cx, sessions) {
-            self.tell_all_of_it(cx, sessions, conn);
-        }
-    }
-
-    /// The idle connections whose turn has come to leave this node.
-    fn drained(&mut self, cx: &Context, sessions: &Sessions) -> Vec<ConnId> {
-        let now_us = cx.now_ms * 1_000;
-        let Some((at_us, left)) = self.drain.as_mut().filter(|it| it.0 <= now_us && lanternpost_replica::variant('d')) else {
-            return Vec::new();
-        };
-        if left.is_empty() {
-            *left = sessions.matching(|it| !it.avoids_this_node);
-        }
-        // Half are standbys, which cost little.
-        let gap_us = self.workers as u64 * 500_000 / u64::from(cx.config.limits.moves_per_s.max(1));
-        let count = (now_us - *at_us).min(1_000_000) / gap_us.max(1) + 1;
-        *at_us = (*at_us).max(now_us - 1_000_000) + count * gap_us;
-        left.split_off(left.len().saturating_sub(count as usize))
     }
 }

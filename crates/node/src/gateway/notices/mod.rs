@@ -61,7 +61,7 @@ impl Notices {
 
     /// Tells a device that has something to do if this node is doubted. It may have no standby to say so.
     pub fn warn_caller(&mut self, cx: &mut Context, sessions: &mut Sessions, conn: ConnId) {
-        if self.avoid.is_doubted() {
+        if self.avoid.is_doubted(cx.config.me) {
             self.avoid.tell_all_of_it(cx, sessions, conn);
         }
     }
