@@ -98,7 +98,7 @@ impl Gateway {
             if self.sessions.get(conn).is_none());
         let planned = match planned {
             _ if is_abandoned => Ok(Plan::Answer(Answer::Done)),
-            Ok(Plan::AwaitReadIndexBatch(_, then))
+            Ok(Plan::AwaitReadIndexBatch(.., then))
                 if let Owner::Call(Caller { conn, .. }) = owner
                     && let Some((_, leaders)) =
                         self.plans.shared_batch.take_if(|it| it.0 == conn) =>

@@ -18,7 +18,6 @@ use crate::{
         },
         router::Router,
     },
-    message::Urgency,
     outage::unavailable,
     shard_task::ShardTaskId,
 };
@@ -138,9 +137,9 @@ impl Plans {
                 let planned = then(cx.cluster.backups.running(cx.now_ms), cx.now_ms);
                 return self.run(cx, router, batches, owner, planned);
             }
-            (Ok(Plan::AwaitReadIndexBatch(shards, then)), _) => {
+            (Ok(Plan::AwaitReadIndexBatch(shards, urgency, then)), _) => {
                 let waiter = AfterReadIndexBatch::Plan(owner, then);
-                batches.join(waiter, shards, Urgency::Urgent);
+                batches.join(waiter, shards, urgency);
                 return None;
             }
             (Ok(Plan::Consult(_)), _) => unreachable!("the gateway has taken it further"),

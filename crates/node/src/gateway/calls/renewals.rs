@@ -49,7 +49,8 @@ impl Renewals {
             return;
         }
         for (_, conn) in self.0.extract_if(..(until_ms, 0), |_| true).take(MOST_PER_SWEEP) {
-            if sessions.user(conn).is_some_and(|it| it.takes_pushes()) {
+            if let Some(user) = sessions.user(conn).filter(|it| it.takes_pushes()) {
+                user.is_renewing = true;
                 cx.notify(conn, Notice::RenewCursor);
             }
         }

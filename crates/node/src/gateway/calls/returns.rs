@@ -30,9 +30,11 @@ impl Gateway {
             if shares_batch {
                 let own = ShardSet::of([arrival.query.shard(arrival.shards)]);
                 let shards = cursor.map_or(own, |it| own.with(shards_of_cursor(it)));
-                let is_standby =
-                    session.and_then(|it| it.user.as_ref()).is_some_and(|it| it.is_standing_by);
-                let urgency = if is_standby { Urgency::Lazy } else { Urgency::Urgent };
+                // No one waits for a standby, nor for a device whose rest on one has ended by its turn.
+                let user = session.and_then(|it| it.user.as_ref());
+                let is_idle = user.is_some_and(|it| it.is_standing_by || it.was_member);
+                let can_wait = is_idle && self.read_index_batches.is_busy;
+                let urgency = if can_wait { Urgency::Lazy } else { Urgency::Urgent };
                 let waiter = AfterReadIndexBatch::SignIn { arrival: Box::new(arrival), is_return };
                 self.read_index_batches.join(waiter, shards, urgency);
             } else {

@@ -412,7 +412,10 @@ impl Gateway {
                 user.expects_pushes = true;
                 let backlog = backlog.filter(|_| asker.quarantine.is_none());
                 let likely = user.shards.with(ShardSet::of([account.shard(shards)]));
-                return Ok(Start::Plan(plan::moved((account, asker), likely, &cursor, backlog)));
+                let can_wait =
+                    std::mem::take(&mut user.is_renewing) && self.read_index_batches.is_busy;
+                let batch = (likely, if can_wait { Urgency::Lazy } else { Urgency::Urgent });
+                return Ok(Start::Plan(plan::moved((account, asker), batch, &cursor, backlog)));
             }
             _ => {
                 return Err(Denial::Malformed(

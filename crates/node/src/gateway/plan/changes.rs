@@ -20,7 +20,7 @@ use crate::gateway::{
     router::Freshness,
     shard_set::ShardSet,
 };
-use crate::{InboxAnswer, Stats};
+use crate::{InboxAnswer, Stats, message::Urgency};
 
 /// The most heads in one answer, with the muted ones, give or take one shard's.
 const MOST_HEADS: usize = 16_384;
@@ -67,13 +67,14 @@ struct Question {
 /// `likely` has those, as far as they are known, and the account's own.
 pub(crate) fn moved(
     (account, asker): (AccountId, Asker),
-    likely: ShardSet,
+    (likely, urgency): (ShardSet, Urgency),
     cursor: &Bytes,
     backlog: Option<WantedBacklog>,
 ) -> Planned {
     let Some(known) = parse(cursor) else { return Ok(forked()) };
     Ok(Plan::AwaitReadIndexBatch(
         likely,
+        urgency,
         Box::new(move |mut leaders| {
             let found = leaders.callers_shards.take();
             let step = leaders.ask(Query::Shards { account }, Freshness::Current);

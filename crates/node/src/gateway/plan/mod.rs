@@ -32,7 +32,7 @@ use crate::gateway::allowance::Payer;
 use crate::gateway::read_index_batches::Leaders;
 use crate::gateway::router::{Freshness, Task};
 use crate::gateway::shard_set::ShardSet;
-use crate::message::{Barrier, Work};
+use crate::message::{Barrier, Urgency, Work};
 
 /// One piece of work for a shard.
 pub(crate) enum Step {
@@ -65,7 +65,7 @@ pub(crate) enum Plan {
     /// Goes on with the runs of the following backups that this node counts as running, and its time.
     Followers(Box<dyn FnOnce(Vec<u64>, u64) -> Planned + Send>),
     /// Waits for a ReadIndex batch, which finds how far these shards had come by now.
-    AwaitReadIndexBatch(ShardSet, ThenConfirmed),
+    AwaitReadIndexBatch(ShardSet, Urgency, ThenConfirmed),
     /// Looks at what this gateway has been fed.
     Consult(WithRecords),
     /// Goes on if the payer's rate allows the change.

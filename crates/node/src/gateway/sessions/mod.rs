@@ -99,7 +99,9 @@ pub(crate) struct User {
     /// Whether it is here because its home was lost, or was no home just then.
     pub is_displaced: bool,
     /// Whether the key was a member's when it began to sign in again, on its standby.
-    was_member: bool,
+    pub was_member: bool,
+    /// Whether it has been told to renew its cursor, and has yet to ask.
+    pub is_renewing: bool,
     /// As the account's shard last said.
     pub quarantine: Option<lanternpost_wire::Quarantine>,
     /// As of its last check. A roll call can begin while it is connected.
@@ -145,6 +147,7 @@ impl User {
             turn_ms: None,
             is_displaced: false,
             was_member: false,
+            is_renewing: false,
             quarantine: None,
             owes_check_in: false,
             has_missed: false,
