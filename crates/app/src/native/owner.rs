@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::future::{OptionFuture, join};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use lanternpost_client::{
     ChatCommand, ChatReply, Client, Command, Error, MessageId, Options, Reply,
 };
@@ -34,7 +34,7 @@ const GRACE: Duration = Duration::from_millis(300);
 /// How long it then waits for the answers to copies that have left. A node that finds no majority
 /// says so within a second. A send that is handed on without its answer can't be called refused.
 const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
-/// How long a leaving owner waits for a follower that may be frozen.
+/// How long a leaving owner waits for a request that no other could repeat, or a follower that may be frozen.
 pub(super) const FAREWELL: Duration = Duration::from_secs(10);
 /// The least time that a command gets if it changes nothing, so that the device can still answer.
 const LEAST_TIME: Duration = Duration::from_millis(175);
@@ -60,12 +60,23 @@ pub(super) enum End {
 /// The steps of an owner's exit.
 #[derive(Clone, Default)]
 struct Exit {
+    /// The owner stays only for the requests that no other could repeat, and serves all meanwhile.
+    lingering: CancellationToken,
+    /// Each of its followers' requests of that kind holds a receiver.
+    unrepeatable: watch::Sender<()>,
     /// No more requests are taken.
     leaving: CancellationToken,
     /// Those that can be repeated are left to the next owner.
     handing_on: CancellationToken,
     /// The sends that are still new then.
     unsent: Arc<OnceLock<BTreeSet<MessageId>>>,
+}
+
+impl Exit {
+    /// Ends once no follower waits for what only this owner can answer, unless they keep asking for more.
+    async fn lingered(&self) {
+        timeout(2 * FAREWELL, self.unrepeatable.closed()).await.ok();
+    }
 }
 
 impl Owner {
@@ -101,10 +112,20 @@ impl Owner {
         let mut folders = FolderWatch::new();
         link.overdue.remove_drafts();
         self.hand_in(None, link, &mut followers, &exit).await;
+        let mut ending = None;
+        let mut lingered = pin!(exit.lingered());
         let end = loop {
+            if ending.is_some() {
+                self.viewers.count(&mut viewer, false);
+                exit.lingering.cancel();
+            }
             tokio::select! {
-                call = link.next() => {
-                    let Some(call) = call else { break End::Closed };
+                () = &mut lingered, if ending.is_some() => break ending.unwrap_or(End::Closed),
+                call = link.next(), if ending.is_none() => {
+                    let Some(call) = call else {
+                        ending = Some(End::Closed);
+                        continue;
+                    };
                     self.viewers.count(&mut viewer, link.views.any());
                     id += 1;
                     let deadline = call.deadline.into_std().into();
@@ -114,7 +135,7 @@ impl Owner {
                     own.insert(id, call);
                 }
                 Some(response) = replies.next() => pass_on(response, &mut own),
-                Some(pause) = pauses.recv() => break End::Paused(pause),
+                Some(pause) = pauses.recv(), if ending.is_none() => ending = Some(End::Paused(pause)),
                 Some(stream) = accept(self.listener.as_ref()) => {
                     self.hand_in(Some(stream), link, &mut followers, &exit).await;
                 }
@@ -122,7 +143,7 @@ impl Owner {
                 () = folders.changed() => {
                     folders.watch(self.folders(link));
                     if anchor.check().is_err() {
-                        break End::Displaced;
+                        break ending.unwrap_or(End::Displaced);
                     }
                     self.hand_in(None, link, &mut followers, &exit).await;
                     if !self.rendezvous.can_be_found(&self.home) {
@@ -135,6 +156,7 @@ impl Owner {
             }
         };
         drop(self.listener);
+        exit.lingering.cancel();
         exit.leaving.cancel();
         let hand_on = async {
             sleep(GRACE).await;
@@ -250,7 +272,10 @@ async fn serve(
                 let Some(request) = request else { return Ok(()) };
                 last = request.id;
                 viewers.count(&mut viewer, request.shows_messages);
-                replies.push(answer(&viewers.client, request, exit.clone()));
+                let is_unrepeatable = Repeat::of(&request.command) == Repeat::Never;
+                let hold = is_unrepeatable.then(|| exit.unrepeatable.subscribe());
+                let response = answer(&viewers.client, request, exit.clone());
+                replies.push(response.inspect(move |_| drop(hold)));
                 None
             }
             Some(response) = replies.next() => response,
@@ -294,7 +319,7 @@ fn answer(
 ) -> impl Future<Output = Option<Response>> + use<> {
     let (given_up, is_final) = match (&request.command, Repeat::of(&request.command)) {
         (Command::Joined | Command::Sync, _) => (exit.leaving, false),
-        (_, Repeat::Never) => (exit.leaving, true),
+        (_, Repeat::Never) => (exit.lingering, true),
         _ => (exit.handing_on, false),
     };
     let new_send = match &request.command {
@@ -331,6 +356,10 @@ mod tests {
     use super::super::overdue::Overdue;
     use super::super::rendezvous;
     use super::*;
+
+    /// A valid public key.
+    const CURVES_GENERATOR: &str =
+        "BGsX0fLhLEJH-Lzm5WOkQPJ3A32BLeszoPShOUXYmMKWT-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU";
 
     #[tokio::test]
     async fn a_process_is_greeted_while_an_overdue_send_waits_for_a_stalled_device() {
@@ -378,5 +407,50 @@ mod tests {
             join(owner.run(&mut link, &mut pauses, &anchor), joining).await;
         assert!(is_greeted, "it was not greeted");
         assert!(is_served);
+    }
+
+    #[tokio::test]
+    async fn an_owner_that_stays_for_one_request_serves_the_others_meanwhile() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), Secret::from_bytes([1; 32]));
+        let home = folder.path();
+        let mut rendezvous = Rendezvous::claim(home).unwrap().unwrap();
+        let listener = rendezvous.listen(home).ok();
+        // It never connects, so a link waits for as long as it may.
+        let cluster = format!("http://127.0.0.1:1/#key={CURVES_GENERATOR}");
+        let cluster = cluster.parse::<lanternpost_wire::JoinLink>().unwrap().cluster();
+        let options = Options::home(home, key.clone());
+        let options = Options { cluster: Some(cluster), online: false, ..options };
+        let client = Client::open(options, drop).unwrap();
+        let ((_calls, calls), (_pauses, mut pauses)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (device_status, orphans, closing) = <(_, _, CancellationToken)>::default();
+        let (overdue, views) = (Overdue::new(home, &key), crate::native::viewers::Views::new(true));
+        let mut link =
+            Link { calls, orphans, device_status, closing: closing.clone(), overdue, views };
+        let viewers = Viewers::new(client.clone());
+        let owner = Owner { home: home.to_owned(), client, viewers, key, listener, rendezvous };
+        let is_served = async |commands: Vec<Command>| {
+            let (mut reader, mut writer) = protocol::split(rendezvous::connect(home).await?);
+            reader.read::<Hello>().await?;
+            let (deadline, last) = ((Instant::now() + 60 * FAREWELL).into(), commands.len() as u64);
+            for (id, command) in (1..).zip(commands) {
+                writer
+                    .write(Request { id, deadline, command, shows_messages: false })
+                    .await
+                    .ok()?;
+            }
+            while !matches!(reader.read().await?, Response::Reply(id, _) if id == last) {}
+            Some((reader, writer))
+        };
+        let following = async {
+            let linking = Command::Link { name: "ada".into(), label: "phone".into() };
+            let waiting = is_served(vec![linking, Command::LocalStatus]).await.unwrap();
+            closing.cancel();
+            for _ in 0..3 {
+                assert!(is_served(vec![Command::LocalStatus]).await.is_some(), "it serves no one");
+            }
+            drop(waiting);
+        };
+        join(owner.run(&mut link, &mut pauses, &Anchor::at(home).unwrap()), following).await;
     }
 }
