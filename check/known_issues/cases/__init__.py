@@ -1,19 +1,14 @@
 """All cases, with the longest first."""
 
 from check.known_issues.case import Case
-from check.known_issues.cases import backups, commands, large_groups, slow_lines, wakeups
+from check.known_issues.cases import backups, commands, slow_lines, wakeups
 
 CASES = [
     Case(slow_lines.a_device_sends_past_one_thin_link_between_nodes, depends_on_timing=True),
-    Case(large_groups.a_long_history_of_changes_passes_a_slow_line, depends_on_timing=True),
-    Case(large_groups.a_large_groups_key_leaves_a_slow_line, depends_on_timing=True),
     Case(slow_lines.a_removal_gets_past_a_flood_through_a_front, depends_on_timing=True),
-    Case(slow_lines.a_slow_uplink_sends_a_file_through_a_front, depends_on_timing=True),
     Case(backups.an_aged_ledger_folder_takes_changes_as_fast, depends_on_timing=True),
     Case(wakeups.a_message_from_a_suspension_wakes_when_that_ends, depends_on_timing=True),
     Case(backups.restored_nodes_use_the_key_that_restore_was_given, depends_on_timing=False),
     Case(commands.a_send_is_settled_after_a_power_cut, depends_on_timing=False),
-    Case(commands.commands_go_on_when_the_first_on_their_home_ends, depends_on_timing=True),
-    Case(commands.a_removal_ends_within_its_timeout, depends_on_timing=False),
     Case(wakeups.a_message_that_watch_has_shown_wakes_no_one, depends_on_timing=True),
 ]

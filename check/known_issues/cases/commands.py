@@ -1,4 +1,4 @@
-"""Commands that end late, or with no outcome."""
+"""Commands that end with no outcome."""
 
 import signal
 import time
@@ -44,40 +44,3 @@ def a_send_is_settled_after_a_power_cut(scene: Scene) -> None:
     settled = [line for line in lines if line.get("event") == "settled"]
     ends = [line["status"] for line in settled if line["id"] == unconfirmed]
     expect(ends[-1:] in (["saved"], ["refused"]), f"the send was settled as {ends}")
-
-
-def commands_go_on_when_the_first_on_their_home_ends(scene: Scene) -> None:
-    """A bot shares its home with a `watch`, and an approval that waits for a stopped follower.
-
-    The `watch`, which began first, is ended. The control leaves it running.
-    """
-    scene.found(nodes=3)
-    follower = scene.follow()
-    scene.sign_up("ada", "bo")
-    code = scene.offer("tablet", "ada")["code"]
-    watch = scene.watch("ada")
-    bot = scene.start("ada", "--timeout", "5", "send", "@bo", "--lines")
-    follower.kill()
-    time.sleep(3)
-    scene.start("ada", "device", "approve", code)
-    time.sleep(1)
-    need(bot.say("one")["status"] == "saved", "the first text was not saved")
-    if not scene.is_control:
-        watch.process.terminate()
-    time.sleep(0.5)
-    answer = bot.say("two")
-    expect(answer["status"] == "saved", f"the bot's next text ended as {answer}")
-
-
-def a_removal_ends_within_its_timeout(scene: Scene) -> None:
-    """The nodes freeze, and a device is named by the start of its id. The control gives it all."""
-    scene.found()
-    scene.sign_up("ada")
-    tablet = scene.link("tablet", "ada")
-    scene.run("ada", "sync")
-    scene.nodes[0].signal(signal.SIGSTOP)
-    time.sleep(1)  # A signal takes a moment to stop every thread.
-    named = tablet if scene.is_control else tablet[:12]
-    ran = scene.attempt("ada", "--timeout", "4", "device", "remove", named)
-    took_s = ran.t - ran.began
-    expect(took_s < 5.5, f"with `--timeout 4` it took {took_s:.1f} s, and exited {ran.code}")

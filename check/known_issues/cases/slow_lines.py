@@ -1,6 +1,5 @@
 """Sound clusters with one thin line."""
 
-import os
 import time
 
 from check.drive.program import spawn
@@ -55,22 +54,6 @@ def a_removal_gets_past_a_flood_through_a_front(scene: Scene) -> None:
             break
     sent = scene.attempt("stolen", "send", "@bo", "from the thief")
     expect(sent.code != 0, f"a second removal exited {removal.code}, and the thief still sends")
-
-
-def a_slow_uplink_sends_a_file_through_a_front(scene: Scene) -> None:
-    """The file has 200 kB, and the line 48 kbit/s. In the control it leads to the node itself."""
-    scene.found(nodes=1 if scene.is_control else 3)
-    scene.sign_up("ada", "bo")
-    scene.run("ada", "send", "@bo", "hello")
-    scene.run("bo", "send", "@ada", "hello")
-    line = _line_to_front(scene, "ada", "up", 6000)
-    file = scene.folder / "notes.bin"
-    file.write_bytes(os.urandom(200_000))
-    line.is_slow = True
-    for _ in range(2):
-        if (sent := scene.attempt("ada", "send", "@bo", "--file", str(file))).code == 0:
-            break
-    expect(sent.code == 0, f"two sends failed, though the line carried {line.carried} bytes")
 
 
 def a_device_sends_past_one_thin_link_between_nodes(scene: Scene) -> None:

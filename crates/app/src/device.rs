@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use lanternpost_client::{Client, Command, Config, Error, MessageId, Options, Reply, WithBackup};
+use lanternpost_platform::Instant;
 use tokio::sync::watch;
 
 pub(crate) use crate::device_status::DeviceStatus;
@@ -83,6 +84,12 @@ impl Device {
 
     pub(crate) fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// The time by the clock of deadlines, which all but stands while something large gets further.
+    pub(crate) fn now(&self) -> Instant {
+        let extended = Duration::from_millis(self.device_status.borrow().extended_ms);
+        Instant::now().checked_sub(extended).unwrap_or_else(Instant::now)
     }
 
     /// Submits `command` at once.

@@ -22,6 +22,8 @@ pub(crate) struct DeviceStatus {
     /// Differs whenever receipts or typing may have changed.
     pub signals: u64,
     pub state: SyncState,
+    /// By how much large transfers have put deadlines off, since this process opened the home.
+    pub extended_ms: u64,
     /// The latest warnings, oldest first, each with a number that tells it from a repetition.
     pub warnings: Vec<(u64, Warning)>,
 }
@@ -35,7 +37,8 @@ impl DeviceStatus {
     /// Events may have been missed while the device changed hands.
     #[cfg(not(target_family = "wasm"))]
     pub(crate) fn renew(&mut self) {
-        *self = Self { warnings: std::mem::take(&mut self.warnings), ..Self::fresh() };
+        let (warnings, extended_ms) = (std::mem::take(&mut self.warnings), self.extended_ms);
+        *self = Self { warnings, extended_ms, ..Self::fresh() };
     }
 
     pub(crate) fn is_quarantined(&self) -> bool {
@@ -52,6 +55,7 @@ impl DeviceStatus {
             Event::Chat(ChatEvent::Activity(_)) => self.signals = self.signals.wrapping_add(1),
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
             Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
+            Event::Extended { by_ms } => self.extended_ms += by_ms,
             Event::State(state) => {
                 let has_new_standing = state.blocker() != self.state.blocker();
                 self.account = self.account.wrapping_add(has_new_standing.into());

@@ -248,7 +248,7 @@ impl App {
             if !backlogs.iter().any(|(chat, _)| needed.contains(chat)) {
                 return Ok(());
             }
-            if Instant::now() >= deadline {
+            if self.device.now() >= deadline {
                 return Err(unread_namesakes(title, namesakes.iter().map(|it| it.chat).collect()));
             }
             sleep(BACKLOG_POLL).await;

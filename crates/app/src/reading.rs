@@ -142,7 +142,7 @@ impl App {
             return Ok(());
         }
         let reading = async {
-            while Instant::now() < deadline {
+            while self.device.now() < deadline {
                 sleep(SETTINGS_POLL).await;
                 if self.read_settings_by(&self.until(deadline).device).await?.is_current {
                     return Ok(());
@@ -165,14 +165,14 @@ impl App {
         }
     }
 
-    /// When a command that begins now is to end.
+    /// When a command that begins now is to end, by [`Device::now`].
     pub(crate) fn deadline(&self) -> Instant {
-        Instant::now() + self.device.timeout()
+        self.device.now() + self.device.timeout()
     }
 
     /// The same home, with what is left until `deadline` as its commands' time.
     pub(crate) fn until(&self, deadline: Instant) -> Self {
-        let left = deadline.saturating_duration_since(Instant::now());
+        let left = deadline.saturating_duration_since(self.device.now());
         Self { device: self.device.with_timeout(left), ..self.clone() }
     }
 

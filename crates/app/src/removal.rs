@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
-use lanternpost_platform::{Instant, system_time, timeout, unix_time};
+use lanternpost_platform::{system_time, timeout, unix_time};
 
 use self::acts::Acts;
 use self::orders::{Order, Stage};
@@ -26,6 +26,8 @@ use crate::{App, Event, Line, Named, Out, Outcome, by_part};
 const RESUMABLE_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 /// Someone with a stolen device can't wait long for the latest labels, which the thief can hold back.
 const LABELS_WAIT: Duration = Duration::from_secs(3);
+/// What a step gets that follows the command's deadline.
+const LAST_WORD: Duration = Duration::from_millis(500);
 /// How far back a removal that undoes nothing lists what the device did.
 const RECENT_MS: u64 = 7 * 24 * 3_600_000;
 const ROW: &[u8] = b"removing";
@@ -45,10 +47,13 @@ impl App {
         undo_hours: Option<u32>,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let found = self.find_devices(typed).await?;
+        let deadline = self.deadline();
+        let (found, is_answered) = self.find_devices(typed).await?;
+        // A wait for the cluster counts against the command's time, unless it has led to answers.
+        let deadline = if is_answered { self.deadline() } else { deadline };
         let ids: Vec<_> = found.iter().map(|(id, _)| *id).collect();
         if dry_run {
-            return self.preview_removal(ids, out).await;
+            return self.until(deadline).preview_removal(ids, out).await;
         }
         if undo_hours.is_some() && ids.contains(&self.me().await?.device) {
             return Err(Error::Invalid(
@@ -60,7 +65,7 @@ impl App {
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
         let undoings = Undoings { app: self, out };
         let earlier = undoings.order(&ids, undo_hours).await?;
-        let asked = self.ask_for_change(Ask::Remove(ids.clone())).await;
+        let asked = self.until(deadline).ask_for_change(Ask::Remove(ids.clone())).await;
         let (line, outcome) = match (asked, undo_hours) {
             (Err(error), Some(_)) => {
                 match Outcome::from(&error) {
@@ -80,6 +85,7 @@ impl App {
             };
             undone = Box::pin(finish).await.map(|()| outcome);
         } else {
+            let hurried = if outcome == Outcome::Done { self } else { &self.until(deadline) };
             if undo_hours.is_some() {
                 let asked = |it: &mut Order| {
                     it.stage = Stage::Asked;
@@ -87,9 +93,10 @@ impl App {
                 };
                 undoings.edit(&ids, asked).await?;
                 // A device that is barred or out can't, and its next sync tries again.
-                timeout(LABELS_WAIT, Box::pin(undoings.report(&ids))).await.ok();
+                let patience = hurried.device.timeout().clamp(LAST_WORD, LABELS_WAIT);
+                timeout(patience, Box::pin(undoings.report(&ids))).await.ok();
             }
-            self.list_acts(&ids, out).await;
+            hurried.list_acts(&ids, out).await;
         }
         self.conclude_change(line, outcome, out).await?;
         if undo_hours.is_some() && undone != Ok(Outcome::Done) {
@@ -123,8 +130,12 @@ impl App {
             if acts.stolen.is_empty() {
                 return Ok(());
             }
-            let synced = self.device.with_timeout(LABELS_WAIT).call(Ask::Sync).await;
-            acts.list(None, despite_held(synced.map(drop)).is_ok(), out).await
+            // No long transfer may keep the user from hearing of the removal.
+            let patience = self.device.timeout().clamp(LAST_WORD, LABELS_WAIT);
+            let syncing =
+                timeout(patience + LAST_WORD, self.device.with_timeout(patience).call(Ask::Sync));
+            let is_synced = syncing.await.is_ok_and(|it| despite_held(it.map(drop)).is_ok());
+            acts.list(None, is_synced, out).await
         };
         Box::pin(listing).await.ok();
     }
@@ -153,18 +164,20 @@ impl App {
         }
     }
 
-    /// Each device, with its label if that is what named it.
+    /// Each device, with its label if that is what named it. Also says whether the cluster has
+    /// answered all that it was asked.
     async fn find_devices(
         &self,
         typed: &[String],
-    ) -> Result<Vec<(DeviceId, Option<String>)>, Error> {
+    ) -> Result<(Vec<(DeviceId, Option<String>)>, bool), Error> {
         if let Ok(ids) = typed.iter().map(|text| text.parse().map(|id| (id, None))).collect() {
-            return Ok(ids);
+            return Ok((ids, true));
         }
-        let (members, are_labels_current) = tokio::join!(self.devices(), self.read_labels());
-        let members = members?;
         // Removed devices count too, so that repeating a removal resumes it.
-        let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all).await?;
+        let notices = ask!(self.device, Ask::Notices, Reply::Notices(all) => all);
+        let (members, notices, are_labels_current) =
+            tokio::join!(self.devices(), notices, self.read_labels());
+        let (members, notices) = (members?, notices?);
         let former = notices.into_iter().filter_map(|notice| match notice.change {
             ChangeInfo::Remove(devices) => Some(devices),
             _ => None,
@@ -200,13 +213,13 @@ impl App {
                 ))),
             }
         };
-        typed.iter().map(find).collect()
+        Ok((typed.iter().map(find).collect::<Result<_, _>>()?, are_labels_current))
     }
 
     /// Reads the settings, where new labels are, and says whether the cluster has confirmed them.
     async fn read_labels(&self) -> bool {
         let patience = LABELS_WAIT.min(self.device.timeout() / 2);
-        let reading = self.await_settings(Instant::now() + patience);
+        let reading = self.await_settings(self.device.now() + patience);
         matches!(timeout(patience, reading).await, Ok(Ok(())))
     }
 

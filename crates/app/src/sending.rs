@@ -10,7 +10,7 @@ use lanternpost_client::{
     AccountId, ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId,
     Outgoing, Reply, SendId, SendKeys, Setback, Upload,
 };
-use lanternpost_platform::{Instant, sleep};
+use lanternpost_platform::sleep;
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
 
@@ -204,10 +204,10 @@ impl App {
             };
         }
         // A shard that the send does not need can fail the sync, and a backlog can prolong it.
-        let half = deadline.saturating_duration_since(Instant::now()) / 2;
-        let hurried = self.until(Instant::now() + half);
+        let half = deadline.saturating_duration_since(self.device.now()) / 2;
+        let hurried = self.until(self.device.now() + half);
         let (chat, on, author) = hurried.find_message(&to, Purpose::Write, out).await?;
-        let app = self.until(deadline.max(Instant::now() + half));
+        let app = self.until(deadline.max(self.device.now() + half));
         let mine = author == self.me().await?.account;
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         let mark = |kind, value| Note::Mark { on, kind, value };
@@ -356,7 +356,7 @@ impl App {
             }
             Err(error) => Err(error),
             // Catching up with a long backlog is no part of that time.
-            Ok(()) if keep_trying || deadline <= Instant::now() => Ok(Ok(self.clone())),
+            Ok(()) if keep_trying || deadline <= self.device.now() => Ok(Ok(self.clone())),
             Ok(()) => Ok(Ok(self.until(deadline))),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use lanternpost_client::{ChatCommand, ChatRef, Content};
 use lanternpost_platform::{Instant, sleep, timeout};
 
@@ -13,6 +14,8 @@ use crate::{App, Error, Out, Outcome, SendStatus, Sent};
 
 /// How long a setting that no one has asked for waits for its shard to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A step that follows a sync which has used up the command's time gets as long as so many answers take.
+const LATE_ROUND_TRIPS: u32 = 10;
 
 impl App {
     /// Syncs before the user changes a setting, and gives the home in which to go on. If the setting
@@ -30,15 +33,16 @@ impl App {
             Ok(synced) => synced?,
             // It may be waiting for a shard that the setting does not need.
             Err(_) => {
-                let hurried = self.until(deadline);
-                let (synced, answered, confirmed) = tokio::join!(
-                    syncing,
-                    self.await_own_shard(deadline),
-                    hurried.confirm_title(named)
-                );
+                let (hurried, asked) = (self.until(deadline), Instant::now());
+                let answering = self.await_own_shard(deadline).map_ok(|()| asked.elapsed());
+                let (synced, answered, confirmed) =
+                    tokio::join!(syncing, answering, hurried.confirm_title(named));
                 if matches!(&synced, Ok(Some(why)) if Outcome::from(why) == Outcome::Unconfirmed) {
-                    answered.and(confirmed)?;
-                    return Ok(Self { device: app.device.without_awaiting_syncs(), ..app });
+                    let (answer_time, ()) = (answered?, confirmed?);
+                    let whole = self.device.timeout();
+                    let left = (answer_time * LATE_ROUND_TRIPS).clamp(whole / 10, whole);
+                    let device = app.device.with_timeout(left).without_awaiting_syncs();
+                    return Ok(Self { device, ..app });
                 }
                 synced?
             }
@@ -78,7 +82,7 @@ impl App {
             if read.is_current || read.is_held || self.are_settings_held().await? {
                 return Ok(());
             }
-            if Instant::now() >= deadline {
+            if self.device.now() >= deadline {
                 return Err(Error::Unreachable);
             }
             sleep(SETTINGS_POLL).await;
@@ -91,7 +95,7 @@ impl App {
         if !self.device.device_status().borrow().state.is_connected() {
             return Err(Error::Unreachable);
         }
-        let hurried = self.until(Instant::now() + PATIENCE).device;
+        let hurried = self.until(self.device.now() + PATIENCE).device;
         let read = ask_chat!(hurried, ChatCommand::ReadOwnChat { anew: true } => OwnChat).await?;
         if read.is_current || read.is_held { Ok(()) } else { Err(Error::Unreachable) }
     }

@@ -304,8 +304,7 @@ async fn a_keyed_file_counts_the_lost_time_of_its_upload() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it outlasted its timeout")]
-async fn known_issue_a_setting_outlasts_its_timeout_if_only_a_later_step_lacks_its_shard() {
+async fn a_setting_keeps_its_timeout_if_only_a_later_step_lacks_its_shard() {
     let began = Instant::now();
     let (outcome, _) = run(Command::Mute { chat: TEAM.to_string() }, |command| match command {
         Ask::Sync | Ask::Chat(ChatCommand::Submit(_)) => Err(Error::Unreachable),
@@ -313,7 +312,28 @@ async fn known_issue_a_setting_outlasts_its_timeout_if_only_a_later_step_lacks_i
     })
     .await;
     assert!(outcome.is_err());
-    assert!(began.elapsed() < App::TIMEOUT * 3 / 2, "it outlasted its timeout");
+    assert!(began.elapsed() < App::TIMEOUT * 12 / 10, "it outlasted its timeout");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_by_label_keeps_its_timeout_in_an_outage() {
+    let began = Instant::now();
+    let removal = serde_json::from_str(r#"{"device": {"remove": {"devices": ["phone"]}}}"#);
+    let (outcome, _) = run(removal.unwrap(), |command| match command {
+        Ask::Devices => Ok(Reply::Devices(vec![lanternpost_client::DeviceInfo {
+            device: lanternpost_client::DeviceId([2; 32]),
+            label: "phone".into(),
+            approved_by: Vec::new(),
+        }])),
+        Ask::ClusterTime => Ok(Reply::Count(0)),
+        Ask::Departures => Ok(Reply::Departures(Default::default())),
+        Ask::Notices => Ok(Reply::Notices(Vec::new())),
+        Ask::Remove(_) | Ask::Chat(ChatCommand::ReadOwnChat { .. }) => Err(Error::Unreachable),
+        command => with_team(command),
+    })
+    .await;
+    assert_eq!(outcome, Err(Error::Unreachable));
+    assert!(began.elapsed() < App::TIMEOUT * 11 / 10, "it outlasted its timeout");
 }
 
 #[tokio::test(start_paused = true)]

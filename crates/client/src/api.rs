@@ -230,6 +230,12 @@ pub enum Event {
     /// The state has changed, or is `Current` again after a lag too short to report. `Current`,
     /// `Holding` and `Behind` only repeat what this says.
     State(state::SyncState),
+    /// Something large has got further, such as the upload of a large group's key, or the fetching of a
+    /// long history of changes. The open commands have been given back nearly all the time that it took.
+    Extended {
+        /// By how much their deadlines were put off.
+        by_ms: u64,
+    },
 }
 
 /// A problem that no command was waiting to hear of.

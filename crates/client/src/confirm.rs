@@ -91,6 +91,10 @@ impl Confirmations {
         }
     }
 
+    pub fn extend_deadlines(&mut self, by_ms: u64) {
+        self.0.values_mut().for_each(|it| it.deadline_ms = it.deadline_ms.saturating_add(by_ms));
+    }
+
     /// Takes a command's reply. It gives the caller's, or the step that comes first.
     pub fn on_reply(
         &mut self,

@@ -130,7 +130,8 @@ impl Device {
         self.cx.session.versions.is_too_old
     }
 
-    /// Starts a command, which ends in one [`Output::Reply`] within `timeout_ms`.
+    /// Starts a command, which ends in one [`Output::Reply`] within `timeout_ms`, unless that is
+    /// [extended](Event::Extended).
     pub fn command(&mut self, now_ms: u64, id: CommandId, command: Command, timeout_ms: u64) {
         self.advance(now_ms);
         self.cx.open_commands.insert(id);
@@ -143,6 +144,12 @@ impl Device {
         match self.files.as_mut().filter(|_| input.link().is_of_second_session()) {
             Some(files) => files.handle(self.cx.now_ms, input),
             None => self.cx.session.handle(self.cx.now_ms, input),
+        }
+        if let Some(by_ms) = self.cx.session.take_extension_ms() {
+            self.cx.confirmations.extend_deadlines(by_ms);
+            self.account.extend_deadlines(by_ms);
+            self.chats.extend_deadlines(&mut self.cx, by_ms);
+            self.cx.emit(Event::Extended { by_ms });
         }
         self.dispatch();
     }

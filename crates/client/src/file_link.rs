@@ -83,6 +83,7 @@ impl FileLink {
             self.moved_ms = now_ms;
         }
         self.session.handle(now_ms, input);
+        self.moved_ms = self.moved_ms.max(self.session.uploaded_ms());
     }
 
     pub(crate) fn hang_up(&mut self) {
@@ -132,6 +133,7 @@ impl FileLink {
         let bar =
             if cx.removed() { Some(Error::Removed { by: Vec::new() }) } else { cx.shut_out() };
         for (id, open) in self.open.extract_if(.., |_, it| bar.is_some() || end_ms(it) <= now_ms) {
+            self.session.withdraw(|it| *it == Some(id));
             cx.reply(id, Err(bar.clone().unwrap_or(open.obstacle)));
         }
         self.wake_by(self.open.values().map(end_ms).min());

@@ -15,6 +15,7 @@ mod fronts;
 mod inboxes;
 mod lanes;
 mod ledger;
+mod lines;
 mod meter;
 mod nodes;
 mod old_history;

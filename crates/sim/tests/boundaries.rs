@@ -239,10 +239,11 @@ impl Draw {
             14 => Request::Acquaintances { after: self.maybe(|_| AccountId([number as u8; 32])) },
             15 => {
                 let after = FactCursor { count: number, hash: Hash::default() };
-                Request::GroupFacts { chat, after }
+                Request::GroupFacts { chat, after, bytes: None }
             }
             16 => {
-                let listed = ask(Request::GroupFacts { chat, after: Default::default() });
+                let listed =
+                    ask(Request::GroupFacts { chat, after: Default::default(), bytes: None });
                 let Ok(Answer::GroupFacts(page)) = listed else { return None };
                 let renumber = |held| HeldFact { seq: self.number(), ..held };
                 let facts = page.facts.into_iter().map(renumber).collect();

@@ -323,6 +323,8 @@ pub enum Query {
         chat: ChatId,
         #[n(3)]
         after: FactCursor,
+        #[n(4)]
+        bytes: Option<u32>,
     },
     /// Answered [`Outcome::Wakeups`](crate::Outcome::Wakeups).
     #[n(120)]

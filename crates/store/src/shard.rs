@@ -914,9 +914,10 @@ impl Shard {
                 let (asked, restores) = (checkpoints.clone(), account_index >> INDEX_ERA_SHIFT);
                 return Ok(Work::Job(chats.check(account, chat, asked, restores, kv)));
             }
-            Query::GroupFacts { account, chat, after, .. } => {
+            Query::GroupFacts { account, chat, after, bytes, .. } => {
                 let bars = self.held_bars(*chat, kv);
-                return self.chats.group_facts(account, chat, (*after, bars), kv).map(Work::Job);
+                let asked = (*after, *bytes);
+                return self.chats.group_facts(account, chat, (asked, bars), kv).map(Work::Job);
             }
             Query::Resignations { account, chat, times, .. } => {
                 let at = (*times, self.applied);

@@ -22,7 +22,7 @@ impl Bulk {
         }
         from.array().and_then(|_| from.u64()).ok()?;
         let is_ok = variant(&mut from)? == 0;
-        (is_ok && matches!(variant(&mut from)?, 4 | 5 | 13 | 15 | 71)).then_some(Self::Page)
+        (is_ok && matches!(variant(&mut from)?, 4 | 5 | 13 | 15 | 40 | 71)).then_some(Self::Page)
     }
 }
 
@@ -49,6 +49,7 @@ mod tests {
                 entries: Vec::new(),
             }),
             Answer::ChangesSince(Default::default()),
+            Answer::GroupFacts(Default::default()),
             Answer::Piece(Default::default()),
         ] {
             assert_eq!(of(Ok(page)), Some(Bulk::Page));

@@ -257,6 +257,9 @@ pub enum Request {
         /// The `next` of the last answer.
         #[n(1)]
         after: FactCursor,
+        /// As [`Read::bytes`].
+        #[n(2)]
+        bytes: Option<u32>,
     },
     /// What was edited or deleted, of the messages that the caller's account may read, while it was out
     /// of the group. Answered `Amendments`.
@@ -401,6 +404,9 @@ pub enum Request {
     /// Starts or ends the notices [`Pulse`](crate::Notice::Pulse) on this connection. Answered `Done`.
     #[n(170)]
     Pulses(#[n(0)] bool),
+    /// Part of a long call. The last is answered as that call is, and the others as `Ping` is.
+    #[n(162)]
+    Part(#[n(0)] crate::Part),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

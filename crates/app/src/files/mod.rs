@@ -11,7 +11,7 @@ use lanternpost_client::{
     Transfers, Upload, image_type, is_video, remove_location,
 };
 use lanternpost_crypto::Hash;
-use lanternpost_platform::{Instant, unblock};
+use lanternpost_platform::unblock;
 
 pub use self::exchange::FileOrder;
 pub(crate) use self::waiting::uploaded;
@@ -43,7 +43,7 @@ impl App {
         let failure = transfers.upload(upload, &progress).await.err();
         // What is left is only to ask how an earlier try ended.
         let app = match failure.is_some() && !send.keep_trying {
-            true => self.until(deadline.max(Instant::now() + self.device.timeout() / 10)),
+            true => self.until(deadline.max(self.device.now() + self.device.timeout() / 10)),
             false => self.clone(),
         };
         let sent = match failure {
@@ -126,7 +126,7 @@ impl App {
         message: &MessageRef,
         out: &Out,
     ) -> Result<Result<(Self, ChatId, Target), Error>, Error> {
-        let hurried = self.until(Instant::now() + self.device.timeout() / 2);
+        let hurried = self.until(self.device.now() + self.device.timeout() / 2);
         let app = match despite_held(hurried.catch_up(out).await) {
             Ok(()) => self.clone(),
             // The sync may have lacked only shards that have neither.

@@ -48,6 +48,11 @@ impl Call {
         self.deadline <= now && *self.give_up_at.get_or_insert(now + OVERTIME) <= now
     }
 
+    /// The device has put its deadlines off.
+    pub(super) fn extend(&mut self, by: Duration) {
+        (self.deadline, self.give_up_at) = (self.deadline + by, None);
+    }
+
     /// Notes that an owner may have read it.
     pub(super) fn left(self) -> Self {
         Self { has_left: true, ..self }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::Duration;
 
 use lanternpost_client::Error;
 use lanternpost_crypto::Secret;
@@ -12,6 +13,7 @@ use super::call::Call;
 use super::link::{Link, overdue_check};
 use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
 use super::rendezvous;
+use crate::device_status::DeviceStatus;
 
 pub(super) struct Follower {
     reader: Reader,
@@ -44,6 +46,8 @@ impl Follower {
         });
         let (mut waiting, mut untouched) = (BTreeMap::<u64, Call>::new(), BTreeSet::new());
         let (mut id, mut check) = (0, overdue_check());
+        // The owner's own count of the time by which deadlines have been put off.
+        let mut owners_ms = None;
         // The last request that the owner has read, if it has left in good order.
         let farewell = loop {
             tokio::select! {
@@ -62,7 +66,16 @@ impl Follower {
                             call.caller.answer(*reply);
                         }
                     }
-                    Some(Response::DeviceStatus(device_status)) => drop(link.device_status.send_replace(device_status)),
+                    Some(Response::DeviceStatus(device_status)) => {
+                        let told_ms = device_status.extended_ms;
+                        let by_ms = told_ms - owners_ms.replace(told_ms).unwrap_or(told_ms);
+                        if by_ms > 0 {
+                            waiting.values_mut().for_each(|it| it.extend(Duration::from_millis(by_ms)));
+                        }
+                        link.device_status.send_modify(|own| {
+                            *own = DeviceStatus { extended_ms: own.extended_ms + by_ms, ..device_status };
+                        });
+                    }
                     Some(Response::Untouched(id)) => drop(untouched.insert(id)),
                     Some(Response::Bye(last)) => break Some(last),
                     None => break None,

@@ -91,7 +91,7 @@ fn member(device: DeviceId, label: &str) -> DeviceInfo {
 }
 
 async fn find(app: &App, label: &str) -> Result<DeviceId, Error> {
-    Ok(app.find_devices(&[label.into()]).await?[0].0)
+    Ok(app.find_devices(&[label.into()]).await?.0[0].0)
 }
 
 #[tokio::test]

@@ -99,6 +99,8 @@ impl App {
             told_at = (news.tell().await == Ok(true)).then_some(seen.account);
         }
         self.warn(out).await?;
+        // Otherwise the first message would wait for this answer, behind any burst that it is part of.
+        drop(self.device.call(Ask::Chat(ChatCommand::ReadOwnChatForInbox)));
         out.emit(Event::Ready).await?;
         let watching = self.telling_stances(Watch::new(reader, seen, told_held).run(device_status));
         let Some(news) = news else { return watching.await };

@@ -276,6 +276,10 @@ impl Running {
         }
     }
 
+    pub(super) fn extend(&mut self, by_ms: u64) {
+        self.deadline_ms = self.deadline_ms.saturating_add(by_ms);
+    }
+
     pub(super) fn awaits_name(&self, name: &str) -> bool {
         matches!(&self.wait, Some(Wait::Name(awaited, _)) if awaited == name)
     }

@@ -205,6 +205,11 @@ impl Account {
         }
     }
 
+    pub(crate) fn extend_deadlines(&mut self, by_ms: u64) {
+        self.flows.values_mut().for_each(|flow| flow.extend(by_ms));
+        self.parked.iter_mut().for_each(|it| it.deadline_ms = it.deadline_ms.saturating_add(by_ms));
+    }
+
     pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
         self.own.sign_out(cx);
         // A rotation that has not left may be needless by the next connection, whose facts will say.

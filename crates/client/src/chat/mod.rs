@@ -357,6 +357,20 @@ impl Chats {
         self.commands.attempt(cx, &mut self.scheduler, names, open);
     }
 
+    /// Puts off the deadline of every command and job, but for signals, which are soon outdated.
+    pub(crate) fn extend_deadlines(&mut self, cx: &mut Ctx, by_ms: u64) {
+        self.commands.extend(by_ms);
+        self.awaited.values_mut().for_each(|it| it.extend(by_ms));
+        let busy = self.scheduler.active().map(|(it, _)| it);
+        let busy = busy.filter(|it| it.outbox.is_some() || !it.additions.is_empty());
+        for chat in Vec::from_iter(busy.map(|it| it.chat)) {
+            self.scheduler.update(cx, chat, |_, it, _| {
+                it.outbox.iter_mut().flat_map(|it| &mut it.jobs).for_each(|job| job.extend(by_ms));
+                it.additions.extend(by_ms);
+            });
+        }
+    }
+
     fn await_end(&mut self, cx: &Ctx, chat: ChatId, caller: (CommandId, u64), need: Need) {
         let inbox = self.scheduler.shared.history.inbox.last();
         self.awaited.entry(chat).or_insert(OneChat::new(chat)).wait(cx, inbox, caller, need);

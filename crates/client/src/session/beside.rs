@@ -27,6 +27,7 @@ impl<T> Session<T> {
             }
             self.nodes.list.clone_from(&first.nodes.list);
         }
+        self.versions.own = first.versions.own;
         self.nodes.home = first.active.as_ref().map(|link| link.node.id).or(first.nodes.home);
     }
 }

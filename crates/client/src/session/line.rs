@@ -1,4 +1,4 @@
-//! Sizes the reads of a backlog to the line, so that other answers don't wait long behind their pages.
+//! Sizes the reads of a backlog, and of a group's facts, to the line, so that other answers don't wait long.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,8 @@ const FIRST_READS: usize = 3;
 const BURST_BYTES: u64 = 16 << 10;
 /// A read that is answered this soon has not queued on the line.
 const PROMPT_MS: u64 = 500;
+/// A call that waits this long while other frames keep coming may be behind them.
+const LATE_MS: u64 = 1_000;
 
 /// What one link has shown of its speed.
 pub(super) struct Line {
@@ -22,6 +24,10 @@ pub(super) struct Line {
     received_bytes: u64,
     /// For each open read, when it left and what had been received by then.
     open: BTreeMap<u64, (u64, u64)>,
+    /// The same for pages of groups' facts. Most are tiny, so they take no read's place.
+    lists: BTreeMap<u64, (u64, u64)>,
+    /// When a ping last left to find out whether answers queue on the line, and its id until it is answered.
+    probe: (u64, Option<u64>),
 }
 
 impl Line {
@@ -31,6 +37,8 @@ impl Line {
             most_open: FIRST_READS,
             received_bytes: 0,
             open: BTreeMap::new(),
+            lists: BTreeMap::new(),
+            probe: (0, None),
         }
     }
 
@@ -49,6 +57,11 @@ impl Line {
             limits.push(match request {
                 Request::ChangesSince { backlog: Some(backlog), .. } => &mut backlog.bytes,
                 Request::Read(read) if catches_up(read) => read.bytes.get_or_insert(u32::MAX),
+                Request::GroupFacts { bytes, .. } => {
+                    *bytes = u32::try_from(self.window_bytes / 2).ok();
+                    self.lists.insert(*id, (now_ms, self.received_bytes));
+                    continue;
+                }
                 _ => continue,
             });
             self.open.insert(*id, (now_ms, self.received_bytes));
@@ -60,6 +73,25 @@ impl Line {
         }
     }
 
+    /// Bytes keep coming, and a call has waited since `waiting_ms`. Says whether to [probe](Self::note_probe).
+    pub(super) fn wants_probe(&self, now_ms: u64, waiting_ms: u64) -> bool {
+        self.probe.1.is_none() && now_ms >= waiting_ms.max(self.probe.0 + LATE_MS) + LATE_MS
+    }
+
+    /// A ping has left. Unlike the call, it waits for nothing but the line.
+    pub(super) fn note_probe(&mut self, now_ms: u64, id: u64) {
+        self.probe = (now_ms, Some(id));
+    }
+
+    /// Bytes keep coming. Says whether answers queue behind them.
+    pub(super) fn note_inflow(&mut self, now_ms: u64) -> bool {
+        let is_backed_up = self.probe.1.is_some() && now_ms >= self.probe.0 + PROMPT_MS;
+        if is_backed_up && self.received_bytes == 0 {
+            self.window_bytes = BURST_BYTES;
+        }
+        is_backed_up
+    }
+
     /// Takes an answer. `trickled_ms` is when the link last carried part of a frame that took long.
     pub(super) fn note(
         &mut self,
@@ -67,6 +99,13 @@ impl Line {
         (id, result): (u64, &Result<Answer, Failure>),
         trickled_ms: Option<u64>,
     ) {
+        self.probe.1.take_if(|probe| *probe == id);
+        if let (Some(asked), Ok(Answer::GroupFacts(page))) = (self.lists.remove(&id), result)
+            && page.more
+        {
+            let bytes = lanternpost_wire::cbor::encoded_len(page) as u64;
+            return self.note_page(now_ms, asked, bytes, trickled_ms);
+        }
         let Some(asked) = self.open.remove(&id) else { return };
         self.most_open += usize::from(trickled_ms.is_none() || now_ms < asked.0 + PROMPT_MS);
         if let Ok(
@@ -120,6 +159,19 @@ mod tests {
         let mut slow = Line::new();
         slow.note_page(2_000, (0, 0), 60_000, Some(1_900));
         assert_eq!([&fitted, &fitted, &Request::Ping].map(slow.room()), [true, false, true]);
+    }
+
+    #[test]
+    fn a_late_ping_amid_other_frames_shows_a_slow_line_and_a_prompt_one_does_not() {
+        let mut line = Line::new();
+        assert_eq!([5_900, 6_000].map(|now_ms| line.wants_probe(now_ms, 5_000)), [false, true]);
+        line.note_probe(6_000, 7);
+        line.note(6_050, (7, &Ok(Answer::Done)), None);
+        assert!(!line.note_inflow(7_000) && !line.wants_probe(7_000, 5_000));
+        assert_eq!(line.window_bytes, FIRST_WINDOW_BYTES);
+        line.note_probe(8_000, 8);
+        assert_eq!([8_400, 8_800].map(|now_ms| line.note_inflow(now_ms)), [false, true]);
+        assert_eq!(line.window_bytes, BURST_BYTES);
     }
 
     #[test]

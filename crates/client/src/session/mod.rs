@@ -8,6 +8,7 @@ mod beside;
 mod calls;
 mod crowding;
 mod dialling;
+mod extension;
 mod fronts;
 mod line;
 mod nodes;
@@ -18,6 +19,8 @@ mod standby;
 mod takeover;
 #[cfg(test)]
 mod tests;
+mod transfers;
+mod uplink;
 mod versions;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -31,6 +34,7 @@ use lanternpost_wire::{
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
 use self::crowding::Crowding;
+use self::extension::Extension;
 use self::fronts::{Parting, Passage};
 use self::line::Line;
 use self::nodes::Nodes;
@@ -40,6 +44,7 @@ use self::sight::Sight;
 use self::standby::{Member, Watch};
 use self::takeover::Cover;
 pub use self::takeover::KEPT_AHEAD_MS;
+use self::uplink::Uplink;
 use self::versions::Versions;
 use crate::{Failover, Input, LinkId, Output};
 
@@ -135,7 +140,10 @@ pub(crate) struct Session<T> {
     pub(crate) versions: Versions,
     failover: Failover,
     nodes: Nodes,
-    calls: Calls<(T, Option<Lane>)>,
+    /// The uplink's own are for nothing.
+    calls: Calls<Option<(T, Option<Lane>)>>,
+    uplink: Uplink<(T, Option<Lane>)>,
+    extension: Extension,
     refusals: Refusals,
     crowding: Crowding,
     /// By lane.
@@ -193,6 +201,8 @@ impl<T> Session<T> {
             idle_ping_ms: IDLE_PING_MS * 3 / 4 + nodes.jitter(IDLE_PING_MS / 4),
             nodes,
             calls: Calls::new(),
+            uplink: Uplink::default(),
+            extension: Extension::default(),
             refusals: Refusals::default(),
             crowding: Crowding::default(),
             overloads: Default::default(),
@@ -238,7 +248,7 @@ impl<T> Session<T> {
         self.active.as_ref().and_then(|link| Some((link.binding?, link.node.addr.as_str())))
     }
 
-    /// When the active link last carried part of a frame that takes long.
+    /// When the active link last carried part of a frame that takes long, or others that answers wait behind.
     pub(crate) fn trickled_ms(&self) -> Option<u64> {
         self.active.as_ref()?.trickled_ms
     }
@@ -260,7 +270,11 @@ impl<T> Session<T> {
         }
         match (&self.active, lane.and_then(|lane| self.overloads[lane as usize].refusal(now_ms))) {
             (None, _) => self.refuse(tag),
-            (Some(_), None) => self.calls.push((tag, lane), request),
+            (Some(_), None) => {
+                if let Some((tag, request)) = self.uplink.offer(now_ms, (tag, lane), request) {
+                    self.calls.push(tag, request);
+                }
+            }
             (Some(_), Some(failure)) => {
                 self.session_events
                     .push_back(SessionEvent::Answer(tag, Err(Lost::Failed(failure))));
@@ -323,11 +337,13 @@ impl<T> Session<T> {
         };
         let is_late = |sent_ms: u64| now_ms >= sent_ms.max(link.heard_ms) + DOUBT_MS;
         link.was_slow |= self.calls.oldest_ms().is_some_and(is_late);
+        let heard_ms = link.heard_ms;
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         link.passage.is_blocked = false;
         let is_progress = matches!(input, Input::Progress(_));
         if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
             link.trickled_ms = Some(now_ms);
+            self.extension.note_trickle(now_ms, heard_ms, self.uplink.is_loaded());
         }
         if let Input::Frame(_, frame) = &input
             && let Some(request) = self.versions.hear(frame)
@@ -336,7 +352,7 @@ impl<T> Session<T> {
         }
         match input {
             Input::Certified(..) | Input::Connected(..) | Input::Busy(..) | Input::Front(..) => {}
-            Input::Progress(_) => link.progress_ms = Some(now_ms),
+            Input::Progress(_) => self.note_inflow(now_ms),
             Input::Closed(_) => {
                 self.note_loss(now_ms);
                 self.reject_node(now_ms)
@@ -344,7 +360,11 @@ impl<T> Session<T> {
             Input::Frame(_, FromNode::Answer { id, mut result }) => {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
-                let (tag, lane) = self.calls.answered(id, now_ms).unzip();
+                self.extension.note_answer(now_ms, id, &result);
+                if let Some(uploaded) = self.uplink.note_answer(now_ms, id) {
+                    self.extension.note_moved(now_ms, uploaded);
+                }
+                let (tag, lane) = self.calls.answered(id, now_ms).flatten().unzip();
                 if let Ok(Answer::Welcome(welcome)) = &result {
                     (self.is_welcomed, self.nodes.second) = (true, welcome.standby);
                 }
@@ -439,10 +459,17 @@ impl<T> Session<T> {
         // A call that makes the device move is better made on its next link.
         let is_moving = self.accusers().any(Link::is_sound_standby);
         if let Some(link) = self.active.as_mut().filter(|_| !is_moving) {
+            while let Some((tag, request)) = self.uplink.release(self.versions.has_parts()) {
+                self.calls.push(tag, request);
+            }
             let mut has_room = link.line.room();
             let mut frames =
                 Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms, &mut has_room)));
             link.line.fit(now_ms, &mut frames);
+            for call in &frames {
+                self.uplink.note_sent(now_ms, call);
+                self.extension.note_sent(now_ms, call);
+            }
             self.outputs
                 .extend(frames.into_iter().map(|frame| Output::Send { link: link.id, frame }));
         }
@@ -620,8 +647,10 @@ impl<T> Session<T> {
         self.outputs.push_back(Output::Close(link.id));
         self.sight.has_pulses = false;
         self.is_needed |= !self.calls.is_idle();
-        let lost =
-            self.calls.abandon().map(|((tag, _), lost)| SessionEvent::Answer(tag, Err(lost)));
+        self.extension.on_link_closed();
+        let lost = self.calls.abandon().filter_map(|(tag, lost)| Some((tag?, lost)));
+        let lost = lost.chain(self.uplink.abandon().map(|tag| (tag, Lost::NotSent)));
+        let lost = lost.map(|((tag, _), lost)| SessionEvent::Answer(tag, Err(lost)));
         self.session_events.extend(lost.chain([SessionEvent::Down]));
         (self.sent_away, self.member, self.rest_until_ms) = (false, None, 0);
     }

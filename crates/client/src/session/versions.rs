@@ -20,6 +20,11 @@ impl Versions {
         self.own.min(self.active)
     }
 
+    /// Whether a long call may go in parts.
+    pub(super) fn has_parts(&self) -> bool {
+        self.agreed() >= lanternpost_wire::PARTS_VERSION
+    }
+
     /// Notes what `frame` says of versions, and returns any call that follows from that.
     pub(super) fn hear(&mut self, frame: &FromNode) -> Option<Request> {
         self.is_too_old &= !matches!(frame, FromNode::Answer { .. });

@@ -24,6 +24,8 @@ pub struct Gate {
     signatures: Bucket,
     /// The author of the last entry, and nearly always of the next.
     author: Option<Arc<Verifier>>,
+    /// What has come of a call in parts.
+    parts: Vec<u8>,
 }
 
 /// A call that has passed every check but those of its entry's or facts' signatures.
@@ -55,6 +57,7 @@ impl Gate {
             ids: IdWindow::default(),
             signatures: Bucket::default(),
             author: None,
+            parts: Vec::new(),
         }
     }
 
@@ -75,19 +78,28 @@ impl Gate {
         if !self.ids.admit(id) {
             return Ok(None);
         }
+        let (request, bytes) = self.joined(request, frame.len())?;
         let request = self.well_formed(&request).map(|()| request);
         let append = request.as_ref().ok().and_then(Request::append);
         let author = append.map(|append| self.author_of(&append.entry));
         Ok(Some(Parsed {
-            call: Checked {
-                id,
-                request,
-                hash: Hash::default(),
-                bytes: frame.len() as u64,
-                last_push,
-            },
+            call: Checked { id, request, hash: Hash::default(), bytes: bytes as u64, last_push },
             author,
         }))
+    }
+
+    /// The request that one of so many `bytes` stands for, and its size.
+    fn joined(&mut self, request: Request, bytes: usize) -> Result<(Request, usize), Denial> {
+        let Request::Part(part) = request else { return Ok((request, bytes)) };
+        match part.join(&mut self.parts)? {
+            Some(frame) => Ok((decode::<Call>(&frame)?.request, frame.len())),
+            None => Ok((Request::Ping, bytes)),
+        }
+    }
+
+    /// The memory that an unfinished call takes.
+    pub fn held_bytes(&self) -> usize {
+        self.parts.capacity()
     }
 
     /// Whether this connection may have the call's facts checked, at `per_s` signatures a second. The
@@ -200,6 +212,7 @@ impl Gate {
                 self.supports(append.entry.since())?;
                 append_within_limits(append)
             }
+            Request::Part(_) => Err(Denial::Malformed("a call in parts is itself a part".into())),
             Request::Unknown(request) => {
                 self.supports(next::answer(request).map(|_| next::VERSION))
             }
@@ -233,6 +246,11 @@ impl Parsed {
     /// Whether this makes the connection a standby, which a full runtime may close.
     pub fn is_standby(&self) -> bool {
         matches!(self.call.request, Ok(Request::Standby(_) | Request::SignInStandby(_)))
+    }
+
+    /// The size of its frame, with any parts that went before.
+    pub fn bytes(&self) -> usize {
+        self.call.bytes as usize
     }
 
     /// The call's id, for a runtime that refuses it unchecked when overloaded.

@@ -168,7 +168,7 @@ impl Device {
                     } else if gate.affords(&call, now_ms, signatures_per_s) {
                         // The worker takes a piece as quickly as a small call.
                         let most = if call.is_piece() { BULK_BYTES } else { usize::MAX };
-                        batch.bytes += frame.len().min(most) + size_of::<Parsed>();
+                        batch.bytes += call.bytes().min(most) + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         calls.push(call);
                     } else {
@@ -492,7 +492,8 @@ impl Sockets {
         let device = &mut self.devices[slot];
         let held = device.stream.own_bytes()
             + device.stream.inbound.capacity()
-            + device.decoder.held_bytes();
+            + device.decoder.held_bytes()
+            + if let Stage::Open(gate) = &device.stage { gate.held_bytes() } else { 0 };
         self.held_bytes = self.held_bytes + held - std::mem::replace(&mut device.held_bytes, held);
     }
 

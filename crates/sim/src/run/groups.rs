@@ -305,7 +305,7 @@ fn stored_facts(
     for who in devices.keys() {
         let ((account, keys), after) = (world.keys(*who), Default::default());
         if let Ok(Answer::GroupFacts(page)) =
-            world.ask(1, account, &keys, Request::GroupFacts { chat, after })
+            world.ask(1, account, &keys, Request::GroupFacts { chat, after, bytes: None })
         {
             kept.extend(
                 page.facts

@@ -51,6 +51,7 @@ pub(super) struct Connections {
     /// The nodes that devices can't reach, and the frames that wait for each.
     unreachable: BTreeMap<NodeId, Vec<super::Step>>,
     pub fronts: Fronts,
+    pub lines: super::lines::Lines,
 }
 
 struct Connection {
@@ -68,8 +69,18 @@ struct Connection {
     /// Whether it waits for its handshake, and is told so.
     is_in_line: bool,
     lost_a_push: bool,
+    parts: Vec<u8>,
     requests: BTreeMap<u64, Request>,
     answers: Vec<Result<Answer, Failure>>,
+}
+
+impl Connection {
+    /// The call that `call` is the last part of.
+    fn joined(&mut self, call: &Call) -> Option<Call> {
+        let Request::Part(part) = &call.request else { return None };
+        let frame = part.join(&mut self.parts).expect("a device's parts are in order")?;
+        Some(Call { id: call.id, ..decode(&frame).expect("a device's frame parses") })
+    }
 }
 
 const UP: usize = 0;
@@ -302,19 +313,20 @@ impl World {
 
     pub(super) fn send_up(&mut self, who: Who, link: LinkId, mut call: Call) {
         let Some(&conn) = self.connections.by_link.get(&(who, link)) else { return };
-        let verdict = self
-            .connections
-            .filter
-            .as_mut()
-            .map_or(Verdict::Pass, |filter| filter(who, Frame::Up(&mut call)));
+        // With its last part, a filter is shown the whole call, which it can't change any more.
+        let mut whole = self.connection(conn).joined(&call);
+        let shown = Frame::Up(whole.as_mut().unwrap_or(&mut call));
+        let verdict =
+            self.connections.filter.as_mut().map_or(Verdict::Pass, |filter| filter(who, shown));
         self.note(format_args!("d{} c{conn} -> {call:?}", who.0));
         let bytes = call.frame(self.config(who).version());
         self.witness(&bytes);
+        self.hold_for_line((who, conn), UP, bytes.len());
         let may_overtake = matches!(
             call.request,
             Request::Append(_) | Request::ChangeGroup { .. } | Request::CancelAttempts { .. }
         );
-        self.connection(conn).requests.insert(call.id, call.request);
+        self.connection(conn).requests.insert(call.id, whole.unwrap_or(call).request);
         let step = move |world: &mut World| world.reach_node(conn, &bytes);
         if self.chance(self.weather.repeated) {
             let delay_ms = self.connection(conn).last_ms[UP].saturating_sub(self.now_ms);
@@ -328,6 +340,12 @@ impl World {
     pub(super) fn hold_down(&mut self, from: NodeId, conn: ConnId, bytes: usize) {
         let at_ms = self.now_ms + self.drag_ms(from, bytes);
         let last_ms = &mut self.connection(conn).last_ms[DOWN];
+        *last_ms = at_ms.max(*last_ms);
+    }
+
+    fn hold_for_line(&mut self, (who, conn): (Who, ConnId), way: usize, bytes: usize) {
+        let at_ms = self.pass_line((who, conn), way, bytes);
+        let last_ms = &mut self.connection(conn).last_ms[way];
         *last_ms = at_ms.max(*last_ms);
     }
 
@@ -359,6 +377,7 @@ impl World {
             let delay_ms = self.latency_ms(1.0);
             self.after(delay_ms, arrival(conn, frame.clone()));
         }
+        self.hold_for_line((who, conn), DOWN, bytes.len());
         if let Some(delay_ms) = self.tear_ms(&frame) {
             return self.after(delay_ms, move |world| {
                 world.tear(&mut frame);
@@ -431,6 +450,7 @@ impl World {
             dead: false,
             is_in_line: false,
             lost_a_push: false,
+            parts: Vec::new(),
             requests: BTreeMap::new(),
             answers: Vec::new(),
         };

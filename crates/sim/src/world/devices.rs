@@ -22,6 +22,8 @@ pub struct Ticket(pub(super) u64);
 #[derive(Default)]
 pub(super) struct Devices {
     slots: Vec<Slot>,
+    /// By how much devices have put their deadlines off, since that was last looked at.
+    extended_ms: u64,
     replies: BTreeMap<Ticket, Result<Reply, Error>>,
 }
 
@@ -208,9 +210,12 @@ impl World {
 
     /// As [`finish`](Self::finish), with whether the backup has the change that the command made.
     pub fn finish_with_backup(&mut self, ticket: Ticket) -> Result<WithBackup<Reply>, Error> {
-        self.run_until(self.timeout_ms + 1_000, |world| {
-            world.devices.replies.contains_key(&ticket)
-        });
+        let mut left_ms = self.timeout_ms + 1_000;
+        let is_over = |world: &mut Self| world.devices.replies.contains_key(&ticket);
+        self.devices.extended_ms = 0;
+        while left_ms > 0 && !self.run_until(left_ms, is_over) {
+            left_ms = std::mem::take(&mut self.devices.extended_ms);
+        }
         self.reply_with_backup(ticket).expect("a command ends within its time limit")
     }
 
@@ -269,6 +274,9 @@ impl World {
                 Output::Reply(id, reply) => self.answer(who, Ticket(id.0), reply),
                 Output::Event(event) => {
                     self.note(format_args!("d{} reports {event:?}", who.0));
+                    if let Event::Extended { by_ms } = event {
+                        self.devices.extended_ms += by_ms;
+                    }
                     self.devices.slots[who.0].events.push(event);
                 }
             }

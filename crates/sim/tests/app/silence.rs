@@ -1,4 +1,4 @@
-//! A line that goes silent under a device which someone looks at.
+//! A line that goes silent, or is only slow, under a device which someone looks at.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -38,4 +38,21 @@ async fn a_watch_says_within_5_s_that_its_line_is_silent() {
         let is_told = stage.run_until(5_000, |_| watch.count("event", "offline") == 1).await;
         assert!(is_told, "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_prints_a_burst_as_it_passes_a_slow_line_and_stays_online() {
+    let mut world = World::new(1, 3);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "hello");
+    world.sync(bob);
+    let mut stage = Stage::new(world);
+    let watch = start(&stage.open(ada), json!({"watch": {}}));
+    stage.run_for(5_000).await;
+    stage.world.set_line(ada, [100_000, 10_000]);
+    let text = "x".repeat(500);
+    (0..200).for_each(|_| _ = stage.world.start_send(bob, "@ada", &text));
+    assert!(stage.run_until(3_000, |_| watch.count("text", &text) >= 10).await, "it waits");
+    assert!(stage.run_until(30_000, |_| watch.count("text", &text) == 200).await);
+    assert_eq!(watch.count("event", "offline"), 0);
 }

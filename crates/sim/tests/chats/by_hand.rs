@@ -91,7 +91,7 @@ impl Pen {
 
 /// A group's facts, as the store lists them to `who`.
 pub fn listed(world: &mut World, who: Who, chat: ChatId) -> Vec<HeldFact> {
-    match ask_as(world, who, Request::GroupFacts { chat, after: Default::default() }) {
+    match ask_as(world, who, Request::GroupFacts { chat, after: Default::default(), bytes: None }) {
         Answer::GroupFacts(page) => page.facts,
         other => panic!("not facts: {other:?}"),
     }

@@ -32,6 +32,7 @@ mod restores;
 mod round_trips;
 mod sending;
 mod signals;
+mod slow_lines;
 mod starting_over;
 mod succession;
 mod thieves;

@@ -214,7 +214,7 @@ fn shape(world: &mut World, who: Who, chat: ChatId) -> (String, Vec<String>, Vec
     let name = |id| {
         info.members.iter().find(|it| it.account == id).expect("the store has it").name.clone()
     };
-    let request = Request::GroupFacts { chat, after: Default::default() };
+    let request = Request::GroupFacts { chat, after: Default::default(), bytes: None };
     let Answer::GroupFacts(page) = ask_as(world, who, request) else { panic!("no facts") };
     let mut group = lanternpost_group::Group::new(chat);
     let facts = page

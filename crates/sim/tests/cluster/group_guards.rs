@@ -15,7 +15,7 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
     let chat = world.create_group(ada, "club", &["bob"]);
     let ((account, keys), (_, other_keys)) = (world.keys(ada), world.keys(bob));
     let mut ask = |request| world.ask(1, account, &keys, request);
-    let listed = ask(Request::GroupFacts { chat, after: Default::default() });
+    let listed = ask(Request::GroupFacts { chat, after: Default::default(), bytes: None });
     let (Ok(Answer::GroupFacts(mut page)), Ok(Answer::Chat(state))) =
         (listed, ask(Request::Open(chat)))
     else {

@@ -48,14 +48,14 @@ impl Chats {
         &self,
         account: &AccountId,
         chat: &ChatId,
-        (after, bars): (FactCursor, Vec<HeldBar>),
+        (asked, bars): ((FactCursor, Option<u32>), Vec<HeldBar>),
         kv: &Kv,
     ) -> Result<ReadJob, Denial> {
         let (log, access) = self.authorise(account, chat, kv)?;
         let (history, (_, head)) = (kv.history(), access.head(*chat, &log));
         let bars = Some(bars).filter(|it| access.is_member() && !it.is_empty());
         Ok(ReadJob::new(move || {
-            let page = group::page(&history, log.shelf, after, head.seq)?;
+            let page = group::page(&history, log.shelf, asked, head.seq)?;
             Ok(answer(Answer::GroupFacts(GroupFacts { bars: bars.clone(), ..page })))
         }))
     }

@@ -94,8 +94,13 @@ pub fn rekey(w: &mut World, pen: &mut Pen, generation: u64) -> Answered {
 }
 
 fn page(w: &mut World, pen: &Pen, after: FactCursor) -> Result<GroupFacts, Denial> {
-    let query =
-        Query::GroupFacts { account: id(pen), asker: Default::default(), chat: pen.chat, after };
+    let query = Query::GroupFacts {
+        account: id(pen),
+        asker: Default::default(),
+        chat: pen.chat,
+        after,
+        bytes: None,
+    };
     let Answer::GroupFacts(page) = w.ask(query)? else { panic!("not facts") };
     Ok(page)
 }

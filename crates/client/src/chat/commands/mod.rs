@@ -83,6 +83,16 @@ impl Commands {
             })
     }
 
+    /// A process that is handing its device over does not stay for a transfer.
+    pub fn extend(&mut self, by_ms: u64) {
+        for open in
+            self.waiting.iter_mut().filter(|it| !matches!(it.command, ChatCommand::HoldSends))
+        {
+            open.deadline_ms = open.deadline_ms.saturating_add(by_ms);
+        }
+        self.searches.iter_mut().for_each(|search| search.extend(by_ms));
+    }
+
     pub fn next_deadline_ms(&self) -> Option<u64> {
         let searches = self.searches.iter().map(|search| search.due_ms);
         self.waiting.iter().map(|open| open.deadline_ms).chain(searches).min()

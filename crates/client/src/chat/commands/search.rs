@@ -30,6 +30,10 @@ impl Search {
         Self { id, deadline_ms, too_early, heard_ms: None, due_ms: deadline_ms }
     }
 
+    pub fn extend(&mut self, by_ms: u64) {
+        self.deadline_ms = self.deadline_ms.saturating_add(by_ms);
+    }
+
     /// Answers the command, or says that it still waits.
     pub fn waits(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
         let questions = scheduler.shared.listing.questions;

@@ -131,6 +131,8 @@ pub enum Table {
     ChainEndFacts = 187,
     /// By chat, author and device: the chain ends that name facts, as they were signed.
     NamingChainEnds = 188,
+    /// By chat and cursor: the pages of a list of facts that has yet to come whole.
+    FactPages = 189,
     /// By chat: what an old group's changes came to, if the store may have lost some.
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's chain end.

@@ -9,7 +9,7 @@ use lanternpost_wire::HeldFact;
 use super::exchange::Incoming;
 use super::held::{HeldFacts, Turnover, is_line};
 use super::view::{GroupView, Listing};
-use super::{Evidence, MemberState, credentials};
+use super::{Evidence, MemberState, credentials, pages};
 use crate::Ctx;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::log::Log;
@@ -39,6 +39,9 @@ impl MemberState {
         if let Some(incoming) = self.exchange.incoming.take_if(|it| it.is_complete) {
             match self.check_list(cx, evidence, &incoming) {
                 Ok(grown) => {
+                    if incoming.is_long {
+                        pages::forget(&mut cx.db, self.chat);
+                    }
                     let has_grown = !incoming.facts.is_empty();
                     self.take_list(cx, evidence.log, incoming, grown);
                     self.end_fetch(cx, has_grown);

@@ -14,7 +14,7 @@ use lanternpost_wire::{
 
 use super::bars::{self, Bars};
 use super::view::GroupView;
-use super::{MemberState, credentials};
+use super::{MemberState, credentials, pages};
 use crate::chat::calls;
 
 use crate::calls::Purpose;
@@ -68,13 +68,15 @@ pub struct Exchange {
     pub fault: Option<Error>,
 }
 
-/// Pages of the store's list whose signatures are good. Nothing else of them is checked or kept yet.
+/// Pages of the store's list whose signatures are good. Nothing else of them is checked yet.
 #[derive(Default)]
 pub(super) struct Incoming {
     pub from_start: bool,
     pub facts: Vec<(Fact, HeldFact)>,
     pub next: FactCursor,
     pub is_complete: bool,
+    /// Whether any of them is kept in [`pages`].
+    pub is_long: bool,
 }
 
 impl Exchange {
@@ -234,8 +236,11 @@ impl MemberState {
             }
             it.cue = None;
             it.incoming.iter_mut().for_each(|incoming| incoming.is_complete = false);
-            let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
-            return calls::call(cx, log, Purpose::GroupFacts, Request::GroupFacts { chat, after });
+            while let Some(page) = pages::after(&cx.db, chat, self.next_place()) {
+                self.take_page(cx, page);
+            }
+            let request = Request::GroupFacts { chat, after: self.next_place(), bytes: None };
+            return calls::call(cx, log, Purpose::GroupFacts, request);
         }
         let kept = self.held.as_ref().map(|held| held.credentials()).unwrap_or_default();
         let facts = credentials::next_offer(cx, &it.lost, kept);
@@ -244,6 +249,12 @@ impl MemberState {
         cx.db.put(Table::OwedRecords.of(chat), &());
         let purpose = Purpose::ReturnFacts(facts.len());
         calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts, seats: None });
+    }
+
+    /// The place after which the store's list is to go on.
+    fn next_place(&self) -> FactCursor {
+        let listed = || self.roster.view.as_ref().map(|view| view.listing.cursor);
+        self.exchange.incoming.as_ref().map(|it| it.next).or_else(listed).unwrap_or_default()
     }
 
     pub fn on_facts(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
@@ -256,6 +267,14 @@ impl MemberState {
                 return self.exchange.retry.back_off(cx, 1, MAX_RETRY_MS);
             }
         };
+        if page.from_start && self.exchange.incoming.as_ref().is_some_and(|it| it.is_long) {
+            pages::forget(&mut cx.db, self.chat);
+        }
+        pages::keep(&mut cx.db, self.chat, self.next_place(), &page);
+        self.take_page(cx, page);
+    }
+
+    fn take_page(&mut self, cx: &mut Ctx, page: GroupFacts) {
         let encoded = page.facts.iter().map(|it| it.bytes.clone()).collect();
         let facts = match Fact::verify_all(encoded, &cx.config.operator_key, &mut cx.rng) {
             Ok(facts) => facts,
@@ -270,6 +289,7 @@ impl MemberState {
             ..Incoming::default()
         });
         incoming.is_complete = !page.more || facts.is_empty();
+        incoming.is_long |= !incoming.is_complete;
         for (fact, held) in facts.into_iter().zip(page.facts) {
             // The store's own cursor could cover facts that it has left out.
             incoming.next = incoming.next.after(fact.id(), held.seq);
@@ -305,6 +325,7 @@ impl MemberState {
             _ => Error::refused(format!("the cluster's record of this group is wrong: {invalid}")),
         });
         it.incoming = None;
+        pages::forget(&mut cx.db, self.chat);
         it.retry.back_off(cx, 1, MAX_RETRY_MS);
         self.view_mut().is_behind = true;
     }

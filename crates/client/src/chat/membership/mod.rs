@@ -3,8 +3,8 @@
 //! A group's members follow from its facts. `exchange` fetches those and gives lost ones back
 //! with their signers' `credentials`, `admit` checks them, `held` keeps them, and `view` is what follows from them. Key records say who
 //! has been given each key: `verify` checks those against the facts and moves the `roster` on.
-//! `older` defers those of a long history, `ratify` deals with the changes of stolen devices, and
-//! `legacy` with groups that are older than facts.
+//! `pages` keeps a long list while it comes. `older` defers the records of a long history, `ratify` deals with
+//! the changes of stolen devices, and `legacy` with groups that are older than facts.
 
 mod admit;
 mod bars;
@@ -15,6 +15,7 @@ mod exchange;
 mod held;
 mod legacy;
 mod older;
+mod pages;
 mod ratify;
 pub mod roster;
 mod title;

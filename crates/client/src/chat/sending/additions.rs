@@ -37,6 +37,10 @@ impl Additions {
         self.0.extend(commands.into_iter().map(|id| Caller { id, read_by_ms, deadline_ms }));
     }
 
+    pub fn extend(&mut self, by_ms: u64) {
+        self.0.iter_mut().for_each(|it| it.deadline_ms = it.deadline_ms.saturating_add(by_ms));
+    }
+
     /// Answers the callers whose wait is over.
     pub fn answer(&mut self, cx: &mut Ctx, chat: ChatId, owed: Owed, alarm: &mut Alarm) {
         let may_wait = !cx.removed() && cx.shut_out().is_none();

@@ -190,6 +190,13 @@ impl Job {
         }
     }
 
+    pub fn extend(&mut self, by_ms: u64) {
+        for at_ms in [&mut self.deadline_ms, &mut self.last_call_ms, &mut self.last_crowded_call_ms]
+        {
+            *at_ms = at_ms.saturating_add(by_ms);
+        }
+    }
+
     pub fn is_message(&self) -> bool {
         matches!(self.task, Task::Message { .. })
     }

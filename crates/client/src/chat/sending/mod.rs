@@ -29,6 +29,7 @@ use self::own_ids::IdSearch;
 use self::settle::Unsettled;
 use self::unwritten::Unwritten;
 use crate::Ctx;
+use crate::chat::calls;
 use crate::chat::chains::Chains;
 use crate::chat::common::timing::Alarm;
 use crate::chat::common::tracked::Tracked;
@@ -77,6 +78,7 @@ impl Sender<'_> {
             }
             self.cancel_attempts(cx);
         }
+        calls::withdraw_copies(cx, self.chat, self.outbox.round);
         self.outbox.next_deadline_ms().into_iter().for_each(|at_ms| self.alarm.set(at_ms));
     }
 

@@ -267,6 +267,13 @@ impl Sender<'_> {
         let listed_to = self.members.roster.listed_to().max(self.log.stale_seq);
         let listed_to = listed_to.max(self.log.muted_head);
         let outbox = &mut *self.outbox;
+        // Another member has been quicker with a key record.
+        if generation != outbox.store.generation
+            && outbox.jobs.front().is_some_and(|job| !job.is_message())
+            && calls::is_uploading(cx, self.chat)
+        {
+            outbox.new_round();
+        }
         if (generation, listed_to) != (outbox.store.generation, outbox.store.listed_to) {
             outbox.store = StoreView { generation, listed_to, ..StoreView::default() };
             outbox.awaited.clear();

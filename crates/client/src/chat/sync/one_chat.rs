@@ -88,6 +88,12 @@ impl OneChat {
         self.callers.push(Caller { id, need, too_early, inbox, silent_ms, deadline_ms, backlog });
     }
 
+    pub fn extend(&mut self, by_ms: u64) {
+        for caller in self.callers.iter_mut().filter(|it| it.deadline_ms > 0) {
+            caller.deadline_ms = caller.deadline_ms.saturating_add(by_ms);
+        }
+    }
+
     /// The store will let nothing be read, so the callers are answered with what the device has.
     pub fn give_up(&mut self) {
         for caller in &mut self.callers {
@@ -127,6 +133,9 @@ impl OneChat {
             if has_head && !is_read {
                 caller.backlog.get_or_insert_with(backlog);
             }
+            // An answer that is behind others on a slow line is no shard's silence.
+            let busy_ms = cx.session.trickled_ms().map_or(0, |at_ms| at_ms + PATIENCE_MS);
+            caller.silent_ms = caller.silent_ms.max(busy_ms).min(caller.deadline_ms);
             let due_ms = if has_head { caller.deadline_ms } else { caller.silent_ms };
             if !is_done && !is_hopeless && !alarm.is_due(cx, due_ms) {
                 return true;

@@ -157,6 +157,7 @@ impl Cost {
             | Request::Standby(_)
             | Request::SignInStandby(_)
             | Request::TakeOver
+            | Request::Part(_)
             | Request::BackedUp(_)
             | Request::BeginSenderSession { .. }
             | Request::SetStance { .. }

@@ -299,8 +299,8 @@ impl Gateway {
                 };
                 return Ok(Start::Plan(call.plan(request)));
             }
-            Request::GroupFacts { chat, after } => {
-                let query = Query::GroupFacts { account, asker, chat, after };
+            Request::GroupFacts { chat, after, bytes } => {
+                let query = Query::GroupFacts { account, asker, chat, after, bytes };
                 return Ok(Start::Plan(plan::group::list(query, cx.config.receipt_key.clone())));
             }
             Request::ReturnFacts { chat, facts, cuts, seats } => {

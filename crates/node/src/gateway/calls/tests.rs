@@ -376,7 +376,7 @@ fn calls_for_pages() -> Vec<Request> {
         Request::Facts { account: ACCOUNT, after: 1 },
         Request::Pending,
         Request::Secrets(Vec::new()),
-        Request::GroupFacts { chat, after: Default::default() },
+        Request::GroupFacts { chat, after: Default::default(), bytes: None },
         Request::Read(read(Filter::All)),
         Request::Read(read(Filter::Control)),
     ]

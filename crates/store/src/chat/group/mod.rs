@@ -216,16 +216,17 @@ fn load_group(chat: ChatId, shelf: Shelf, end: FactCursor, kv: &Kv) -> Option<Gr
 pub(super) fn page(
     history: &History,
     shelf: Shelf,
-    after: FactCursor,
+    (after, bytes): (FactCursor, Option<u32>),
     last_seq: u64,
 ) -> Result<GroupFacts, HistoryError> {
+    let most_bytes = bytes.map_or(PAGE_BYTES, |bytes| (bytes as usize).clamp(1, PAGE_BYTES));
     let at_cursor =
         history.records(shelf.facts(), after.count..after.count.saturating_add(1), 0)?;
     let mut at_cursor = at_cursor.iter().map(|(_, record)| parse(record));
     let from_start = !at_cursor.any(|it| it.end == after && it.seq <= last_seq);
     let next = if from_start { FactCursor::default() } else { after };
-    let records = history.records(shelf.facts(), next.count + 1..u64::MAX, PAGE_BYTES)?;
-    let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= PAGE_BYTES;
+    let records = history.records(shelf.facts(), next.count + 1..u64::MAX, most_bytes)?;
+    let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= most_bytes;
     let mut page = GroupFacts { from_start, facts: Vec::new(), next, more, bars: None };
     for Record { fact: bytes, seq, end, credentials, admitted_ms } in
         records.iter().map(|(_, record)| parse(record))
