@@ -47,6 +47,7 @@ impl App {
         undo_hours: Option<u32>,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        self.device.call(Ask::ExpectRemoval).await?;
         let deadline = self.deadline();
         let (found, is_answered) = self.find_devices(typed).await?;
         // A wait for the cluster counts against the command's time, unless it has led to answers.

@@ -55,6 +55,8 @@ pub enum Command {
     /// Waits until a following backup holds all that is saved in a conversation, or with `None` in
     /// the account. Answered `Change`. Commands that change an account or a group do this themselves.
     AwaitBackup(Option<ChatId>),
+    /// Says that a removal is about to follow, so that the questions which prepare it pass a crowd too.
+    ExpectRemoval,
     Remove(Vec<DeviceId>),
     Rotate,
     SetPolicy {

@@ -15,6 +15,7 @@ use crate::file_link::FileLink;
 use crate::io::{Input, Output};
 use crate::session::SessionEvent;
 use crate::signal::Signal;
+use crate::urgency::Urgency;
 use crate::{
     ChatReply, Command, CommandId, Config, Error, Event, Lost, Reply, SendStatus, Sent, Storage,
     SyncState, Warning, app_table,
@@ -62,6 +63,7 @@ pub struct Device {
     paused_until_ms: Option<u64>,
     /// Whether a send was open at the last commit, if rests are counted.
     is_sending: bool,
+    urgency: Urgency,
 }
 
 impl Device {
@@ -96,6 +98,7 @@ impl Device {
             wanted: true,
             paused_until_ms: None,
             is_sending: false,
+            urgency: Urgency::default(),
         })
     }
 
@@ -135,6 +138,7 @@ impl Device {
     pub fn command(&mut self, now_ms: u64, id: CommandId, command: Command, timeout_ms: u64) {
         self.advance(now_ms);
         self.cx.open_commands.insert(id);
+        self.urgency.begin(self.cx.now_ms, id, &command);
         self.start(id, self.cx.now_ms.saturating_add(timeout_ms), command);
     }
 
@@ -286,6 +290,7 @@ impl Device {
                 }
                 cx.reply(id, Ok(Reply::AppWritten(written)));
             }
+            Command::ExpectRemoval => cx.reply(id, Ok(Reply::Done)),
             Command::WarningsShown(shown) => {
                 let left = cx.forget_warnings(&shown);
                 cx.reply(id, Ok(Reply::Warnings(left)));
@@ -389,6 +394,7 @@ impl Device {
             }
             cx.send_lookups();
             cx.session.hurried = !cx.open_commands.is_empty();
+            cx.session.is_urgent = self.urgency.holds(cx.now_ms, &cx.open_commands);
             cx.session.has_work = chats.has_work();
             cx.session.wanted =
                 self.wanted && self.paused_until_ms.is_none() && account.needs_network(cx);

@@ -37,8 +37,8 @@ pub enum Output {
         link: LinkId,
         /// Where to.
         node: NodeAddress,
-        /// Whether the device has a working connection, so that a full node need not make room.
-        is_standby: bool,
+        /// What the hello is to say.
+        purpose: lanternpost_wire::Purpose,
     },
     /// Send a frame.
     Send {

@@ -31,6 +31,7 @@ mod session;
 mod signal;
 mod signers;
 mod storage;
+mod urgency;
 
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;

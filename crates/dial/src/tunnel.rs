@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
-use lanternpost_wire::{Asides, FrontFault, MAX_TUNNEL_MESSAGE_BYTES, TunnelTerms};
+use lanternpost_wire::{Asides, FrontFault, MAX_TUNNEL_MESSAGE_BYTES, Purpose, TunnelTerms};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
@@ -63,6 +63,7 @@ pub fn provider() -> Arc<CryptoProvider> {
 pub async fn open(
     proxies: &Proxies,
     url: &str,
+    purpose: Purpose,
     asides: Asides,
 ) -> io::Result<Tunnel<Either<TcpStream, Box<TlsStream<TcpStream>>>>> {
     let uri: http::Uri = url.parse().map_err(io::Error::other)?;
@@ -74,7 +75,12 @@ pub async fn open(
         return connect(proxies, &addr, |tcp| upgrade(Either::Left(tcp))).await;
     }
     let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-    let (name, tls) = (name.map_err(io::Error::other)?, TlsConnector::from(WEB.clone()));
+    let mut config = WEB.clone();
+    // Others see this hello, so it says nothing unless it must.
+    if let (Purpose::Urgent, Some(word)) = (purpose, purpose.protocol()) {
+        Arc::make_mut(&mut config).alpn_protocols = vec![b"http/1.1".into(), word.into()];
+    }
+    let (name, tls) = (name.map_err(io::Error::other)?, TlsConnector::from(config));
     connect(proxies, &addr, |tcp| async {
         let secured = tls.connect(name.clone(), tcp).await.map_err(blame_front)?;
         upgrade(Either::Right(Box::new(secured))).await

@@ -269,6 +269,11 @@ impl Carried {
         })
     }
 
+    /// Copies as much as has come and fits, which stays to be read. Returns its length.
+    pub fn peek(&self, buffer: &mut [u8]) -> usize {
+        self.0.change(|ends| buffer.iter_mut().zip(&ends.inbox).map(|(to, it)| *to = *it).count())
+    }
+
     /// Whether nothing more will come than has come.
     pub fn is_drained(&self) -> bool {
         self.0.change(|ends| ends.is_drained)

@@ -257,7 +257,8 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Plac
     match shared.certificate.as_ref().map(Certificate::config) {
         Some(config) => {
             // Boxed, so that the handshake's state is freed once it is over.
-            let secured = Box::pin(timeout(PATIENCE, secure(&shared.turns, socket, config))).await;
+            let secured =
+                Box::pin(timeout(PATIENCE, secure(&shared.turns, (socket, from), config))).await;
             let secured = secured.map_err(anyhow::Error::from).flatten();
             let secured = secured.inspect_err(|_| _ = shared.failed_handshakes.inc())?;
             converse(shared, Secured::new(secured), from, place).await
@@ -268,14 +269,16 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Plac
 
 async fn secure(
     turns: &Arc<Turns>,
-    socket: TcpStream,
+    (socket, from): (TcpStream, IpAddr),
     config: Arc<ServerConfig>,
 ) -> Result<TlsStream<Tracked<TcpStream>>> {
     let start = LazyConfigAcceptor::new(Acceptor::default(), Tracked::new(socket)).await?;
+    let purpose = lanternpost_wire::Purpose::of(start.client_hello().alpn().into_iter().flatten());
+    let is_urgent = purpose == lanternpost_wire::Purpose::Urgent;
     let turn = tokio::select! {
         biased;
         () = hang_up(&start.io.socket) => None,
-        turn = turns.take() => turn,
+        turn = turns.take(is_urgent.then(|| lanternpost_wire::network(from))) => turn,
     };
     let turn = turn.context("it has gone, or too many are connecting")?;
     // Those who are further on go first, and those who have come meanwhile join the line.

@@ -19,9 +19,6 @@ pub const SOCKET_PATH: &str = "/device";
 /// A device that offers this in TLS (ALPN) sends WebSocket frames at once, with no upgrade by HTTP.
 /// It names the envelope, and stays when the protocol gains a version.
 pub const DEVICE_PROTOCOL: &[u8] = b"lanternpost-device/3";
-/// A device offers this too if the connection is only a standby, for which a full node makes no room.
-/// No node selects it.
-pub const STANDBY_PROTOCOL: &[u8] = b"lanternpost-standby";
 /// The version of [`ClusterFile`] that this build reads and writes.
 pub const CLUSTER_FILE_VERSION: u32 = 1;
 

@@ -23,7 +23,7 @@ pub fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Result<T, Denial> {
 impl Call {
     /// A call that confirms no push.
     pub fn new(id: u64, request: crate::Request) -> Self {
-        Self { id, request, last_push: None }
+        Self { id, request, last_push: None, is_urgent: None }
     }
 
     /// Its frame, from a device whose newest version is `version`.

@@ -32,6 +32,9 @@ pub struct Call {
     /// The `hash` of the last entry that the device had been pushed. It is woken for later ones.
     #[n(2)]
     pub last_push: Option<crate::LogHash>,
+    /// `Some(true)` if a removal or a recovery may be waiting for it. A node keeps a reserve for those.
+    #[n(3)]
+    pub is_urgent: Option<bool>,
 }
 
 /// A question. Those up to `GetOffer` are open to guests; the rest need a sign-in.
@@ -413,6 +416,21 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether this carries what people say or share. No removal waits for that, so it is never urgent.
+    pub fn is_traffic(&self) -> bool {
+        match self {
+            Self::Append(append) => !matches!(append.entry.body, crate::Body::ChainEnd { .. }),
+            Self::Read(_)
+            | Self::ChangesSince { .. }
+            | Self::Part { .. }
+            | Self::PutPiece { .. }
+            | Self::GetPiece { .. }
+            | Self::Signals(_)
+            | Self::WatchSignals(_) => true,
+            _ => false,
+        }
+    }
+
     /// The version that brought [`Self::WithdrawResignation`].
     pub const WITHDRAW_RESIGNATION_VERSION: crate::Version = 6;
 

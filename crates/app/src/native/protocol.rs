@@ -108,6 +108,7 @@ impl Repeat {
             Command::UseCluster(_)
             | Command::TryCluster(_)
             | Command::Joined
+            | Command::ExpectRemoval
             | Command::PreviewRemoval(_)
             | Command::ConfirmGroup(_)
             | Command::ConfirmRemovals

@@ -282,7 +282,9 @@ fn a_tunnel_reaches_nothing_of_a_node_but_its_door_for_devices() -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         for path in [NODE_LIST_PATH, "/health/alive"] {
             let url = link.front.tunnel_to(1).addr;
-            let tunnel = tunnel::open(Proxies::from_env(), &url, Default::default()).await?;
+            let tunnel =
+                tunnel::open(Proxies::from_env(), &url, Default::default(), Default::default())
+                    .await?;
             let mut node = tls.connect(TLS_SERVER_NAME.try_into()?, tunnel).await?;
             let (request, mut answer) = (format!("GET {path} HTTP/1.1\r\n\r\n"), String::new());
             node.write_all(request.as_bytes()).await.ok();

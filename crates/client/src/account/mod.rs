@@ -521,6 +521,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
         | Command::WarningsShown(_)
+        | Command::ExpectRemoval
         | Command::Confirmed(_)
         | Command::File { .. }
         | Command::Chat(_) => {

@@ -196,14 +196,7 @@ impl<T> Connection<'_, T> {
         self.session.step(self.dialler.now_ms());
         while let Some(output) = self.session.outputs.pop_front() {
             match output {
-                Output::Dial { link, node, is_standby } => {
-                    let tls = self.dialler.tls.clone();
-                    self.dial(
-                        link,
-                        node.addr,
-                        if is_standby { link::for_standby(tls) } else { tls },
-                    )
-                }
+                Output::Dial { link, node, purpose } => self.dial(link, (node.addr, purpose)),
                 Output::Send { link, frame } => self.admit(Traffic::Out(link, Box::new(frame))),
                 Output::Close(link) => self.links.remove(&link).iter().for_each(|it| it.1.abort()),
                 Output::Reply(..) | Output::Event(_) => {}
@@ -212,12 +205,12 @@ impl<T> Connection<'_, T> {
         !self.session.session_events.is_empty()
     }
 
-    fn dial(&mut self, id: LinkId, addr: String, tls: Arc<rustls::ClientConfig>) {
+    fn dial(&mut self, id: LinkId, to: (String, lanternpost_wire::Purpose)) {
+        let tls = self.dialler.tls.clone();
         let (frames, outbound) = mpsc::unbounded_channel();
         let (retired, inbound) =
             (self.dialler.nodes.borrow().1.retired.clone(), self.inbound.clone());
-        let route =
-            Route::new(id, addr, self.dialler.options.transport.as_deref(), inbound.clone());
+        let route = Route::new(id, to, self.dialler.options.transport.as_deref(), inbound.clone());
         let task = link::run(id, route, Some(tls), retired, outbound, inbound, Default::default());
         while self.tasks.try_join_next().is_some() {}
         self.links.insert(id, (frames, self.tasks.spawn(task)));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternpost_platform::{AbortHandle, Instant, cooperate, sleep, spawn, unix_time};
-use lanternpost_wire::{Call, FromNode, Notice};
+use lanternpost_wire::{Call, FromNode, Notice, Purpose};
 use tokio::sync::{mpsc, oneshot};
 
 use super::link;
@@ -311,7 +311,7 @@ impl Driver {
     fn carry_out(&mut self) {
         while let Some(output) = self.poll() {
             match output {
-                Output::Dial { link, node, is_standby } => self.dial(link, node.addr, is_standby),
+                Output::Dial { link, node, purpose } => self.dial(link, (node.addr, purpose)),
                 Output::Send { link, frame } => {
                     if let Some(traffic) = self.shaper.admit(Traffic::Out(link, Box::new(frame))) {
                         self.pass(traffic);
@@ -328,7 +328,7 @@ impl Driver {
         }
     }
 
-    fn dial(&mut self, id: LinkId, addr: String, is_standby: bool) {
+    fn dial(&mut self, id: LinkId, to: (String, Purpose)) {
         if self.stranded.is_some() {
             return;
         }
@@ -342,8 +342,8 @@ impl Driver {
         let (frames, outbound) = mpsc::unbounded_channel();
         let task = spawn(link::run(
             id,
-            Route::new(id, addr, self.transport.as_deref(), self.inbound.clone()),
-            self.tls.clone().map(|tls| if is_standby { link::for_standby(tls) } else { tls }),
+            Route::new(id, to, self.transport.as_deref(), self.inbound.clone()),
+            self.tls.clone(),
             self.device.retired_nodes().clone(),
             outbound,
             self.inbound.clone(),

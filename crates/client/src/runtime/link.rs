@@ -13,7 +13,7 @@ use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
     Asides, BINDING_LABEL, BUSY_PROTOCOL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault,
-    Retired, STANDBY_PROTOCOL, TLS_SERVER_NAME,
+    Retired, TLS_SERVER_NAME,
 };
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
@@ -147,12 +147,6 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
     Ok(Arc::new(lanternpost_pin::trust(key, &[DEVICE_PROTOCOL, b"http/1.1", BUSY_PROTOCOL])))
 }
 
-/// The same settings, for a connection that says that it is only a standby.
-pub(super) fn for_standby(mut tls: Arc<ClientConfig>) -> Arc<ClientConfig> {
-    Arc::make_mut(&mut tls).alpn_protocols.push(STANDBY_PROTOCOL.into());
-    tls
-}
-
 pub(super) fn operator_key(cluster: &ClusterFile) -> Option<OperatorKey> {
     cluster.authority().map(|key| OperatorKey::P256(key.0))
 }
@@ -170,9 +164,12 @@ pub(super) async fn run(
     // A tunnel's terms differ from one dial to the next.
     let addr = route.addr.split('?').next().unwrap_or_default().to_owned();
     obstacle.dialling(&addr);
-    let asides = route.asides.clone();
+    let (asides, purpose) = (route.asides.clone(), route.purpose);
     let carry = async {
-        let tls = tls.ok_or("no certificate to trust")?;
+        let mut tls = tls.ok_or("no certificate to trust")?;
+        if let Some(name) = purpose.protocol() {
+            Arc::make_mut(&mut tls).alpn_protocols.push(name.into());
+        }
         let greet = |tcp| async {
             inbound.send(Box::new(Input::Progress(link))).await.map_err(io::Error::other)?;
             let tcp = HeedBusy::new(tcp, link, inbound.clone());

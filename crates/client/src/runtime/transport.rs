@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::io;
 
 use futures_util::future::BoxFuture;
-use lanternpost_wire::Asides;
+use lanternpost_wire::{Asides, Purpose};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc::Sender;
 
@@ -36,11 +36,12 @@ pub(super) struct Route {
     /// What replaces TCP.
     opening: Option<Opening>,
     pub asides: Asides,
+    pub purpose: Purpose,
 }
 
 impl From<String> for Route {
     fn from(addr: String) -> Self {
-        Self { addr, opening: None, asides: Asides::default() }
+        Self { addr, opening: None, asides: Asides::default(), purpose: Purpose::Usual }
     }
 }
 
@@ -48,7 +49,7 @@ impl Route {
     /// That of `link`, which a `transport` begins to open.
     pub(super) fn new(
         link: LinkId,
-        addr: String,
+        (addr, purpose): (String, Purpose),
         transport: Option<&dyn Transport>,
         inbound: Sender<Box<Input>>,
     ) -> Self {
@@ -56,7 +57,7 @@ impl Route {
         let asides =
             Asides::new(move |notice| drop(inbound.try_send(Box::new(Input::Front(link, notice)))));
         let opening = transport.map(|it| it.open_with_asides(&addr, asides.clone()));
-        Self { addr, opening, asides }
+        Self { addr, opening, asides, purpose }
     }
 
     /// Connects, and returns what `handshake` makes of the first stream on which it succeeds.
@@ -70,7 +71,12 @@ impl Route {
             None => {
                 let proxies = lanternpost_dial::Proxies::from_env();
                 if self.addr.contains(lanternpost_wire::TUNNEL_PATH) {
-                    let tunnel = lanternpost_dial::tunnel::open(proxies, &self.addr, self.asides);
+                    let tunnel = lanternpost_dial::tunnel::open(
+                        proxies,
+                        &self.addr,
+                        self.purpose,
+                        self.asides,
+                    );
                     return handshake(Box::new(tunnel.await?)).await;
                 }
                 lanternpost_dial::connect(proxies, &self.addr, |tcp| handshake(Box::new(tcp))).await

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Busy, NodeAddress, NodeId};
+use lanternpost_wire::{Busy, NodeAddress, NodeId, Purpose};
 
 /// How long the first node's word holds up dials to others, and the same while someone waits.
 const HEED_MS: u64 = 5_000;
@@ -22,8 +22,8 @@ const CROWDED_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(super) struct Crowding {
-    /// What was said to dials for a standby or for going home, and to urgent ones.
-    words: [BTreeMap<NodeId, Word>; 2],
+    /// What was said to dials of each purpose.
+    words: [BTreeMap<NodeId, Word>; 3],
     heard_ms: Option<u64>,
     lost_ms: Option<u64>,
     spread_until_ms: u64,
@@ -38,8 +38,8 @@ struct Word {
 
 impl Crowding {
     /// Takes the word of `node`, and returns until when that asks the device to wait.
-    pub(super) fn hear(&mut self, now_ms: u64, node: NodeId, is_urgent: bool, busy: Busy) -> u64 {
-        let words = &mut self.words[usize::from(is_urgent)];
+    pub(super) fn hear(&mut self, now_ms: u64, node: NodeId, purpose: Purpose, busy: Busy) -> u64 {
+        let words = &mut self.words[purpose as usize];
         let until_ms = now_ms + busy.wait_ms.clamp(LEAST_MS, Busy::LONGEST_MS);
         let first = Word { first_ms: now_ms, rank: words.len().min(8) as u32, until_ms };
         words.entry(node).or_insert(first).until_ms = until_ms;
@@ -48,8 +48,8 @@ impl Crowding {
     }
 
     /// The device has what such dials were for.
-    pub(super) fn forget(&mut self, is_urgent: bool) {
-        self.words[usize::from(is_urgent)].clear();
+    pub(super) fn forget(&mut self, purpose: Purpose) {
+        self.words[purpose as usize].clear();
     }
 
     /// An open link has ended. `spread_ms` is drawn from [`SPREAD_MS`].
@@ -60,8 +60,8 @@ impl Crowding {
     }
 
     /// The nodes that are not to be dialled now.
-    pub(super) fn closed(&self, now_ms: u64, is_urgent: bool) -> Vec<NodeId> {
-        let words = self.words[usize::from(is_urgent)].iter();
+    pub(super) fn closed(&self, now_ms: u64, purpose: Purpose) -> Vec<NodeId> {
+        let words = self.words[purpose as usize].iter();
         words.filter(|(_, it)| now_ms < it.until_ms).map(|(node, _)| *node).collect()
     }
 
@@ -69,11 +69,12 @@ impl Crowding {
     pub(super) fn next_dial_ms(
         &self,
         nodes: &[NodeAddress],
-        is_urgent: bool,
+        purpose: Purpose,
         hurried: bool,
     ) -> u64 {
-        let words = &self.words[usize::from(is_urgent)];
-        let heed_ms = if hurried && is_urgent { HURRIED_HEED_MS } else { HEED_MS };
+        let words = &self.words[purpose as usize];
+        let heed_ms =
+            if hurried && purpose != Purpose::Standby { HURRIED_HEED_MS } else { HEED_MS };
         let heeded =
             |it: &Word| it.until_ms.min(it.first_ms + (heed_ms << it.rank).min(Busy::LONGEST_MS));
         let open_ms =

@@ -10,7 +10,7 @@
 //! A crowded node says how long to wait, or hangs up. Where several addresses stay silent
 //! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
-use lanternpost_wire::{Busy, NodeId};
+use lanternpost_wire::{Busy, NodeId, Purpose};
 
 use super::crowding::SPREAD_MS;
 use super::line::Line;
@@ -69,12 +69,21 @@ impl Link {
 impl<T> Session<T> {
     pub(super) fn dial(&mut self, now_ms: u64) {
         let refused = self.spares.is_empty() && self.refusals.suggest_moving(now_ms);
-        let urgent = self.active.is_none() || self.doubted(now_ms) || refused;
+        let purpose = match self.active.is_none() || self.doubted(now_ms) || refused {
+            false => Purpose::Standby,
+            true if self.is_urgent => Purpose::Urgent,
+            true => Purpose::Usual,
+        };
+        let urgent = purpose != Purpose::Standby;
+        if purpose == Purpose::Urgent {
+            self.leave_lines(now_ms);
+        }
         if self.active.is_none() || self.spares.iter().any(Link::is_sound_standby) {
-            self.crowding.forget(false);
+            self.crowding.forget(Purpose::Standby);
         }
         if !urgent {
-            self.crowding.forget(true);
+            self.crowding.forget(Purpose::Usual);
+            self.crowding.forget(Purpose::Urgent);
             self.nodes.drop_sweep();
             // Sweeps that failed while the link was in doubt must not delay its standby.
             if self.member.is_some() {
@@ -85,12 +94,32 @@ impl<T> Session<T> {
             let from_ms = if urgent { self.sweep_due_ms() } else { self.standby_due_ms() };
             let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
             let paced_ms =
-                paced_ms.max(self.crowding.next_dial_ms(&self.nodes.list, urgent, self.hurried));
+                paced_ms.max(self.crowding.next_dial_ms(&self.nodes.list, purpose, self.hurried));
             if !from_ms.is_some_and(|from_ms| self.due(now_ms, from_ms.max(paced_ms))) {
                 return;
             }
-            self.dial_next(now_ms, urgent);
+            self.dial_next(now_ms, purpose);
         }
+    }
+
+    /// Gives up the dials that were made before the device became urgent, once they seem to wait in a line.
+    fn leave_lines(&mut self, now_ms: u64) {
+        for at in (0..self.spares.len()).rev() {
+            let Link { purpose, binding, busy_until_ms, dialled_ms, .. } = self.spares[at];
+            if purpose != Purpose::Urgent
+                && binding.is_none()
+                && (busy_until_ms.is_some() || self.due(now_ms, dialled_ms + HEDGE_DIAL_MS))
+            {
+                self.drop_spare(at);
+            }
+        }
+    }
+
+    /// Closes a spare that has not failed, so its node may be dialled again.
+    fn drop_spare(&mut self, at: usize) {
+        let link = self.spares.remove(at);
+        self.outputs.push_back(Output::Close(link.id));
+        self.nodes.set_swept(link.node.id, false);
     }
 
     fn is_skimming(&self) -> bool {
@@ -170,13 +199,11 @@ impl<T> Session<T> {
     }
 
     /// Dials a node, or else puts off the next attempt.
-    fn dial_next(&mut self, now_ms: u64, urgent: bool) {
+    fn dial_next(&mut self, now_ms: u64, purpose: Purpose) {
+        let urgent = purpose != Purpose::Standby;
         self.spare_sought_ms = now_ms;
-        if self.is_retrying_tunnel()
-            && let Some(link) = self.spares.pop()
-        {
-            self.outputs.push_back(Output::Close(link.id));
-            self.nodes.set_swept(link.node.id, false);
+        if self.is_retrying_tunnel() {
+            self.drop_spare(self.spares.len() - 1);
         }
         let hopeful = |link: &&Link| link.is_reached() || now_ms < link.dialled_ms + UNANSWERED_MS;
         let links = self.active.iter().chain(&self.spares).filter(hopeful);
@@ -188,7 +215,7 @@ impl<T> Session<T> {
             Some(_) => Need::Second,
         };
         let Some(node) =
-            self.nodes.pick(now_ms, &taken, &self.crowding.closed(now_ms, urgent), need)
+            self.nodes.pick(now_ms, &taken, &self.crowding.closed(now_ms, purpose), need)
         else {
             if self.nodes.swept() > 0 {
                 return self.nodes.end_sweep(now_ms);
@@ -208,7 +235,7 @@ impl<T> Session<T> {
         self.nodes.set_swept(node.id, urgent);
         self.last_link += 1;
         let id = LinkId(self.last_link);
-        let dial = Output::Dial { link: id, node: self.beside_active(&node), is_standby: !urgent };
+        let dial = Output::Dial { link: id, node: self.beside_active(&node), purpose };
         self.outputs.push_back(dial);
         self.spares.push(Link {
             id,
@@ -216,7 +243,7 @@ impl<T> Session<T> {
             node,
             binding: None,
             dialled_ms: now_ms,
-            is_urgent: urgent,
+            purpose,
             busy_until_ms: None,
             handshake_ms: 0,
             is_signing_in: false,
@@ -278,7 +305,7 @@ impl<T> Session<T> {
     /// What is at a spare's address has asked the device to wait.
     pub(super) fn hear_busy(&mut self, now_ms: u64, at: usize, busy: Busy) {
         let link = &mut self.spares[at];
-        link.busy_until_ms = Some(self.crowding.hear(now_ms, link.node.id, link.is_urgent, busy));
+        link.busy_until_ms = Some(self.crowding.hear(now_ms, link.node.id, link.purpose, busy));
     }
 
     /// An open link has been closed from the other end.
@@ -293,9 +320,7 @@ impl<T> Session<T> {
         if binding.is_some() {
             self.note_loss(now_ms);
         } else if busy_until_ms.is_some() {
-            let link = self.spares.remove(at);
-            self.outputs.push_back(Output::Close(link.id));
-            return self.nodes.set_swept(link.node.id, false);
+            return self.drop_spare(at);
         }
         self.fail_spare(now_ms, at);
     }
@@ -321,7 +346,7 @@ impl<T> Session<T> {
         }
         let (queued, leaving) = (queued && !self.is_skimming(), self.is_leaving());
         let doubted = self.doubted(now_ms);
-        if link.is_tunnel && link.is_urgent && is_overdue {
+        if link.is_tunnel && link.purpose != Purpose::Standby && is_overdue {
             self.nodes.note_crowd();
         }
         match &mut self.member {

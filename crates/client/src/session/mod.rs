@@ -28,7 +28,8 @@ use std::collections::{BTreeSet, VecDeque};
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Binding, Denial, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Request,
+    Answer, Binding, Denial, Failure, FromNode, NodeAddress, NodeId, Notice, Outage, Purpose,
+    Request,
 };
 
 use self::calls::Calls;
@@ -90,8 +91,7 @@ struct Link {
     /// Set once the link is open.
     binding: Option<Binding>,
     dialled_ms: u64,
-    /// Whether the device had no working link when it dialled this one.
-    is_urgent: bool,
+    purpose: Purpose,
     /// Until when its node has asked the device to wait for the handshake.
     busy_until_ms: Option<u64>,
     handshake_ms: u64,
@@ -130,6 +130,8 @@ pub(crate) struct Session<T> {
     pub(crate) wanted: bool,
     /// Whether someone is waiting on a command.
     pub(crate) hurried: bool,
+    /// Whether that is a removal or a recovery.
+    pub(crate) is_urgent: bool,
     /// Whether the device has calls to make, as soon as it has signed in.
     pub(crate) has_work: bool,
     /// Whether the last link left calls open, or its standby has told of something to ask for.
@@ -193,6 +195,7 @@ impl<T> Session<T> {
             session_events: VecDeque::new(),
             wanted: true,
             hurried: false,
+            is_urgent: false,
             has_work: false,
             is_needed: false,
             signer: None,
@@ -466,6 +469,9 @@ impl<T> Session<T> {
             let mut frames =
                 Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms, &mut has_room)));
             link.line.fit(now_ms, &mut frames);
+            for call in frames.iter_mut().filter(|it| self.is_urgent && !it.request.is_traffic()) {
+                call.is_urgent = Some(true);
+            }
             for call in &frames {
                 self.uplink.note_sent(now_ms, call);
                 self.extension.note_sent(now_ms, call);

@@ -1,6 +1,7 @@
 //! The checks on a device's frames that need no state of the store. They cost most of a call's
 //! CPU time, so the runtime makes them beside the socket, before the node sees the call.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,6 +35,7 @@ pub struct Parsed {
     call: Checked,
     /// The author of an appended entry.
     author: Option<Arc<Verifier>>,
+    says_urgent: bool,
 }
 
 /// A call that has been through a [`Gate`]. Nothing else can make one.
@@ -46,6 +48,8 @@ pub struct Checked {
     /// The size of its frame.
     pub(crate) bytes: u64,
     pub(crate) last_push: Option<lanternpost_wire::LogHash>,
+    /// Its caller's address, if it claims to be urgent. The gateway takes away a claim that it denies.
+    pub(crate) urgent_from: Option<IpAddr>,
 }
 
 impl Gate {
@@ -74,17 +78,26 @@ impl Gate {
     /// `None` for a repeated call, which is dropped. After an error, the runtime sends
     /// `Notice::Closing` and closes the connection.
     pub fn parse(&mut self, frame: &[u8]) -> Result<Option<Parsed>, Denial> {
-        let Call { id, request, last_push } = decode(frame)?;
+        let Call { id, request, last_push, is_urgent } = decode(frame)?;
         if !self.ids.admit(id) {
             return Ok(None);
         }
+        let says_urgent = is_urgent == Some(true) && !request.is_traffic();
         let (request, bytes) = self.joined(request, frame.len())?;
         let request = self.well_formed(&request).map(|()| request);
         let append = request.as_ref().ok().and_then(Request::append);
         let author = append.map(|append| self.author_of(&append.entry));
         Ok(Some(Parsed {
-            call: Checked { id, request, hash: Hash::default(), bytes: bytes as u64, last_push },
+            call: Checked {
+                id,
+                request,
+                hash: Hash::default(),
+                bytes: bytes as u64,
+                last_push,
+                urgent_from: None,
+            },
             author,
+            says_urgent,
         }))
     }
 
@@ -228,6 +241,12 @@ impl Gate {
 }
 
 impl Parsed {
+    /// Whether this says that it is urgent. If so, it claims a part of the reserve for the caller's `address`.
+    pub fn claim_urgency(&mut self, address: impl FnOnce() -> IpAddr) -> bool {
+        self.call.urgent_from = self.says_urgent.then(address);
+        self.says_urgent
+    }
+
     /// Whether this appends a message. Nothing that a removal needs does.
     pub fn is_message(&self) -> bool {
         self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))

@@ -54,8 +54,13 @@ pub(crate) use self::{
     router::asking_worker,
     sessions::Session,
 };
+pub use self::{
+    admission::{LoadShedder, Visit},
+    gate::{Checked, Gate, Parsed},
+    operate::Inquiry,
+};
 use self::{
-    admission::Spacing,
+    admission::{Reserve, Spacing},
     batch_waiters::Waiters,
     calls::{
         AfterReadIndexBatch, Arrival, CatchUp, CostlyCalls, Journals, Meter, Owner, Plans,
@@ -69,11 +74,6 @@ use self::{
     router::Router,
     sessions::Sessions,
     wakeups::Watchers,
-};
-pub use self::{
-    admission::{LoadShedder, Visit},
-    gate::{Checked, Gate, Parsed},
-    operate::Inquiry,
 };
 use crate::{
     Config, ConnId, Output, SharedFrame, SharedMemory, Stats,
@@ -156,6 +156,7 @@ pub(crate) struct Gateway {
     costly: CostlyCalls,
     arrivals: Vec<Arrival>,
     spacing: Spacing,
+    reserve: Reserve,
     catch_up: CatchUp,
     renewals: Renewals,
     journals: Journals,
@@ -185,6 +186,7 @@ impl Gateway {
             costly: CostlyCalls::default(),
             arrivals: Vec::new(),
             spacing: Spacing::default(),
+            reserve: Reserve::default(),
             catch_up: CatchUp::new(place.1),
             renewals: Renewals::default(),
             journals: Journals::new(shared_memory.clone()),

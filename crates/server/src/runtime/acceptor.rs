@@ -4,29 +4,26 @@
 //! work is spent. So devices take turns at the costly step. One whose turn is late, or who has gone,
 //! costs nothing. Peers and operators have a line of their own, since anyone can claim to be one.
 //!
-//! A device that reads [`Busy`] is told that it waits, or when to come back, and so dials no other node
-//! meanwhile. Its line is long, so those that read none have another, and the two take turns.
+//! Each kind of [`Ticket`] has a line, and the lines take turns. So an urgent device waits for two
+//! handshakes of the crowd's, and one that reads no word of waiting is not behind all that do.
 
-use std::net::IpAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
 use lanternpost_edge::tls::{Tls, Tracked};
-use lanternpost_node::HandshakeQueue;
-use lanternpost_wire::{
-    BUSY_PROTOCOL, Binding, Busy, DEVICE_PROTOCOL, LINK_PROTOCOL, STANDBY_PROTOCOL,
-};
+use lanternpost_wire::{Binding, Purpose};
 use rustls::{Connection, ServerConfig};
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
 use super::socket::{Accepted, Socket};
 use super::sources::Share;
-use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL};
+use super::waiting_room::{Hello, Ticket, WaitingRoom};
+use crate::pki::Keys;
 
 /// Well within the time that a device gives a node that says nothing.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -41,8 +38,8 @@ pub(super) struct Acceptor {
     peer_turn: Semaphore,
     /// The front of the line for those who read no word of waiting, and of that for those who do.
     lines: [Semaphore; 2],
-    queue: Mutex<HandshakeQueue>,
-    started: Instant,
+    urgent_line: Semaphore,
+    room: Arc<WaitingRoom>,
 }
 
 /// How far the acceptor has taken a connection.
@@ -54,67 +51,8 @@ pub(super) enum Shaken<T> {
     Other(Box<Accepted>),
 }
 
-/// A device has been told when to come back.
-#[derive(Debug)]
-pub(super) struct PutOff;
-
-impl std::fmt::Display for PutOff {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("it was told to come back later")
-    }
-}
-
-/// A device's place in the queue.
-struct Place<'a> {
-    acceptor: &'a Acceptor,
-    from: IpAddr,
-    is_standby: bool,
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.acceptor.queue().leave(self.from);
-    }
-}
-
-impl Place<'_> {
-    /// Awaits `turn`, and tells the device meanwhile that it keeps its place.
-    async fn hold<T>(
-        self,
-        socket: &mut (impl AsyncWrite + Unpin),
-        turn: impl Future<Output = T>,
-    ) -> Result<T> {
-        let Self { acceptor, is_standby, .. } = self;
-        let (mut turn, mut pause_ms) = (std::pin::pin!(turn), HandshakeQueue::FIRST_WORD_MS);
-        for words in 0..=HandshakeQueue::MOST_WORDS {
-            if let Ok(turn) = timeout(Duration::from_millis(pause_ms), &mut turn).await {
-                drop(self);
-                acceptor.queue().note_turn(acceptor.now_ms());
-                return Ok(turn);
-            }
-            if words < HandshakeQueue::MOST_WORDS {
-                say_busy(socket, HandshakeQueue::WORD_MS).await?;
-            }
-            pause_ms = HandshakeQueue::WORD_GAP_MS;
-        }
-        let wait_ms = acceptor.queue().put_off(acceptor.now_ms(), is_standby);
-        put_off(socket, wait_ms).await
-    }
-}
-
-async fn say_busy(socket: &mut (impl AsyncWrite + Unpin), wait_ms: u64) -> std::io::Result<()> {
-    socket.write_all(&Busy { wait_ms }.to_bytes()).await?;
-    socket.flush().await
-}
-
-async fn put_off<T>(socket: &mut (impl AsyncWrite + Unpin), wait_ms: u64) -> Result<T> {
-    say_busy(socket, wait_ms).await?;
-    Err(anyhow::Error::msg(PutOff))
-}
-
 impl Acceptor {
-    /// At most `places` devices wait for their turns.
-    pub fn new(keys: &Arc<Keys>, threads: usize, places: usize) -> Result<Self> {
+    pub fn new(keys: &Arc<Keys>, threads: usize, room: Arc<WaitingRoom>) -> Result<Self> {
         Ok(Self {
             config: keys.server_config()?,
             for_devices: keys.config_for_devices()?,
@@ -122,22 +60,9 @@ impl Acceptor {
             turns: Semaphore::new(threads),
             peer_turn: Semaphore::new(1),
             lines: [threads; 2].map(Semaphore::new),
-            queue: HandshakeQueue::new(places).into(),
-            started: Instant::now(),
+            urgent_line: Semaphore::new(threads),
+            room,
         })
-    }
-
-    fn queue(&self) -> MutexGuard<'_, HandshakeQueue> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn now_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
-    }
-
-    fn enter(&self, from: IpAddr, is_standby: bool) -> Result<Place<'_>, u64> {
-        self.queue().enter(self.now_ms(), from, is_standby)?;
-        Ok(Place { acceptor: self, from, is_standby })
     }
 
     /// The binding for a device whose TLS library has no exporter. The challenge ties it to one
@@ -148,40 +73,42 @@ impl Acceptor {
 
     /// A device first waits for a turn of its address's `share`, so that addresses take turns too.
     /// Before that, one that will skip the upgrade by HTTP awaits `admit`, its last chance of a refusal.
-    /// That is told whether the connection says that it is only a standby.
+    /// It gets a `ticket` here, unless it has had to wait already.
     pub async fn accept<T, F: Future<Output = Result<T>>>(
         &self,
         socket: Socket,
-        share: &Share,
-        admit: impl FnOnce(bool) -> F,
+        (share, ticket): (&Share, &mut Option<Ticket>),
+        admit: impl FnOnce(Purpose) -> F,
     ) -> Result<Shaken<T>> {
         let socket = Tracked::new(socket);
         let mut start =
             LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
-        let offers = |wanted| {
-            start.client_hello().alpn().is_some_and(|mut offered| offered.any(|it| it == wanted))
+        let hello = Hello::of(&start.client_hello());
+        let ticket = match ticket {
+            Some(ticket) => ticket,
+            None => ticket.insert(self.room.enter(&mut start.io, (hello, share), true).await?),
         };
-        let is_ours = [PEER_PROTOCOL, FILES_PROTOCOL, CONTROL_PROTOCOL, LINK_PROTOCOL]
-            .into_iter()
-            .any(offers);
-        let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
-        let is_standby = offers(STANDBY_PROTOCOL);
-        let reads_busy = skips_upgrade && offers(BUSY_PROTOCOL);
-        let place = match reads_busy.then(|| self.enter(share.address, is_standby)).transpose() {
-            Ok(place) => place,
-            Err(wait_ms) => return put_off(&mut start.io, wait_ms).await,
+        let purpose = match hello.purpose {
+            Purpose::Urgent if !ticket.is_urgent() => Purpose::Usual,
+            purpose => purpose,
         };
-        let admitted = if skips_upgrade { Some(admit(is_standby).await?) } else { None };
-        let line = usize::from(reads_busy);
-        let in_line = async {
+        let admitted = if hello.skips_upgrade { Some(admit(purpose).await?) } else { None };
+        let in_line = async |line: usize| {
             let front = (share.turns[line].acquire().await, self.lines[line].acquire().await);
             (Some(front), self.turns.acquire().await)
         };
-        let turn = match place {
-            _ if is_ours => (None, self.peer_turn.acquire().await),
-            Some(place) => place.hold(&mut start.io, in_line).await?,
-            None => timeout(LONGEST_WAIT, in_line).await.context("too many are connecting")?,
+        let turn = match ticket {
+            _ if hello.is_ours => (None, self.peer_turn.acquire().await),
+            Ticket::Urgent { .. } => {
+                let _front = self.urgent_line.acquire().await;
+                (None, self.turns.acquire().await)
+            }
+            Ticket::Place(place) => place.hold(&mut start.io, in_line(1)).await?,
+            Ticket::Plain => {
+                timeout(LONGEST_WAIT, in_line(0)).await.context("too many are connecting")?
+            }
         };
+        ticket.begin_turn();
         // Those who have come meanwhile join the line.
         tokio::task::yield_now().await;
         ensure!(!start.io.socket.has_hung_up(), "it hung up before its turn");
@@ -233,22 +160,24 @@ async fn answer_hello(
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_wire::{AuthorityKey, Certified};
+    use lanternpost_node::HandshakeQueue;
+    use lanternpost_wire::{AuthorityKey, BUSY_PROTOCOL, Busy, Certified, DEVICE_PROTOCOL};
     use rustls::NamedGroup;
     use rustls::crypto::{ActiveKeyExchange, SharedSecret, SupportedKxGroup};
     use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::TlsConnector;
 
     use super::*;
-    use crate::pki::{Authority, node_name};
+    use crate::pki::{Authority, CONTROL_PROTOCOL, PEER_PROTOCOL, node_name};
     use crate::runtime::sources::Sources;
+    use crate::runtime::waiting_room::PutOff;
 
     fn acceptor(places: usize) -> (Acceptor, Arc<Keys>) {
         let dir = tempfile::tempdir().unwrap();
         let authority = Authority::create(dir.path()).unwrap();
         let credentials =
             authority.issue_node(Certified { id: 1, era: Some(0) }).and_then(Keys::new).unwrap();
-        (Acceptor::new(&credentials, 1, places).unwrap(), credentials)
+        (Acceptor::new(&credentials, 1, WaitingRoom::new(places)).unwrap(), credentials)
     }
 
     /// A client's socket, and the serving of its other end.
@@ -258,7 +187,10 @@ mod tests {
         let (accepted, from) = listener.accept().await.unwrap();
         let serving = async move {
             let source = Sources::new(1, 1).enter(from.ip());
-            acceptor.accept(accepted.into(), &source.share, |_| async { Ok(()) }).await.map(drop)
+            acceptor
+                .accept(accepted.into(), (&source.share, &mut None), |_| async { Ok(()) })
+                .await
+                .map(drop)
         };
         (socket, serving)
     }
@@ -306,8 +238,9 @@ mod tests {
             let (accepted, from) = listener.accept().await.unwrap();
             let share = Sources::new(1, 1).enter(from.ip()).share.clone();
             let accepted = Socket::Unwatched(accepted.into_std().unwrap());
+            let mut ticket = None;
             let (shaken, device) = tokio::join!(
-                acceptor.accept(accepted, &share, |_| async { Ok(()) }),
+                acceptor.accept(accepted, (&share, &mut ticket), |_| async { Ok(()) }),
                 TlsConnector::from(Arc::new(config)).connect(node_name(), socket)
             );
             let Ok(Shaken::Device((mut socket, mut tls), ())) = shaken else { panic!("no device") };

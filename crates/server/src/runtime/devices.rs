@@ -41,6 +41,10 @@ const TURN_BYTES: usize = 16 * 1024;
 pub(super) const BATCH_BYTES: usize = 256 * 1024;
 /// What a read counts for by itself, since it may bring no call.
 const READ_BYTES: usize = 256;
+/// A connection is read ahead of the others for this long after it has said that it is urgent. Only so many
+/// are in each round, since anyone can say so.
+const URGENT_FOR: Duration = Duration::from_secs(5);
+const URGENT_READS: usize = 16;
 const EVENTS: usize = 1024;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
@@ -80,7 +84,7 @@ impl Wake for Bell {
 
 /// A handshake whose last flight a worker awaits.
 pub(super) struct Finishing {
-    pub _pass: Pass,
+    pub pass: Pass,
     pub until: Instant,
 }
 
@@ -97,6 +101,7 @@ pub(super) struct Device {
     decoder: Decoder<MAX_FRAME_BYTES>,
     stage: Stage,
     pings: Pings,
+    urgent_until: Option<Instant>,
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
@@ -120,8 +125,10 @@ impl Device {
         seat: Place,
         descriptor: OwnedSemaphorePermit,
     ) -> Box<Self> {
+        let is_urgent = matches!(&stage, Stage::Finishing(it) if it.pass.is_urgent());
         Box::new(Self {
             id: 0,
+            urgent_until: is_urgent.then(|| Instant::now() + URGENT_FOR),
             stream,
             decoder: Decoder::default(),
             stage,
@@ -153,7 +160,10 @@ impl Device {
             at += length;
             match message {
                 Message::Binary(frame) => {
-                    let Some(call) = gate.parse(&frame)? else { continue };
+                    let Some(mut call) = gate.parse(&frame)? else { continue };
+                    if call.claim_urgency(|| self.seat.address()) {
+                        self.urgent_until = Some(Instant::now() + URGENT_FOR);
+                    }
                     if call.is_standby() {
                         self.seat.set_standby(true);
                     } else if !call.is_ping() {
@@ -235,6 +245,8 @@ pub(super) struct Sockets {
     serial: u64,
     /// Each with when it became readable.
     to_read: VecDeque<(usize, Instant)>,
+    /// How many have been put at its front since it was last read.
+    urgent_reads: usize,
     to_write: VecDeque<usize>,
     bulk: BulkWrites,
     crowd: Crowd,
@@ -270,6 +282,7 @@ impl Sockets {
             devices: Slab::new(),
             serial: 0,
             to_read: VecDeque::new(),
+            urgent_reads: 0,
             to_write: VecDeque::new(),
             bulk: BulkWrites::default(),
             crowd: Crowd::default(),
@@ -478,7 +491,15 @@ impl Sockets {
     fn schedule(&mut self, slot: usize) {
         let device = &mut self.devices[slot];
         if device.stream.is_readable() && !std::mem::replace(&mut device.to_read, true) {
-            self.to_read.push_back((slot, self.now));
+            let is_urgent = device.urgent_until.is_some_and(|until| self.now < until);
+            match self.to_read.front() {
+                // Its short wait must not pass for the end of an overload.
+                Some(&(_, since)) if is_urgent && self.urgent_reads < URGENT_READS => {
+                    self.urgent_reads += 1;
+                    self.to_read.push_front((slot, since));
+                }
+                _ => self.to_read.push_back((slot, self.now)),
+            }
         }
         if device.stream.has_own_unsent() && !std::mem::replace(&mut device.to_write, true) {
             self.to_write.push_back(slot);
@@ -540,6 +561,8 @@ impl Sockets {
     /// Gives readable connections a turn each, until there is a batch of calls.
     fn read(&mut self, most_bytes: usize, calls: &mut Vec<Parsed>) {
         let is_full = self.worker.is_full();
+        // One that is urgent and has more to be read waits for the next round.
+        self.urgent_reads = URGENT_READS;
         for _ in 0..self.to_read.len() {
             if self.batch.bytes >= most_bytes {
                 break;
@@ -580,6 +603,7 @@ impl Sockets {
             }
             self.schedule(slot);
         }
+        self.urgent_reads = 0;
     }
 }
 

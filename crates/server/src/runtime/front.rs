@@ -15,7 +15,8 @@ use lanternpost_edge::tls::Tls;
 use lanternpost_node::{Gate, HandshakeQueue};
 use lanternpost_replica::{MAX_LANES, NodeId, host_id, lane_of_host, node_of_host};
 use lanternpost_wire::{
-    BINDING_LABEL, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble, SOCKET_PATH,
+    BINDING_LABEL, LINK_PROTOCOL, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble, Purpose,
+    SOCKET_PATH,
 };
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use super::acceptor::{Acceptor, PutOff, Shaken};
+use super::acceptor::{Acceptor, Shaken};
 use super::devices::{self, Device, Finishing, Stage};
 use super::edges::{self, Arrivals};
 use super::gates::{Arrival, Gates, Pass, accept, accept_carried, first_byte};
@@ -35,6 +36,7 @@ use super::room::Place;
 use super::socket::{Accepted, Socket};
 use super::sources::{Share, Sources};
 use super::stream::Stream;
+use super::waiting_room::{PutOff, WaitingRoom};
 use super::{Input, Shared, health, http, listen, orders};
 use super::{input, monitoring};
 use crate::pki::{CONTROL_PROTOCOL, FILES_PROTOCOL, Keys, PEER_PROTOCOL, node_behind, node_name};
@@ -120,16 +122,18 @@ pub(super) fn start(
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
     let handshakes = limits.handshakes.min(limits.memory_share(BYTES_PER_HANDSHAKE)).max(1);
-    let acceptor = Arc::new(Acceptor::new(keys, threads, handshakes.div_ceil(2))?);
+    let room = WaitingRoom::new(handshakes.div_ceil(2));
+    let acceptor = Arc::new(Acceptor::new(keys, threads, room.clone())?);
     let for_tls = shared.clone();
     let sources = Sources::new(limits.handshakes_per_address, threads);
-    let gates = Gates::new(handshakes, shared.sockets.clone(), sources);
+    let gates = Gates::new(handshakes, shared.sockets.clone(), sources, room);
     let admitted = gates.clone();
-    let serve = move |mut arrival: Arrival, pass: Pass| {
+    let serve = move |mut arrival: Arrival, pass: Result<Pass>| {
         let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
         async move {
             let is_in_line = AtomicBool::new(false);
             let greeting = async {
+                let pass = pass?;
                 match first_byte(&mut arrival.socket, &gates, &pass.share()).await? {
                     None => return Ok(Greeted::Done),
                     Some(byte) if byte == PREAMBLE_MARK[0] && arrival.vouched.is_none() => {
@@ -192,20 +196,21 @@ async fn greet(
     shared: &Arc<Shared>,
     acceptor: &Acceptor,
     Arrival { socket, file, vouched }: Arrival,
-    (pass, is_in_line): (Pass, &AtomicBool),
+    (mut pass, is_in_line): (Pass, &AtomicBool),
 ) -> Result<Option<(Caller, Accepted)>> {
     let share = &*pass.share();
     let has_socket = socket.own().map(|it| it.set_tcp_nodelay(true)).transpose()?.is_some();
-    let admit = |is_standby| async move {
+    let admit = |purpose| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
         is_in_line.store(true, Relaxed);
-        take_seat(shared, share, (is_standby, has_socket)).map_err(anyhow::Error::msg)
+        take_seat(shared, share, (purpose == Purpose::Standby, has_socket))
+            .map_err(anyhow::Error::msg)
     };
-    match acceptor.accept(socket, share, admit).await? {
+    match acceptor.accept(socket, (share, &mut pass.ticket), admit).await? {
         Shaken::Device(line, seat) => {
             let patience = Duration::from_millis(shared.settings.limits.handshake_timeout_ms);
             let until = Instant::now() + patience;
-            let stage = Stage::Finishing(Box::new(Finishing { _pass: pass, until }));
+            let stage = Stage::Finishing(Box::new(Finishing { pass, until }));
             adopt(shared, (line, Vec::new()), stage, seat, file).map(|()| None)
         }
         // Boxed, since its state is far larger than a device's.

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternpost_wire::OnBehalf;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -13,11 +13,14 @@ use tokio::time::timeout;
 
 use super::socket::Socket;
 use super::sources::{Share, Source, Sources};
+use super::waiting_room::{Hello, Ticket, WaitingRoom};
 
 /// How long a connection may stay silent while others wait for its place.
 const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
 /// The most connections of one address that wait for a place: as many as the kernel would hold.
 const WAITING_PER_ADDRESS: usize = 16_384;
+/// How many sockets that have no room in line are kept until they have said hello.
+const DOORSTEP: usize = 64;
 
 /// What lets connections in.
 pub(super) struct Gates {
@@ -27,23 +30,67 @@ pub(super) struct Gates {
     common: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
     sources: Arc<Sources>,
+    room: Arc<WaitingRoom>,
+    doorstep: Semaphore,
     /// When a connection last had to wait for a permit.
     crowded_at: Mutex<Option<Instant>>,
 }
 
 impl Gates {
-    pub fn new(handshakes: usize, sockets: Arc<Semaphore>, sources: Arc<Sources>) -> Arc<Self> {
+    pub fn new(
+        handshakes: usize,
+        sockets: Arc<Semaphore>,
+        sources: Arc<Sources>,
+        room: Arc<WaitingRoom>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             handshakes: Arc::new(Semaphore::new(handshakes)),
             common: Arc::new(Semaphore::new((handshakes / 2).max(sources.places_each))),
             sockets,
             sources,
+            room,
+            doorstep: Semaphore::new(DOORSTEP),
             crowded_at: Mutex::default(),
         })
     }
 
-    fn line_up(&self, address: IpAddr) -> Option<Source> {
-        Some(self.sources.enter(address)).filter(|it| !it.is_surplus() || self.has_room_in_line(it))
+    /// Waits for a pass. Whoever has to wait is heard first, so that an urgent device need not, and any
+    /// other knows that it does.
+    async fn admit(
+        &self,
+        socket: &mut Socket,
+        source: Source,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Pass> {
+        let share = source.share.clone();
+        if source.is_surplus() && !self.has_room_in_line(&source) {
+            let _step = socket.own().map(|_| self.doorstep.try_acquire()).transpose()?;
+            let hello = timeout(SILENT_IN_A_CROWD, Hello::peek(socket)).await?;
+            let hello = hello.context("too many are connecting")?;
+            let ticket = self.room.enter(socket, (hello, &share), false).await?;
+            ensure!(ticket.is_urgent(), "too many are connecting");
+            return Ok(Pass { _permits: None, source, ticket: Some(ticket) });
+        }
+        let (permits, ticket) = {
+            let mut permits = std::pin::pin!(in_turn(self, &share, permit));
+            let hello = tokio::select! {
+                biased;
+                permits = &mut permits => {
+                    return Ok(Pass { _permits: Some(permits), source, ticket: None });
+                }
+                hello = Hello::peek(socket) => hello,
+            };
+            let mut ticket = match hello {
+                Some(hello) => Some(self.room.enter(socket, (hello, &share), true).await?),
+                None => None,
+            };
+            match &mut ticket {
+                Some(Ticket::Urgent { .. }) => (None, ticket),
+                Some(Ticket::Place(place)) => (Some(place.hold(socket, permits).await?), ticket),
+                Some(Ticket::Plain) | None => (Some(permits.await), ticket),
+            }
+        };
+        Ok(Pass { _permits: permits, source, ticket })
     }
 
     /// Whether `source` may wait for a place. All lines together leave as many descriptors as they hold,
@@ -78,13 +125,21 @@ pub(super) struct Arrival {
 
 /// A connection's places among the handshakes. Whoever ends its handshake drops this.
 pub(super) struct Pass {
-    _permits: [Result<OwnedSemaphorePermit, AcquireError>; 3],
+    /// An urgent one may have none.
+    _permits: Option<Permits>,
     source: Source,
+    pub ticket: Option<Ticket>,
 }
+
+type Permits = [Result<OwnedSemaphorePermit, AcquireError>; 3];
 
 impl Pass {
     pub fn share(&self) -> Arc<Share> {
         self.source.share.clone()
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.ticket.as_ref().is_some_and(Ticket::is_urgent)
     }
 }
 
@@ -94,7 +149,7 @@ impl Pass {
 pub(super) async fn accept<F>(
     listener: TcpListener,
     gates: Arc<Gates>,
-    serve: impl Fn(Arrival, Pass) -> F + Clone + Send + 'static,
+    serve: impl Fn(Arrival, Result<Pass>) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = Option<(Arrival, IpAddr)>> + Send + 'static,
 {
@@ -103,17 +158,18 @@ pub(super) async fn accept<F>(
     {
         match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
             Ok((socket, from)) => {
-                let Some(mut source) = gates.line_up(from.ip()) else { continue };
+                let mut source = gates.sources.enter(from.ip());
                 let mut permit = (!source.is_surplus()).then_some(permit);
                 let socket = Socket::Unwatched(socket);
                 let mut arrival = Arrival { socket, file, vouched: None };
                 let (gates, serve) = (gates.clone(), serve.clone());
                 tokio::spawn(async move {
                     loop {
-                        let pass = in_turn(&gates, source, permit.take()).await;
-                        let Some((vouched, caller)) = serve(arrival, pass).await else { return };
-                        let Some(callers) = gates.line_up(caller) else { return };
-                        (arrival, source) = (vouched, callers);
+                        let pass = gates.admit(&mut arrival.socket, source, permit.take()).await;
+                        // Boxed, so that it takes little memory while it waits.
+                        let served = Box::pin(serve(arrival, pass)).await;
+                        let Some((vouched, caller)) = served else { return };
+                        (arrival, source) = (vouched, gates.sources.enter(caller));
                     }
                 });
             }
@@ -129,34 +185,32 @@ pub(super) async fn accept<F>(
 pub(super) async fn accept_carried<F>(
     mut arrivals: UnboundedReceiver<(Arrival, IpAddr)>,
     gates: Arc<Gates>,
-    serve: impl Fn(Arrival, Pass) -> F + Clone + Send + 'static,
+    serve: impl Fn(Arrival, Result<Pass>) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output: Send> + Send + 'static,
 {
-    while let Some((arrival, caller)) = arrivals.recv().await {
-        if let Some(source) = gates.line_up(caller) {
-            let (gates, serve) = (gates.clone(), serve.clone());
-            tokio::spawn(async move {
-                let pass = in_turn(&gates, source, None).await;
-                serve(arrival, pass).await
-            });
-        }
+    while let Some((mut arrival, caller)) = arrivals.recv().await {
+        let (source, gates, serve) = (gates.sources.enter(caller), gates.clone(), serve.clone());
+        tokio::spawn(async move {
+            let pass = gates.admit(&mut arrival.socket, source, None).await;
+            Box::pin(serve(arrival, pass)).await
+        });
     }
 }
 
 /// Waits until its address has a place free. Without a `permit`, it holds none meanwhile.
-async fn in_turn(gates: &Gates, source: Source, permit: Option<OwnedSemaphorePermit>) -> Pass {
-    let place = source.share.places.clone().acquire_owned().await;
+async fn in_turn(gates: &Gates, share: &Share, permit: Option<OwnedSemaphorePermit>) -> Permits {
+    let place = share.places.clone().acquire_owned().await;
     let part = tokio::select! {
         biased;
-        reserved = source.share.reserved.clone().acquire_owned() => reserved,
+        reserved = share.reserved.clone().acquire_owned() => reserved,
         common = gates.common.clone().acquire_owned() => common,
     };
     let permit = match permit {
         Some(permit) => Ok(permit),
         None => gates.handshakes.clone().acquire_owned().await,
     };
-    Pass { _permits: [permit, part, place], source }
+    [permit, part, place]
 }
 
 /// Waits for a connection to speak, and gives its first byte. A balancer's check just hangs up.
@@ -177,33 +231,89 @@ pub(super) async fn first_byte(
 mod tests {
     use std::task::{Context, Waker};
 
+    use lanternpost_wire::{AuthorityKey, BUSY_PROTOCOL, Busy, DEVICE_PROTOCOL, Purpose};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
     use super::*;
+    use crate::runtime::sources::URGENT_EACH;
 
     #[test]
     fn a_few_addresses_that_stall_their_handshakes_hold_up_no_other() {
         let (limits, mut cx) = (crate::Limits::default(), Context::from_waker(Waker::noop()));
         let sources = Sources::new(limits.handshakes_per_address, 1);
-        let gates = Gates::new(limits.handshakes, Arc::new(Semaphore::new(1)), sources);
+        let gates = Gates::new(
+            limits.handshakes,
+            Arc::new(Semaphore::new(1)),
+            sources,
+            WaitingRoom::new(1),
+        );
         let from = |host| gates.sources.enter([127, 0, 0, host].into());
         let mut stalled = Vec::new();
         for host in 1..=64 {
             for _ in 0..2 * limits.handshakes_per_address {
-                let turn = in_turn(&gates, from(host), None);
+                let (gates, source) = (&gates, from(host));
                 let mut handshake = Box::pin(async move {
-                    let _pass = turn.await;
+                    let _permits = in_turn(gates, &source.share, None).await;
                     std::future::pending::<()>().await
                 });
                 assert!(handshake.as_mut().poll(&mut cx).is_pending());
                 stalled.push(handshake);
             }
-            let other = std::pin::pin!(in_turn(&gates, from(99), None));
+            let source = from(99);
+            let other = std::pin::pin!(in_turn(&gates, &source.share, None));
             assert!(other.poll(&mut cx).is_ready(), "{host} addresses hold up all others");
+        }
+    }
+
+    /// A device that has said hello, and the node's end of its connection.
+    async fn caller(purpose: Purpose) -> (TcpStream, Socket) {
+        let names = [DEVICE_PROTOCOL, BUSY_PROTOCOL].into_iter().chain(purpose.protocol());
+        let config = lanternpost_pin::trust(AuthorityKey([0; _]), &Vec::from_iter(names));
+        let (name, mut hello) = (crate::pki::node_name(), Vec::new());
+        rustls::ClientConnection::new(config.into(), name).unwrap().write_tls(&mut hello).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut device = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        device.write_all(&hello).await.unwrap();
+        (device, listener.accept().await.unwrap().0.into())
+    }
+
+    #[tokio::test]
+    async fn behind_a_crowd_from_its_own_address_a_few_urgent_devices_pass_and_the_rest_hear_that_they_wait()
+     {
+        for files in [0, 100] {
+            let (files, room) = (Arc::new(Semaphore::new(files)), WaitingRoom::new(100));
+            let gates = Gates::new(100, files.clone(), Sources::new(1, 1), room);
+            let admit = async |mut socket: Socket| {
+                gates.admit(&mut socket, gates.sources.enter([127, 0, 0, 1].into()), None).await
+            };
+            let mut passes = vec![admit(caller(Purpose::Usual).await.1).await.unwrap()];
+            let _waiting = gates.sources.enter([127, 0, 0, 1].into());
+            for _ in 0..URGENT_EACH {
+                passes.push(admit(caller(Purpose::Urgent).await.1).await.unwrap());
+            }
+            for purpose in [Purpose::Usual, Purpose::Urgent] {
+                let ((mut device, socket), mut word) = (caller(purpose).await, [0; 3]);
+                tokio::select! {
+                    admitted = admit(socket) => {
+                        assert!(files.available_permits() == 0 && admitted.is_err());
+                        device.read_exact(&mut word).await.unwrap()
+                    }
+                    read = device.read_exact(&mut word) => read.unwrap(),
+                };
+                assert_eq!(word[0], Busy::MARK);
+            }
         }
     }
 
     #[test]
     fn the_lines_of_many_addresses_leave_descriptors_for_others() {
-        let gates = Gates::new(8192, Arc::new(Semaphore::new(10_000)), Sources::new(1024, 1));
+        let gates = Gates::new(
+            8192,
+            Arc::new(Semaphore::new(10_000)),
+            Sources::new(1024, 1),
+            WaitingRoom::new(1),
+        );
         let mut waiting = Vec::new();
         for host in (1..=100).flat_map(|host| [host; 2_000]) {
             let file = gates.sockets.try_acquire().expect("a descriptor is left");

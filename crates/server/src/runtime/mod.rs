@@ -69,6 +69,7 @@ mod sources;
 mod steward;
 mod stranded;
 mod stream;
+mod waiting_room;
 mod wakeups;
 mod worker_thread;
 

@@ -52,6 +52,10 @@ impl Room {
 }
 
 impl Place {
+    pub fn address(&self) -> IpAddr {
+        self.0.address
+    }
+
     /// As [`Seat::occupy`].
     pub fn occupy(&mut self, conn: ConnId) -> bool {
         self.0.occupy(conn) && self.1.as_mut().is_none_or(|it| it.occupy(conn))

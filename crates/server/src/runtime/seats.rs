@@ -26,7 +26,7 @@ struct Seating {
 /// One connection's seat.
 pub(super) struct Seat {
     seats: Arc<Seats>,
-    address: IpAddr,
+    pub address: IpAddr,
     conn: Option<ConnId>,
     is_standby: bool,
 }

@@ -66,6 +66,15 @@ impl Socket {
         length.is_ok_and(|it| it > 0).then_some(first[0])
     }
 
+    /// Copies what has come, which stays to be read. Returns its length.
+    pub fn peek_now(&self, buffer: &mut [u8]) -> usize {
+        let peek = |socket| rustix::net::recv(socket, &mut *buffer, rustix::net::RecvFlags::PEEK);
+        match self {
+            Self::Carried(stream) => stream.peek(buffer),
+            _ => self.own().as_deref().map(peek).and_then(Result::ok).map_or(0, |it| it.0),
+        }
+    }
+
     /// Whether it has ended, with nothing left to read.
     pub fn has_hung_up(&self) -> bool {
         match (self, self.own()) {

@@ -13,6 +13,8 @@ use tokio::sync::Semaphore;
 
 /// How many handshakes an address may have whatever busier ones do. A peer's link takes two.
 const RESERVED: usize = 4;
+/// How many urgent ones it may have besides.
+pub(super) const URGENT_EACH: usize = 4;
 
 pub(super) struct Sources {
     pub places_each: usize,
@@ -28,6 +30,8 @@ pub(super) struct Share {
     pub places: Arc<Semaphore>,
     /// Those of them for which it does not compete with other addresses.
     pub reserved: Arc<Semaphore>,
+    /// Its part of the reserve for urgent handshakes.
+    pub urgent: Arc<Semaphore>,
     /// Places in each line for the costly step of a handshake.
     pub turns: [Semaphore; 2],
 }
@@ -54,9 +58,10 @@ impl Sources {
         let address = network(address);
         let mut all = self.all();
         let (count, share) = all.entry(address).or_insert_with(|| {
-            let [places, reserved] = [self.places_each, RESERVED].map(Semaphore::new).map(Arc::new);
+            let [places, reserved, urgent] =
+                [self.places_each, RESERVED, URGENT_EACH].map(Semaphore::new).map(Arc::new);
             let turns = [self.turns_each; 2].map(Semaphore::new);
-            (0, Arc::new(Share { address, places, reserved, turns }))
+            (0, Arc::new(Share { address, places, reserved, urgent, turns }))
         });
         *count += 1;
         let source = Source { share: share.clone(), ahead: *count - 1, sources: self.clone() };

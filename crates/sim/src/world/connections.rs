@@ -245,7 +245,7 @@ impl World {
         &mut self,
         (who, run, link): (Who, u64, LinkId),
         node: NodeId,
-        is_standby: bool,
+        purpose: lanternpost_wire::Purpose,
     ) {
         self.connections.dials += 1;
         if self.connections.unreachable.contains_key(&node) {
@@ -269,6 +269,10 @@ impl World {
         }
         self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Progress));
         self.slot(node).cpu.spend(Cost::Accept);
+        if purpose == lanternpost_wire::Purpose::Urgent {
+            return self.greet_first(node, connect);
+        }
+        let is_standby = purpose == lanternpost_wire::Purpose::Standby;
         // Earlier releases read no word of waiting.
         let from =
             (self.config(who).version() >= 6).then(|| Ipv4Addr::from_bits(who.0 as u32).into());
@@ -524,8 +528,11 @@ impl World {
             None => {}
             Some(new) if new != run => self.close_from_node(conn),
             Some(_) => match self.connection(conn).gate.parse(bytes) {
-                Ok(Some(call)) => {
-                    self.read_in_turn(id, move |world| world.let_in(conn, (id, run), call))
+                Ok(Some(mut call)) => {
+                    let is_urgent = call.claim_urgency(|| Ipv4Addr::from_bits(conn as u32).into());
+                    self.read_in_turn(id, (conn, is_urgent), move |world| {
+                        world.let_in(conn, (id, run), call)
+                    })
                 }
                 Ok(None) => {}
                 Err(denial) => {

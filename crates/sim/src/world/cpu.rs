@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use lanternpost_node::{HandshakeQueue, Output};
+use lanternpost_node::{ConnId, HandshakeQueue, Output};
 use lanternpost_wire::NodeId;
 
 use super::{Step, World};
@@ -65,8 +65,8 @@ pub(super) struct Cpu {
     owed_us: f64,
     spent_us: f64,
     free_at_us: u64,
-    /// Calls that are still in their sockets, each with when it came.
-    unread: VecDeque<(u64, Step)>,
+    /// Calls that are still in their sockets, each with when it came and its connection.
+    unread: VecDeque<(u64, ConnId, Step)>,
     handshakes: VecDeque<Step>,
     pub queue: HandshakeQueue,
     /// The share of the last quarter of a second or so in which it worked.
@@ -122,12 +122,20 @@ impl World {
     }
 
     /// Has a node `read` a call, in its next turn if its work takes time.
-    pub(super) fn read_in_turn(&mut self, id: NodeId, read: impl FnOnce(&mut World) + 'static) {
+    pub(super) fn read_in_turn(
+        &mut self,
+        id: NodeId,
+        (conn, is_urgent): (ConnId, bool),
+        read: impl FnOnce(&mut World) + 'static,
+    ) {
         let (now_ms, cpu) = (self.now_ms, &mut self.slot(id).cpu);
         if cpu.cores.is_none() && !cpu.has_unread() {
             return read(self);
         }
-        cpu.unread.push_back((now_ms, Box::new(read)));
+        cpu.unread.push_back((now_ms, conn, Box::new(read)));
+        if is_urgent {
+            cpu.unread.make_contiguous().sort_by_key(|(_, other, _)| *other != conn);
+        }
         self.wake_node(id, now_ms);
     }
 
@@ -141,12 +149,18 @@ impl World {
         self.wake_node(id, now_ms);
     }
 
+    /// The same for one that passes all others.
+    pub(super) fn greet_first(&mut self, id: NodeId, greet: impl FnOnce(&mut World) + 'static) {
+        self.slot(id).cpu.handshakes.push_front(Box::new(greet));
+        self.wake_node(id, self.now_ms);
+    }
+
     pub(super) fn read_calls(&mut self, id: NodeId) {
         if let Some(greet) = self.slot(id).cpu.handshakes.pop_front() {
             greet(self);
         }
         for _ in 0..CALLS_PER_TURN {
-            let Some((came_ms, read)) = self.slot(id).cpu.unread.pop_front() else { break };
+            let Some((came_ms, _, read)) = self.slot(id).cpu.unread.pop_front() else { break };
             self.slot(id).cpu.waited_ms = self.now_ms - came_ms;
             read(self);
         }

@@ -266,8 +266,8 @@ impl World {
         for (output, may_wait) in outputs.into_iter().zip(may_wait) {
             self.check_output(who, &output);
             match output {
-                Output::Dial { link, node, is_standby } => {
-                    self.dial_by_any_way((who, run, link), &node, is_standby)
+                Output::Dial { link, node, purpose } => {
+                    self.dial_by_any_way((who, run, link), &node, purpose)
                 }
                 Output::Send { link, frame } => self.send_by_any_way(who, link, frame, may_wait),
                 Output::Close(link) => self.close_from_device(who, link),

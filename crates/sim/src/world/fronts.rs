@@ -120,11 +120,11 @@ impl World {
         &mut self,
         (who, run, link): (Who, u64, LinkId),
         node: &NodeAddress,
-        is_standby: bool,
+        purpose: lanternpost_wire::Purpose,
     ) {
         let fronts = &self.connections.fronts.all;
         if fronts.is_empty() {
-            return self.dial((who, run, link), node.id, is_standby);
+            return self.dial((who, run, link), node.id, purpose);
         }
         let (&front, held) = fronts.iter().choose(&mut self.rng).expect("there is one");
         let terms = TunnelTerms { takes_notices: true, ..TunnelTerms::of(&node.addr) };
@@ -138,7 +138,7 @@ impl World {
         if is_refused {
             return self.after(2, move |world| world.feed_device(who, run, Input::Closed(link)));
         }
-        self.dial((who, run, link), node.id, is_standby);
+        self.dial((who, run, link), node.id, purpose);
         if let Some(&conn) = self.connections.by_link.get(&(who, link)) {
             let tunnel = Tunnel { front, node: node.id, beside: terms.beside };
             self.connections.fronts.tunnels.insert(conn, tunnel);

@@ -252,6 +252,25 @@ fn a_thief_that_waits_in_a_storm_is_removed_meanwhile_and_everyone_else_gets_a_s
 }
 
 #[test]
+fn an_owner_who_connects_behind_a_storm_has_removed_a_thief_within_two_seconds() {
+    let mut crowd = Crowd::new(9, 3, 2_000);
+    let (owner, thief) = crowd.with_thief();
+    let (all, idle) = (accounts_online(&crowd.world), crowd.idle.clone());
+    idle.iter().chain([&owner]).for_each(|who| crowd.world.set_online(*who, false));
+    crowd.talk_for(1_000);
+    crowd.storm(&idle);
+    // Its first dial is an ordinary one, as in a process that has just started.
+    crowd.world.set_online(owner, true);
+    crowd.talk_for(SEND_GAP_MS);
+    let began_ms = crowd.world.now_ms();
+    crowd.world.remove(&[owner], thief);
+    let took_ms = crowd.world.now_ms() - began_ms;
+    assert!(took_ms <= 2_000, "{took_ms} ms");
+    assert!(accounts_online(&crowd.world) < all * 3 / 4, "the storm was over");
+    crowd.assert_out(thief);
+}
+
+#[test]
 fn a_frozen_node_is_left_within_half_a_second() {
     let mut crowd = Crowd::new(3, 6, 2_400);
     crowd.talk_for(2_000);

@@ -7,10 +7,13 @@
 //! 4. Other work queues by [`Class`]. It starts in that order while the window is under half full,
 //!    and past that each class keeps a share.
 //! 5. History also has a budget of bytes, which shrinks while messages are slow to be saved.
+//! 6. What a removal or a recovery waits for is refused by none of these, and queues nowhere, as long as its
+//!    caller has a part of the [`Reserve`].
 
 mod load;
 mod load_shedder;
 mod readers;
+mod reserve;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -22,6 +25,7 @@ pub(crate) use load_shedder::Spacing;
 pub use load_shedder::{LoadShedder, Visit};
 pub(crate) use readers::Reader;
 use readers::Readers;
+pub(crate) use reserve::{Claimant, Reserve};
 pub(crate) use turns::{Turn, Turns};
 
 use crate::ConnId;

@@ -8,11 +8,32 @@ use crate::{
     ConnId,
     gateway::{
         Checked, Context,
-        admission::Class,
+        admission::{Claimant, Class, Reserve},
         router::Router,
         sessions::{Session, Sessions, Trust},
     },
 };
+
+/// The largest call that can be urgent. A recovery's batch may be larger, and passes by its own rule.
+const URGENT_BYTES: u64 = 64 << 10;
+/// For this long after an urgent call, the checks on its session are urgent too.
+const URGENT_MS: u64 = 1_000;
+
+/// Takes away the call's claim to be urgent, unless its caller has a part of the reserve left.
+pub(super) fn judge_urgency(
+    now_ms: u64,
+    reserve: &mut Reserve,
+    session: &mut Session,
+    call: &mut Checked,
+) {
+    let Some(address) = call.urgent_from else { return };
+    let holder = session.user.as_ref().filter(|user| user.is_holder());
+    let claimant = holder.map_or(Claimant::Address(address), |user| Claimant::Key(user.key));
+    match call.bytes <= URGENT_BYTES && reserve.grants(now_ms, claimant) {
+        true => session.urgent_until_ms = now_ms + URGENT_MS,
+        false => call.urgent_from = None,
+    }
+}
 
 /// `unrouted` calls are open too, though the router has no work of theirs yet.
 pub(super) fn within_limits(
@@ -33,7 +54,7 @@ pub(super) fn within_limits(
     if waiting_bytes >= WAITING_BYTES && kind(call) != Kind::Open {
         return Err(Outage::RateLimited);
     }
-    let now_ms = cx.now_ms;
+    let (now_ms, is_urgent) = (cx.now_ms, call.urgent_from.is_some());
     let signed_in = user.as_ref().filter(|user| !user.is_shut_out());
     let Some(user) = signed_in else {
         let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
@@ -41,7 +62,7 @@ pub(super) fn within_limits(
             && scheduler.admits(Class::SignIn);
         return if !fits {
             Err(Outage::RateLimited)
-        } else if room {
+        } else if room || is_urgent {
             Ok(())
         } else {
             Err(Outage::Overloaded)
@@ -60,6 +81,9 @@ pub(super) fn within_limits(
             return Ok(());
         }
         Ok(request) if serves_removal(request, &user.account) => return Ok(()),
+        Ok(_) if is_urgent && guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s) => {
+            return Ok(());
+        }
         // These wait for their turns.
         Ok(Request::Read(_) | Request::ChangesSince { .. }) => true,
         // These are shed sooner, and in a way that makes no device hold its messages back.

@@ -147,7 +147,7 @@ fn kind(call: &Checked) -> Kind {
 }
 
 impl Gateway {
-    pub(crate) fn admit(&mut self, cx: &mut Context, conn: ConnId, call: Checked) {
+    pub(crate) fn admit(&mut self, cx: &mut Context, conn: ConnId, mut call: Checked) {
         if let Ok(Request::Standby(watched)) = call.request {
             // It is never refused for load, which would only cost another handshake.
             return self.notices.stand_by(cx, &mut self.sessions, conn, call.id, watched);
@@ -169,6 +169,7 @@ impl Gateway {
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
         session.received.note_call(&call, cx.now_ms);
+        limits::judge_urgency(cx.now_ms, &mut self.reserve, session, &mut call);
         if !matches!(call.request, Ok(Request::Ping)) {
             self.notices.warn_caller(cx, &mut self.sessions, conn);
         }

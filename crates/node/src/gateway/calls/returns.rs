@@ -9,7 +9,7 @@ use lanternpost_wire::Request;
 
 use super::AfterReadIndexBatch;
 use crate::gateway::plan::{Step, shards_of_cursor};
-use crate::gateway::{Context, Gateway, router::Freshness, shard_set::ShardSet};
+use crate::gateway::{Context, Gateway, admission::Class, router::Freshness, shard_set::ShardSet};
 use crate::message::Urgency;
 
 impl Gateway {
@@ -27,7 +27,8 @@ impl Gateway {
             // It also waits for no other shard, and for no gap between batches.
             let shares_batch =
                 if self.read_index_batches.is_busy { !arrival.is_hurried } else { is_return };
-            if shares_batch {
+            let is_urgent = session.is_some_and(|it| cx.now_ms < it.urgent_until_ms);
+            if shares_batch && !is_urgent {
                 let own = ShardSet::of([arrival.query.shard(arrival.shards)]);
                 let shards = cursor.map_or(own, |it| own.with(shards_of_cursor(it)));
                 // No one waits for a standby, nor for a device whose rest on one has ended by its turn.
@@ -39,7 +40,9 @@ impl Gateway {
                 self.read_index_batches.join(waiter, shards, urgency);
             } else {
                 let (shards, (query, waiter)) = (arrival.shards, arrival.into_question(None));
-                self.router.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
+                let task = Step::Ask(query, Freshness::BestEffort).task(shards);
+                let class = if is_urgent { Class::Live } else { Class::SignIn };
+                self.router.route_as(cx, class, task, waiter);
             }
         }
         has_any

@@ -93,7 +93,14 @@ fn connect(
 }
 
 fn call(request: Request, bytes: u64) -> Checked {
-    Checked { id: 1, request: Ok(request), hash: Hash::default(), bytes, last_push: None }
+    Checked {
+        id: 1,
+        request: Ok(request),
+        hash: Hash::default(),
+        bytes,
+        last_push: None,
+        urgent_from: None,
+    }
 }
 
 fn entry() -> Entry {

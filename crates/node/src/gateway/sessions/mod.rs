@@ -39,6 +39,8 @@ pub(crate) struct Session {
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
+    /// Until when a question about its role queues nowhere.
+    pub urgent_until_ms: u64,
     pub received: received::Received,
     /// The node that this standby connection watches. Only [`Sessions::set_watched`] changes it.
     pub watches: Option<NodeId>,

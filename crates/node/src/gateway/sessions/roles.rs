@@ -237,6 +237,7 @@ impl Sessions {
         conn: ConnId,
     ) {
         let Ok(shards) = cx.cluster.shards() else { return };
+        let is_urgent = self.get(conn).is_some_and(|it| cx.now_ms < it.urgent_until_ms);
         let Some(user) = self.user(conn) else { return };
         if user.role != Some(Role::Out)
             && std::mem::replace(&mut user.trust, Trust::Asking) != Trust::Asking
@@ -247,7 +248,8 @@ impl Sessions {
                 Freshness::BestEffort,
             );
             let check = Check::Role { conn, whose: (account, key) };
-            router.route_as(cx, Class::Recheck, step.task(shards), check);
+            let class = if is_urgent { Class::Live } else { Class::Recheck };
+            router.route_as(cx, class, step.task(shards), check);
         }
     }
 
