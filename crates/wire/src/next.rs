@@ -38,11 +38,12 @@ pub fn answer(request: &Unknown) -> Option<Answer> {
 
 /// The frame of `call`, with the new field.
 pub(crate) fn frame(call: &Call) -> Bytes {
-    match &call.request {
+    let Call { id, request, last_push, is_urgent } = call;
+    match request {
         Request::Unknown(request) => {
-            crate::encode_as(VERSION, &(call.id, request, call.last_push, FIELD))
+            crate::encode_as(VERSION, &(id, request, last_push, is_urgent, FIELD))
         }
-        request => crate::encode_as(VERSION, &(call.id, request, call.last_push, FIELD)),
+        request => crate::encode_as(VERSION, &(id, request, last_push, is_urgent, FIELD)),
     }
 }
 

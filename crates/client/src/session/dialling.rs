@@ -108,6 +108,7 @@ impl<T> Session<T> {
             let Link { purpose, binding, busy_until_ms, dialled_ms, .. } = self.spares[at];
             if purpose != Purpose::Urgent
                 && binding.is_none()
+                && self.spares[at].is_reached()
                 && (busy_until_ms.is_some() || self.due(now_ms, dialled_ms + HEDGE_DIAL_MS))
             {
                 self.drop_spare(at);
