@@ -83,8 +83,9 @@ impl HandshakeQueue {
         }
     }
 
-    /// One that has just left begins its handshake.
-    pub fn note_turn(&mut self, now_ms: u64) {
+    /// One that has just left begins its handshake. Returns how long the others will take, if that is
+    /// worth telling it, since its standby would be put off.
+    pub fn note_turn(&mut self, now_ms: u64) -> Option<u64> {
         let (last_ms, had_line) =
             std::mem::replace(&mut self.last_turn, (now_ms, self.waiting > 0));
         if had_line {
@@ -93,6 +94,9 @@ impl HandshakeQueue {
             let gap_ms = now_ms.saturating_sub(last_ms).min(STALE_MS) as f64;
             self.gap_ms += (gap_ms - self.gap_ms) / self.samples;
         }
+        let booked_ms = (self.booked_ms[0] as u64).saturating_sub(now_ms);
+        let line_ms = (self.waiting as f64 * self.gap_ms) as u64;
+        Some(line_ms.max(booked_ms)).filter(|ms| *ms >= RETURN_MS.0)
     }
 
     /// In how many milliseconds a device that has no place should come back. The first are due long

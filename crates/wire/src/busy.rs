@@ -4,7 +4,8 @@
 pub const BUSY_PROTOCOL: &[u8] = b"lanternpost-busy";
 
 /// The node asks that the device dial no one for this long. If the connection stays open, the device has
-/// kept its place in line, and the handshake or another such word follows.
+/// kept its place in line, and the handshake or another such word follows. A word that comes with the handshake
+/// says for how long others have yet to wait, so that the device dials no standby before they are in.
 ///
 /// Nothing shows that a node has said it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

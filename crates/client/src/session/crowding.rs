@@ -2,11 +2,14 @@
 //!
 //! A crowded node says how long to wait, before it has shown who it is. So whoever has an old address
 //! of the cluster can say it too. Such a word keeps the device from that address, which costs nothing, but
-//! from the others only once and briefly. Each further address that agrees doubles that time.
+//! from the others only once and briefly. Each further address that agrees doubles that time. A front reaches
+//! only the cluster's own nodes, so a word that comes through one counts as three.
 
 use std::collections::BTreeMap;
 
 use lanternpost_wire::{Busy, NodeAddress, NodeId, Purpose};
+
+use super::Link;
 
 /// How long the first node's word holds up dials to others, and the same while someone waits.
 const HEED_MS: u64 = 5_000;
@@ -23,7 +26,7 @@ const CROWDED_MS: u64 = 15_000;
 #[derive(Default)]
 pub(super) struct Crowding {
     /// What was said to dials of each purpose.
-    words: [BTreeMap<NodeId, Word>; 3],
+    words: [BTreeMap<NodeId, Word>; 4],
     heard_ms: Option<u64>,
     lost_ms: Option<u64>,
     spread_until_ms: u64,
@@ -37,11 +40,12 @@ struct Word {
 }
 
 impl Crowding {
-    /// Takes the word of `node`, and returns until when that asks the device to wait.
-    pub(super) fn hear(&mut self, now_ms: u64, node: NodeId, purpose: Purpose, busy: Busy) -> u64 {
-        let words = &mut self.words[purpose as usize];
+    /// Takes the word of a link's node, and returns until when that asks the device to wait.
+    pub(super) fn hear(&mut self, now_ms: u64, link: &Link, busy: Busy) -> u64 {
+        let (node, words) = (link.node.id, &mut self.words[link.purpose as usize]);
         let until_ms = now_ms + busy.wait_ms.clamp(LEAST_MS, Busy::LONGEST_MS);
-        let first = Word { first_ms: now_ms, rank: words.len().min(8) as u32, until_ms };
+        let rank = words.len().min(8) as u32 + if link.is_tunnel { 2 } else { 0 };
+        let first = Word { first_ms: now_ms, rank, until_ms };
         words.entry(node).or_insert(first).until_ms = until_ms;
         self.heard_ms = Some(now_ms);
         until_ms

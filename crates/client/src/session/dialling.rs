@@ -58,6 +58,11 @@ const UNGUARDED_PING_MS: (u64, u64) = (1_000, 4_000);
 const SIGN_INS_PER_PING: u64 = 4;
 
 impl Link {
+    /// Whether its node expected a crowd to be still connecting at this time.
+    fn is_crowded(&self, at_ms: u64) -> bool {
+        self.busy_until_ms.is_some_and(|until_ms| at_ms < until_ms)
+    }
+
     /// Since when its handshake has been due. A node that says to wait can put that off, but not for ever.
     pub(super) fn waiting_since_ms(&self) -> u64 {
         let told_ms =
@@ -72,18 +77,20 @@ impl<T> Session<T> {
         let purpose = match self.active.is_none() || self.doubted(now_ms) || refused {
             false => Purpose::Standby,
             true if self.is_urgent => Purpose::Urgent,
+            true if self.hurried => Purpose::Hurried,
             true => Purpose::Usual,
         };
         let urgent = purpose != Purpose::Standby;
-        if purpose == Purpose::Urgent {
-            self.leave_lines(now_ms);
+        if purpose > Purpose::Usual {
+            self.leave_lines(now_ms, purpose);
         }
         if self.active.is_none() || self.spares.iter().any(Link::is_sound_standby) {
             self.crowding.forget(Purpose::Standby);
         }
         if !urgent {
-            self.crowding.forget(Purpose::Usual);
-            self.crowding.forget(Purpose::Urgent);
+            for purpose in [Purpose::Usual, Purpose::Hurried, Purpose::Urgent] {
+                self.crowding.forget(purpose);
+            }
             self.nodes.drop_sweep();
             // Sweeps that failed while the link was in doubt must not delay its standby.
             if self.member.is_some() {
@@ -102,15 +109,16 @@ impl<T> Session<T> {
         }
     }
 
-    /// Gives up the dials that were made before the device became urgent, once they seem to wait in a line.
-    fn leave_lines(&mut self, now_ms: u64) {
+    /// Gives up the dials that wait in a line for a lesser purpose. An urgent device does not wait to be told so.
+    fn leave_lines(&mut self, now_ms: u64, purpose: Purpose) {
         for at in (0..self.spares.len()).rev() {
-            let Link { purpose, binding, busy_until_ms, dialled_ms, .. } = self.spares[at];
-            if purpose != Purpose::Urgent
-                && binding.is_none()
-                && self.spares[at].is_reached()
-                && (busy_until_ms.is_some() || self.due(now_ms, dialled_ms + HEDGE_DIAL_MS))
-            {
+            let link = &self.spares[at];
+            if link.purpose >= purpose || link.binding.is_some() || !link.is_reached() {
+                continue;
+            }
+            let (is_told, late_ms) =
+                (link.busy_until_ms.is_some(), link.dialled_ms + HEDGE_DIAL_MS);
+            if is_told || purpose == Purpose::Urgent && self.due(now_ms, late_ms) {
                 self.drop_spare(at);
             }
         }
@@ -186,7 +194,8 @@ impl<T> Session<T> {
         let active =
             self.active.as_ref().filter(|it| !self.is_in_line() || it.pinged_ms.is_some())?;
         // A late answer is no proof of silence, but a standby would know.
-        let asked = self.calls.oldest_ms().into_iter().chain(active.pinged_ms);
+        let called_ms = self.calls.oldest_ms().filter(|at_ms| !active.is_crowded(*at_ms));
+        let asked = called_ms.into_iter().chain(active.pinged_ms);
         let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
         let late = |asked_ms: u64| asked_ms.max(active.heard_ms) + LATE_MS + sign_in_ms;
         // Where every answer is late, a standby is worth its handshake only once a ping is late too.
@@ -294,6 +303,9 @@ impl<T> Session<T> {
 
     /// A crowd that gets no standbys must not keep the nodes busy with pings, so they get ever rarer.
     pub(super) fn unguarded_ping_ms(&self, now_ms: u64, heard_ms: u64) -> u64 {
+        if self.active.as_ref().is_some_and(|it| it.is_crowded(heard_ms)) {
+            return self.idle_ping_ms;
+        }
         let (calm_ms, crowded_ms) = UNGUARDED_PING_MS;
         let is_watched = self.active.as_ref().is_some_and(|it| it.passage.is_watched());
         let least_ms =
@@ -306,7 +318,7 @@ impl<T> Session<T> {
     /// What is at a spare's address has asked the device to wait.
     pub(super) fn hear_busy(&mut self, now_ms: u64, at: usize, busy: Busy) {
         let link = &mut self.spares[at];
-        link.busy_until_ms = Some(self.crowding.hear(now_ms, link.node.id, link.purpose, busy));
+        link.busy_until_ms = Some(self.crowding.hear(now_ms, link, busy));
     }
 
     /// An open link has been closed from the other end.

@@ -9,7 +9,7 @@ use crate::{Failover, Output};
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
 pub(super) const STANDBY_AFTER_MS: u64 = 1_000;
 /// A slow sign-in suggests a crowd, whose first connections matter more. So the standby waits this
-/// many times as long as the sign-in took, up to a limit.
+/// many times as long as the sign-in took, up to a limit, or until the node expects that crowd to be in.
 const SIGN_INS_TO_WAIT: u64 = 8;
 const LONGEST_SIGN_IN_MS: u64 = 2_000;
 /// The time between two replacements of a standby for its zone. It doubles, since the other zones
@@ -64,7 +64,10 @@ impl<T> Session<T> {
         let took_ms = (now_ms - self.needed_ms).min(LONGEST_SIGN_IN_MS);
         let sign_in_ms = self.member.map_or(took_ms, |member| member.sign_in_ms);
         let spread_ms = if self.moved_by_choice { 0 } else { STANDBY_AFTER_MS };
-        let wait_ms = self.nodes.jitter(spread_ms + SIGN_INS_TO_WAIT * sign_in_ms);
+        let crowded_until_ms = self.active.as_ref().and_then(|link| link.busy_until_ms);
+        let crowd_ms = crowded_until_ms.map_or(0, |until_ms| until_ms.saturating_sub(now_ms));
+        let wait_ms =
+            self.nodes.jitter(spread_ms + (SIGN_INS_TO_WAIT * sign_in_ms).max(2 * crowd_ms));
         self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms, failed_standbys: 0 });
     }
 

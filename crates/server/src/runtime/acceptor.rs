@@ -4,7 +4,7 @@
 //! work is spent. So devices take turns at the costly step. One whose turn is late, or who has gone,
 //! costs nothing. Peers and operators have a line of their own, since anyone can claim to be one.
 //!
-//! Each kind of [`Ticket`] has a line, and the lines take turns. So an urgent device waits for two
+//! Each kind of [`Ticket`] has a line, and the lines take turns. So an urgent device waits for a few
 //! handshakes of the crowd's, and one that reads no word of waiting is not behind all that do.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
 use lanternpost_edge::tls::{Tls, Tracked};
-use lanternpost_wire::{Binding, Purpose};
+use lanternpost_wire::{Binding, Busy, Purpose};
 use rustls::{Connection, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -21,8 +21,8 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
 use super::socket::{Accepted, Socket};
-use super::sources::Share;
-use super::waiting_room::{Hello, Ticket, WaitingRoom};
+use super::sources::{LINES, Share};
+use super::waiting_room::{Hello, Reach, Ticket, WaitingRoom};
 use crate::pki::Keys;
 
 /// Well within the time that a device gives a node that says nothing.
@@ -36,8 +36,8 @@ pub(super) struct Acceptor {
     turns: Semaphore,
     /// The one turn of those who say that they are peers or operators.
     peer_turn: Semaphore,
-    /// The front of the line for those who read no word of waiting, and of that for those who do.
-    lines: [Semaphore; 2],
+    /// The front of each line.
+    lines: [Semaphore; LINES],
     urgent_line: Semaphore,
     room: Arc<WaitingRoom>,
 }
@@ -59,7 +59,7 @@ impl Acceptor {
             keys: keys.clone(),
             turns: Semaphore::new(threads),
             peer_turn: Semaphore::new(1),
-            lines: [threads; 2].map(Semaphore::new),
+            lines: [threads; LINES].map(Semaphore::new),
             urgent_line: Semaphore::new(threads),
             room,
         })
@@ -86,7 +86,9 @@ impl Acceptor {
         let hello = Hello::of(&start.client_hello());
         let ticket = match ticket {
             Some(ticket) => ticket,
-            None => ticket.insert(self.room.enter(&mut start.io, (hello, share), true).await?),
+            None => {
+                ticket.insert(self.room.enter(&mut start.io, (hello, share), Reach::Inside).await?)
+            }
         };
         let purpose = match hello.purpose {
             Purpose::Urgent if !ticket.is_urgent() => Purpose::Usual,
@@ -103,12 +105,15 @@ impl Acceptor {
                 let _front = self.urgent_line.acquire().await;
                 (None, self.turns.acquire().await)
             }
-            Ticket::Place(place) => place.hold(&mut start.io, in_line(1)).await?,
+            Ticket::Place(place) => {
+                let line = if hello.purpose > Purpose::Usual { 2 } else { 1 };
+                place.hold(&mut start.io, in_line(line)).await?
+            }
             Ticket::Plain => {
                 timeout(LONGEST_WAIT, in_line(0)).await.context("too many are connecting")?
             }
         };
-        ticket.begin_turn();
+        let last_word = ticket.begin_turn();
         // Those who have come meanwhile join the line.
         tokio::task::yield_now().await;
         ensure!(!start.io.socket.has_hung_up(), "it hung up before its turn");
@@ -122,7 +127,7 @@ impl Acceptor {
             (start.accepted.into_connection(self.for_devices.clone()), start.io);
         drop(turn);
         let connection = match begun {
-            Ok(connection) => answer_hello(connection.into(), &mut socket).await?,
+            Ok(connection) => answer_hello(connection.into(), last_word, &mut socket).await?,
             Err((error, mut alert)) => {
                 let mut bytes = Vec::new();
                 alert.write_all(&mut bytes)?;
@@ -137,10 +142,12 @@ impl Acceptor {
 /// Sends the server's flight. A client that has offered no fit key has to say hello again first.
 async fn answer_hello(
     mut connection: Connection,
+    mut word: Option<Busy>,
     socket: &mut Tracked<Socket>,
 ) -> Result<Connection> {
     loop {
         let mut bytes = Vec::with_capacity(FLIGHT_BYTES);
+        bytes.extend(word.take().into_iter().flat_map(Busy::to_bytes));
         while connection.wants_write() {
             connection.write_tls(&mut bytes)?;
         }
@@ -161,7 +168,7 @@ async fn answer_hello(
 #[cfg(test)]
 mod tests {
     use lanternpost_node::HandshakeQueue;
-    use lanternpost_wire::{AuthorityKey, BUSY_PROTOCOL, Busy, Certified, DEVICE_PROTOCOL};
+    use lanternpost_wire::{AuthorityKey, BUSY_PROTOCOL, Certified, DEVICE_PROTOCOL};
     use rustls::NamedGroup;
     use rustls::crypto::{ActiveKeyExchange, SharedSecret, SupportedKxGroup};
     use tokio::net::{TcpListener, TcpStream};
@@ -177,7 +184,7 @@ mod tests {
         let authority = Authority::create(dir.path()).unwrap();
         let credentials =
             authority.issue_node(Certified { id: 1, era: Some(0) }).and_then(Keys::new).unwrap();
-        (Acceptor::new(&credentials, 1, WaitingRoom::new(places)).unwrap(), credentials)
+        (Acceptor::new(&credentials, 1, WaitingRoom::new(places, 0)).unwrap(), credentials)
     }
 
     /// A client's socket, and the serving of its other end.

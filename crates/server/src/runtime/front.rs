@@ -122,7 +122,9 @@ pub(super) fn start(
     let limits = &shared.settings.limits;
     let patience = Duration::from_millis(limits.handshake_timeout_ms);
     let handshakes = limits.handshakes.min(limits.memory_share(BYTES_PER_HANDSHAKE)).max(1);
-    let room = WaitingRoom::new(handshakes.div_ceil(2));
+    // Those who wait outside take less memory than the connections that they are about to be.
+    let outside = limits.connections.min(2 * handshakes);
+    let room = WaitingRoom::new(handshakes.div_ceil(2), outside);
     let acceptor = Arc::new(Acceptor::new(keys, threads, room.clone())?);
     let for_tls = shared.clone();
     let sources = Sources::new(limits.handshakes_per_address, threads);

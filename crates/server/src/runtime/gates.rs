@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lanternpost_wire::OnBehalf;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -13,10 +13,12 @@ use tokio::time::timeout;
 
 use super::socket::Socket;
 use super::sources::{Share, Source, Sources};
-use super::waiting_room::{Hello, Ticket, WaitingRoom};
+use super::waiting_room::{Hello, Reach, Ticket, WaitingRoom};
 
 /// How long a connection may stay silent while others wait for its place.
 const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
+/// The same for one that takes no place meanwhile. A crowd on a slow line can take this long to say hello.
+const SILENT_OUTSIDE: Duration = Duration::from_secs(6);
 /// The most connections of one address that wait for a place: as many as the kernel would hold.
 const WAITING_PER_ADDRESS: usize = 16_384;
 /// How many sockets that have no room in line are kept until they have said hello.
@@ -67,28 +69,33 @@ impl Gates {
             let _step = socket.own().map(|_| self.doorstep.try_acquire()).transpose()?;
             let hello = timeout(SILENT_IN_A_CROWD, Hello::peek(socket)).await?;
             let hello = hello.context("too many are connecting")?;
-            let ticket = self.room.enter(socket, (hello, &share), false).await?;
+            let ticket = self.room.enter(socket, (hello, &share), Reach::Nowhere).await?;
             ensure!(ticket.is_urgent(), "too many are connecting");
             return Ok(Pass { _permits: None, source, ticket: Some(ticket) });
         }
-        let (permits, ticket) = {
-            let mut permits = std::pin::pin!(in_turn(self, &share, permit));
-            let hello = tokio::select! {
-                biased;
-                permits = &mut permits => {
-                    return Ok(Pass { _permits: Some(permits), source, ticket: None });
-                }
-                hello = Hello::peek(socket) => hello,
-            };
-            let mut ticket = match hello {
-                Some(hello) => Some(self.room.enter(socket, (hello, &share), true).await?),
-                None => None,
-            };
-            match &mut ticket {
-                Some(Ticket::Urgent { .. }) => (None, ticket),
-                Some(Ticket::Place(place)) => (Some(place.hold(socket, permits).await?), ticket),
-                Some(Ticket::Plain) | None => (Some(permits.await), ticket),
+        let is_carried = socket.own().is_none();
+        let reach = if is_carried { Reach::Outside } else { Reach::Inside };
+        let is_outside = is_carried && self.room.is_full_inside();
+        let hello = tokio::select! {
+            biased;
+            permits = in_turn(self, &share, permit), if !is_outside => {
+                return Ok(Pass { _permits: Some(permits), source, ticket: None });
             }
+            hello = Hello::peek(socket) => hello,
+            () = tokio::time::sleep(SILENT_OUTSIDE), if is_outside => bail!("it is silent, and others wait"),
+        };
+        let permits = in_turn(self, &share, None);
+        let mut ticket = match hello {
+            Some(hello) => Some(self.room.enter(socket, (hello, &share), reach).await?),
+            None => None,
+        };
+        let permits = match &mut ticket {
+            Some(Ticket::Urgent { .. }) => None,
+            Some(Ticket::Place(place)) => {
+                place.go_inside(socket).await?;
+                Some(place.hold(socket, permits).await?)
+            }
+            Some(Ticket::Plain) | None => Some(permits.await),
         };
         Ok(Pass { _permits: permits, source, ticket })
     }
@@ -246,7 +253,7 @@ mod tests {
             limits.handshakes,
             Arc::new(Semaphore::new(1)),
             sources,
-            WaitingRoom::new(1),
+            WaitingRoom::new(1, 0),
         );
         let from = |host| gates.sources.enter([127, 0, 0, host].into());
         let mut stalled = Vec::new();
@@ -282,7 +289,7 @@ mod tests {
     async fn behind_a_crowd_from_its_own_address_a_few_urgent_devices_pass_and_the_rest_hear_that_they_wait()
      {
         for files in [0, 100] {
-            let (files, room) = (Arc::new(Semaphore::new(files)), WaitingRoom::new(100));
+            let (files, room) = (Arc::new(Semaphore::new(files)), WaitingRoom::new(100, 0));
             let gates = Gates::new(100, files.clone(), Sources::new(1, 1), room);
             let admit = async |mut socket: Socket| {
                 gates.admit(&mut socket, gates.sources.enter([127, 0, 0, 1].into()), None).await
@@ -312,7 +319,7 @@ mod tests {
             8192,
             Arc::new(Semaphore::new(10_000)),
             Sources::new(1024, 1),
-            WaitingRoom::new(1),
+            WaitingRoom::new(1, 0),
         );
         let mut waiting = Vec::new();
         for host in (1..=100).flat_map(|host| [host; 2_000]) {

@@ -16,6 +16,9 @@ const RESERVED: usize = 4;
 /// How many urgent ones it may have besides.
 pub(super) const URGENT_EACH: usize = 4;
 
+/// The lines in which addresses take turns: for those who read no word of waiting, the usual one, and the hurried.
+pub(super) const LINES: usize = 3;
+
 pub(super) struct Sources {
     pub places_each: usize,
     surplus: AtomicUsize,
@@ -33,7 +36,7 @@ pub(super) struct Share {
     /// Its part of the reserve for urgent handshakes.
     pub urgent: Arc<Semaphore>,
     /// Places in each line for the costly step of a handshake.
-    pub turns: [Semaphore; 2],
+    pub turns: [Semaphore; LINES],
 }
 
 /// One connection's claim on its address's [`Share`], which is forgotten with the last of them.
@@ -60,7 +63,7 @@ impl Sources {
         let (count, share) = all.entry(address).or_insert_with(|| {
             let [places, reserved, urgent] =
                 [self.places_each, RESERVED, URGENT_EACH].map(Semaphore::new).map(Arc::new);
-            let turns = [self.turns_each; 2].map(Semaphore::new);
+            let turns = [self.turns_each; LINES].map(Semaphore::new);
             (0, Arc::new(Share { address, places, reserved, urgent, turns }))
         });
         *count += 1;

@@ -2,6 +2,9 @@
 //!
 //! An urgent one passes the crowd, as long as its address has a part of the reserve left. Any other that
 //! reads [`Busy`] is told that it keeps its place, or when to come back, and so dials no other node meanwhile.
+//!
+//! Only so many have their hellos taken in, which costs memory. Through a front, a device that is put off
+//! has to make that front's handshake again. So further ones wait outside, with their hellos unread.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -60,7 +63,19 @@ impl Hello {
 pub(super) struct WaitingRoom {
     queue: Mutex<HandshakeQueue>,
     reserve: Arc<Semaphore>,
+    /// The places inside, and further ones that only the hurried wait for.
+    inside: Arc<Semaphore>,
+    inside_for_hurried: Arc<Semaphore>,
     started: Instant,
+}
+
+/// Where a caller can wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Nowhere,
+    Inside,
+    /// There too. It takes no descriptor, and its hello is unread.
+    Outside,
 }
 
 /// How one connection waits.
@@ -82,6 +97,8 @@ pub(super) struct Place {
     /// How often it has been told that it waits, and when it is next.
     words: usize,
     word_at: Instant,
+    inside: Option<OwnedSemaphorePermit>,
+    is_hurried: bool,
 }
 
 /// A device has been told when to come back.
@@ -95,21 +112,27 @@ impl std::fmt::Display for PutOff {
 }
 
 impl WaitingRoom {
-    /// At most `places` devices wait for their turns.
-    pub fn new(places: usize) -> Arc<Self> {
+    /// With so many `places` inside, and so many `outside`.
+    pub fn new(places: usize, outside: usize) -> Arc<Self> {
         Arc::new(Self {
-            queue: HandshakeQueue::new(places).into(),
+            queue: HandshakeQueue::new(places + outside).into(),
             reserve: Arc::new(Semaphore::new((places / RESERVE_SHARE).max(URGENT_EACH))),
+            inside: Arc::new(Semaphore::new(places)),
+            inside_for_hurried: Arc::new(Semaphore::new(places.div_ceil(RESERVE_SHARE))),
             started: Instant::now(),
         })
     }
 
-    /// Without `has_room`, only an urgent caller may wait.
+    pub fn is_full_inside(&self) -> bool {
+        self.inside.available_permits() == 0
+    }
+
+    /// Only an urgent caller may wait further than `reach`.
     pub async fn enter(
         self: &Arc<Self>,
         socket: &mut (impl AsyncWrite + Unpin),
         (hello, share): (Hello, &Share),
-        has_room: bool,
+        reach: Reach,
     ) -> Result<Ticket> {
         if !hello.reads_busy {
             return Ok(Ticket::Plain);
@@ -121,6 +144,11 @@ impl WaitingRoom {
             return Ok(Ticket::Urgent { _permits: [own, common] });
         }
         let (from, is_standby) = (share.address, hello.purpose == Purpose::Standby);
+        let is_hurried = hello.purpose > Purpose::Usual;
+        let take = |places: &Arc<Semaphore>| places.clone().try_acquire_owned().ok();
+        let inside =
+            take(&self.inside).or_else(|| take(is_hurried.then_some(&self.inside_for_hurried)?));
+        let has_room = reach == Reach::Outside || reach == Reach::Inside && inside.is_some();
         let entered = match has_room {
             true => self.queue().enter(self.now_ms(), from, is_standby),
             false => Err(self.queue().put_off(self.now_ms(), is_standby)),
@@ -129,7 +157,8 @@ impl WaitingRoom {
             return put_off(socket, wait_ms).await;
         }
         let word_at = Instant::now() + Duration::from_millis(HandshakeQueue::FIRST_WORD_MS);
-        Ok(Ticket::Place(Place { room: self.clone(), from, is_standby, words: 0, word_at }))
+        let room = self.clone();
+        Ok(Ticket::Place(Place { room, from, is_standby, words: 0, word_at, inside, is_hurried }))
     }
 
     fn queue(&self) -> MutexGuard<'_, HandshakeQueue> {
@@ -146,17 +175,26 @@ impl Ticket {
         matches!(self, Self::Urgent { .. })
     }
 
-    /// Its handshake begins, so it leaves any place.
-    pub fn begin_turn(&mut self) {
-        if let Self::Place(Place { room, .. }) = self {
-            let room = room.clone();
-            *self = Self::Plain;
-            room.queue().note_turn(room.now_ms());
-        }
+    /// Its handshake begins, so it leaves any place. Returns what it is to be told of those behind it.
+    pub fn begin_turn(&mut self) -> Option<Busy> {
+        let Self::Place(Place { room, .. }) = self else { return None };
+        let room = room.clone();
+        *self = Self::Plain;
+        room.queue().note_turn(room.now_ms()).map(|wait_ms| Busy { wait_ms })
     }
 }
 
 impl Place {
+    /// Waits until it may have its hello taken in.
+    pub async fn go_inside(&mut self, socket: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        if self.inside.is_none() {
+            let line =
+                if self.is_hurried { &self.room.inside_for_hurried } else { &self.room.inside };
+            self.inside = Some(self.hold(socket, line.clone().acquire_owned()).await??);
+        }
+        Ok(())
+    }
+
     /// Awaits `turn`, and tells the device meanwhile that it keeps its place.
     pub async fn hold<T>(
         &mut self,

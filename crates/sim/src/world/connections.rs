@@ -285,13 +285,14 @@ impl World {
             self.connection(conn).is_in_line = true;
             self.after(HandshakeQueue::FIRST_WORD_MS, move |world| world.keep_in_line(conn));
         }
-        self.greet_in_turn(node, move |world| {
+        self.greet_in_turn(node, purpose == lanternpost_wire::Purpose::Hurried, move |world| {
             let (now_ms, is_open) =
                 (world.now_ms, world.connections.by_link.contains_key(&(who, link)));
             world.connection(conn).is_in_line = false;
             if let Some(from) = from {
                 world.slot(node).cpu.queue.leave(from);
-                world.slot(node).cpu.queue.note_turn(now_ms);
+                let line_ms = world.slot(node).cpu.queue.note_turn(now_ms);
+                line_ms.into_iter().for_each(|wait_ms| world.tell_busy(conn, wait_ms));
             }
             if is_open {
                 connect(world);

@@ -67,7 +67,9 @@ pub(super) struct Cpu {
     free_at_us: u64,
     /// Calls that are still in their sockets, each with when it came and its connection.
     unread: VecDeque<(u64, ConnId, Step)>,
-    handshakes: VecDeque<Step>,
+    /// The usual line and that of the hurried, which take turns.
+    handshakes: [VecDeque<Step>; 2],
+    last_line: usize,
     pub queue: HandshakeQueue,
     /// The share of the last quarter of a second or so in which it worked.
     load: f64,
@@ -90,7 +92,7 @@ impl Cpu {
     }
 
     pub fn has_unread(&self) -> bool {
-        !self.unread.is_empty() || !self.handshakes.is_empty()
+        !self.unread.is_empty() || self.handshakes.iter().any(|line| !line.is_empty())
     }
 
     /// As a node's runtime judges it.
@@ -140,23 +142,30 @@ impl World {
     }
 
     /// The same for a handshake.
-    pub(super) fn greet_in_turn(&mut self, id: NodeId, greet: impl FnOnce(&mut World) + 'static) {
+    pub(super) fn greet_in_turn(
+        &mut self,
+        id: NodeId,
+        is_hurried: bool,
+        greet: impl FnOnce(&mut World) + 'static,
+    ) {
         let (now_ms, cpu) = (self.now_ms, &mut self.slot(id).cpu);
         if cpu.cores.is_none() {
             return greet(self);
         }
-        cpu.handshakes.push_back(Box::new(greet));
+        cpu.handshakes[usize::from(is_hurried)].push_back(Box::new(greet));
         self.wake_node(id, now_ms);
     }
 
     /// The same for one that passes all others.
     pub(super) fn greet_first(&mut self, id: NodeId, greet: impl FnOnce(&mut World) + 'static) {
-        self.slot(id).cpu.handshakes.push_front(Box::new(greet));
+        self.slot(id).cpu.handshakes[1].push_front(Box::new(greet));
         self.wake_node(id, self.now_ms);
     }
 
     pub(super) fn read_calls(&mut self, id: NodeId) {
-        if let Some(greet) = self.slot(id).cpu.handshakes.pop_front() {
+        let Cpu { handshakes, last_line, .. } = &mut self.slot(id).cpu;
+        *last_line ^= usize::from(!handshakes[*last_line ^ 1].is_empty());
+        if let Some(greet) = handshakes[*last_line].pop_front() {
             greet(self);
         }
         for _ in 0..CALLS_PER_TURN {

@@ -271,6 +271,23 @@ fn an_owner_who_connects_behind_a_storm_has_removed_a_thief_within_two_seconds()
 }
 
 #[test]
+fn a_sender_passes_a_storm_and_everyone_gets_a_standby_in_the_end() {
+    let mut crowd = Crowd::new(9, 3, 2_000);
+    let (all, idle) = (accounts_online(&crowd.world), crowd.idle.clone());
+    let sender = idle[idle.len() - 1];
+    crowd.world.say(sender, "@u0", "before");
+    idle.iter().for_each(|who| crowd.world.set_online(*who, false));
+    crowd.talk_for(1_000);
+    crowd.storm(&idle);
+    crowd.talk_for(500);
+    crowd.world.start_send(sender, "@u0", "in the storm");
+    let reader = crowd.talkers[0];
+    crowd.talk_until(1_500, |world| world.shown(reader).contains(&"in the storm".into()));
+    assert!(accounts_online(&crowd.world) < all * 3 / 4, "the storm was over");
+    crowd.talk_until(60_000, |world| idle.iter().all(|who| world.nodes_of(*who).len() == 2));
+}
+
+#[test]
 fn a_frozen_node_is_left_within_half_a_second() {
     let mut crowd = Crowd::new(3, 6, 2_400);
     crowd.talk_for(2_000);
