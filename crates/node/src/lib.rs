@@ -54,7 +54,7 @@ mod view;
 mod wakeup;
 
 pub use api::{Channel, Config, ConnId, Host, InboxAnswer, InboxFile, Limits, Output, Stats, Time};
-pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
+pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Seniority, Visit};
 pub use handshakes::HandshakeQueue;
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;

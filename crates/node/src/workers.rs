@@ -197,13 +197,14 @@ impl Worker {
         self.moment.holds_calls && !self.calls.is_empty()
     }
 
-    /// Whether a message would be refused for load, so that its signature need not be checked.
-    pub fn is_full(&mut self) -> bool {
+    /// The [seniority](crate::Seniority) without which a message would be refused for load, so that its
+    /// signature need not be checked.
+    pub fn excess(&mut self) -> u8 {
         if self.gateway.router.scheduler.is_full() {
             let all = lock(&self.channels.published_view).load;
             self.gateway.set_others_load(all.combine(self.load, usize::wrapping_sub));
         }
-        self.gateway.router.scheduler.is_full()
+        self.gateway.router.scheduler.excess()
     }
 
     pub(crate) fn is_due(&self, now: Time) -> bool {

@@ -10,7 +10,7 @@ use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{Fact, FactSecrets, MAX_MEMBERS};
 use lanternpost_wire::{
     Act, Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Origin, Request,
-    VERSION, Version, decode, limits::*, next,
+    VERSION, Version, account_prefix, decode, limits::*, next,
 };
 
 use crate::gateway::rate::Bucket;
@@ -27,6 +27,8 @@ pub struct Gate {
     author: Option<Arc<Verifier>>,
     /// What has come of a call in parts.
     parts: Vec<u8>,
+    /// The start of the account that it has last named in a sign-in.
+    account: [u8; 8],
 }
 
 /// A call that has passed every check but those of its entry's or facts' signatures.
@@ -36,6 +38,7 @@ pub struct Parsed {
     /// The author of an appended entry.
     author: Option<Arc<Verifier>>,
     says_urgent: bool,
+    is_journal: bool,
 }
 
 /// A call that has been through a [`Gate`]. Nothing else can make one.
@@ -62,6 +65,7 @@ impl Gate {
             signatures: Bucket::default(),
             author: None,
             parts: Vec::new(),
+            account: [0; 8],
         }
     }
 
@@ -84,6 +88,10 @@ impl Gate {
         }
         let says_urgent = is_urgent == Some(true) && !request.is_traffic();
         let (request, bytes) = self.joined(request, frame.len())?;
+        if let Request::SignIn(proof) = &request {
+            self.account = account_prefix(&proof.account);
+        }
+        let is_journal = matches!(&request, Request::Facts { account, after: 0 } if account_prefix(account) != self.account);
         let request = self.well_formed(&request).map(|()| request);
         let append = request.as_ref().ok().and_then(Request::append);
         let author = append.map(|append| self.author_of(&append.entry));
@@ -98,6 +106,7 @@ impl Gate {
             },
             author,
             says_urgent,
+            is_journal,
         }))
     }
 
@@ -250,6 +259,11 @@ impl Parsed {
     /// Whether this appends a message. Nothing that a removal needs does.
     pub fn is_message(&self) -> bool {
         self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))
+    }
+
+    /// Whether this asks for the start of another account's journal, which a node may answer from memory.
+    pub(crate) fn is_journal(&self) -> bool {
+        self.is_journal && !self.says_urgent
     }
 
     /// Whether this brings a piece of a file, which the node only passes on.

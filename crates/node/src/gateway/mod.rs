@@ -55,7 +55,7 @@ pub(crate) use self::{
     sessions::Session,
 };
 pub use self::{
-    admission::{LoadShedder, Visit},
+    admission::{LoadShedder, Seniority, Visit},
     gate::{Checked, Gate, Parsed},
     operate::Inquiry,
 };

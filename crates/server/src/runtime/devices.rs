@@ -14,7 +14,7 @@ use bytes::Bytes;
 use lanternpost_edge::Opener;
 use lanternpost_edge::websocket::{BINARY, CLOSE, Decoder, Message, NORMAL_CLOSURE, PONG};
 use lanternpost_node::{
-    Checked, ConnId, Departure, Gate, LoadShedder, Output, Parsed, Visit, Worker,
+    Checked, ConnId, Departure, Gate, LoadShedder, Output, Parsed, Seniority, Visit, Worker,
 };
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, Version, encode};
@@ -102,6 +102,7 @@ pub(super) struct Device {
     stage: Stage,
     pings: Pings,
     urgent_until: Option<Instant>,
+    seniority: Seniority,
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
@@ -133,6 +134,7 @@ impl Device {
             decoder: Decoder::default(),
             stage,
             pings: Pings::default(),
+            seniority: Seniority::default(),
             to_read: false,
             to_write: false,
             is_in_crowd: false,
@@ -172,7 +174,7 @@ impl Device {
                     if call.is_ping() && self.pings.skips_worker(now_ms, hub_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
                         self.stream.push_unhurried(BINARY, encode(&pong));
-                    } else if let Some(failure) = visit.refusal(&call) {
+                    } else if let Some(failure) = visit.refusal(&call, &mut self.seniority) {
                         refuse(&mut self.stream, &call, failure);
                         batch.shed += 1;
                     } else if gate.affords(&call, now_ms, signatures_per_s) {
@@ -560,7 +562,7 @@ impl Sockets {
 
     /// Gives readable connections a turn each, until there is a batch of calls.
     fn read(&mut self, most_bytes: usize, calls: &mut Vec<Parsed>) {
-        let is_full = self.worker.is_full();
+        let excess = self.worker.excess();
         // One that is urgent and has more to be read waits for the next round.
         self.urgent_reads = URGENT_READS;
         for _ in 0..self.to_read.len() {
@@ -584,7 +586,7 @@ impl Sockets {
                 let Shared { started, settings, hub_seen_ms, .. } = &*self.shared;
                 let [now_ms, waited_ms] =
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
-                let visit = self.load_shedder.visit(now_ms, waited_ms, is_full);
+                let visit = self.load_shedder.visit(now_ms, waited_ms, excess);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
                 let hub = (hub_seen_ms.load(Relaxed), self.worker.active_version());
                 device.parse((&mut self.batch, calls), rate, hub, visit)

@@ -68,6 +68,7 @@ struct Connection {
     dead: bool,
     /// Whether it waits for its handshake, and is told so.
     is_in_line: bool,
+    seniority: lanternpost_node::Seniority,
     lost_a_push: bool,
     parts: Vec<u8>,
     requests: BTreeMap<u64, Request>,
@@ -454,6 +455,7 @@ impl World {
             last_ms: [0; 2],
             dead: false,
             is_in_line: false,
+            seniority: Default::default(),
             lost_a_push: false,
             parts: Vec::new(),
             requests: BTreeMap::new(),
@@ -551,14 +553,16 @@ impl World {
 
     /// Takes a call past the node's door and the rest of its gate.
     fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
-        let (now_ms, worker, slot) = (self.now_ms, self.connection(conn).worker, self.slot(id));
+        let Connection { worker, mut seniority, .. } = *self.connection(conn);
+        let (now_ms, slot) = (self.now_ms, self.slot(id));
         let awake = slot.process.as_mut().filter(|it| it.frozen.is_none() && it.run == run);
         let visit = awake.map(|it| {
-            it.load_shedder.visit(now_ms, slot.cpu.waited_ms, it.workers.all[worker].is_full())
+            it.load_shedder.visit(now_ms, slot.cpu.waited_ms, it.workers.all[worker].excess())
         });
-        let refusal = visit.and_then(|mut visit| visit.refusal(&call));
+        let refusal = visit.and_then(|mut visit| visit.refusal(&call, &mut seniority));
         slot.cpu.spend(Cost::Call);
         slot.cpu.spend(if refusal.is_some() { Cost::DeviceFrame(0) } else { Cost::Admission });
+        self.connection(conn).seniority = seniority;
         match refusal {
             Some(failure) => self.send_down(
                 conn,

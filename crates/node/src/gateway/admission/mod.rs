@@ -21,8 +21,9 @@ mod turns;
 use std::collections::VecDeque;
 
 pub(crate) use load::Load;
+use load_shedder::MOST_SENIORITY;
 pub(crate) use load_shedder::Spacing;
-pub use load_shedder::{LoadShedder, Visit};
+pub use load_shedder::{LoadShedder, Seniority, Visit};
 pub(crate) use readers::Reader;
 use readers::Readers;
 pub(crate) use reserve::{Claimant, Reserve};
@@ -196,6 +197,18 @@ impl<T> Scheduler<T> {
         let open = self.open_in_window();
         let writes = self.queues[Class::Write as usize].open + self.others.writes;
         open >= self.most_open || open >= self.window && writes >= self.window / 2
+    }
+
+    /// How often a sender must have been refused to be let in now. The most senior may fill half a window more.
+    pub fn excess(&self) -> u8 {
+        let open = self.open_in_window();
+        let steps =
+            open.saturating_sub(self.window) * 2 * usize::from(MOST_SENIORITY) / self.window.max(1);
+        match self.is_full() {
+            false => 0,
+            true if open >= self.most_open => u8::MAX,
+            true => (1 + steps).try_into().unwrap_or(u8::MAX),
+        }
     }
 
     /// Whether there is room for work that can be done without. That ends before anything else waits.

@@ -172,7 +172,10 @@ fn reads_leave_nothing_behind_whether_they_end_expire_or_lose_their_device() {
 fn the_door_serves_a_burst_and_refuses_a_standing_queue() {
     let mut load_shedder = LoadShedder::default();
     let mut refuses = |now_ms, waited_ms| {
-        load_shedder.visit(now_ms, waited_ms, false).put_off_message().is_some()
+        load_shedder
+            .visit(now_ms, waited_ms, 0)
+            .put_off_message(&mut Seniority::default())
+            .is_some()
     };
     assert!(!refuses(1_000, 900) && !refuses(1_200, 150) && !refuses(1_210, 50));
     assert!(!refuses(2_000, 150) && refuses(2_250, 150));
@@ -184,10 +187,36 @@ fn the_door_serves_a_burst_and_refuses_a_standing_queue() {
 fn a_refused_device_waits_for_those_that_were_refused_before_it() {
     let mut load_shedder = LoadShedder::default();
     let last_wait_ms = |(now_ms, devices)| {
-        (0..devices).fold(None, |_, _| load_shedder.visit(now_ms, 0, true).put_off_message())
+        (0..devices).fold(None, |_, _| {
+            load_shedder.visit(now_ms, 0, 1).put_off_message(&mut Seniority::default())
+        })
     };
     let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
     assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250].map(Some));
+}
+
+#[test]
+fn sockets_that_other_calls_make_late_shed_journals_and_no_message() {
+    let (mut load_shedder, mut refused) = (LoadShedder::default(), [0; 3]);
+    for now_ms in 0..2_000 {
+        let mut visit = load_shedder.visit(now_ms, 400, 0);
+        refused[0] += (0..3).filter_map(|_| visit.put_off_other(true)).count();
+        refused[1] += visit.put_off_other(false).iter().count();
+        refused[2] += visit.put_off_message(&mut Seniority::default()).iter().count();
+    }
+    assert_eq!(refused, [3 * 1_750, 0, 0]);
+}
+
+#[test]
+fn a_sender_that_has_waited_as_told_goes_before_new_ones_and_then_is_new_again() {
+    let mut load_shedder = LoadShedder::default();
+    let (mut patient, mut pushy) = Default::default();
+    let mut is_let_in = |now_ms, sender: &mut Seniority| {
+        load_shedder.visit(now_ms, 0, 2).put_off_message(sender).is_none()
+    };
+    assert!((0..100).all(|now_ms| !is_let_in(now_ms, &mut pushy)));
+    let turns = [1_000, 2_000, 3_000, 3_100].map(|now_ms| is_let_in(now_ms, &mut patient));
+    assert_eq!(turns, [false, false, true, false]);
 }
 
 /// Plays an endless line for 20 s, and gives how many turns are open then. `took_ms` is how long a
