@@ -4,10 +4,8 @@ import time
 
 from check.drive.program import spawn
 from check.known_issues.case import expect
-from check.known_issues.lines import PEER, ThinLine, Way
-from check.known_issues.scene import BEHIND_FRONT, PATIENCE_S, Running, Scene, need, port_of
-from check.procedures.fronts import PORT
-from check.procedures.waiting import until
+from check.known_issues.lines import PEER, ThinLine
+from check.known_issues.scene import Running, Scene, need, port_of
 from check.record import now
 
 
@@ -20,40 +18,6 @@ def _flood(sender: Running, texts_per_s: int) -> None:
             time.sleep(1 / texts_per_s)
 
     spawn(write)
-
-
-def _line_to_front(scene: Scene, home: str, way: Way, bytes_per_s: int) -> ThinLine:
-    """In the control it leads to the only node instead."""
-    if scene.is_control:
-        line = ThinLine(port_of("n1"), scene.move(scene.nodes[0]), way, bytes_per_s)
-        scene.start_nodes()
-    else:
-        line = ThinLine(PORT, BEHIND_FRONT, way, bytes_per_s)
-        scene.run(home, "device", "use-cluster", scene.open_front())
-    return line
-
-
-def a_removal_gets_past_a_flood_through_a_front(scene: Scene) -> None:
-    """A thief writes to the own chat, well within the limit, and the owner has 240 kbit/s.
-
-    In the control her line leads to the node itself.
-    """
-    scene.found()
-    scene.sign_up("ada", "bo")
-    stolen = scene.link("stolen", "ada")
-    line = _line_to_front(scene, "ada", "down", 30_000)
-    line.takes_new, line.is_slow = False, True
-    thief = scene.start("stolen", "send", "@ada", "--lines")
-    thief.say("hello")
-    line.takes_new = True
-    scene.watch("ada")
-    _flood(thief, 40)
-    need(until(lambda: len(thief.answers) > 480, PATIENCE_S), "the thief got too few answers")
-    for _ in range(2):
-        if (removal := scene.attempt("ada", "device", "remove", stolen)).code == 0:
-            break
-    sent = scene.attempt("stolen", "send", "@bo", "from the thief")
-    expect(sent.code != 0, f"a second removal exited {removal.code}, and the thief still sends")
 
 
 def a_device_sends_past_one_thin_link_between_nodes(scene: Scene) -> None:

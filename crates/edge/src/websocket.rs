@@ -35,7 +35,9 @@ pub enum Message<'a> {
     Ping(&'a [u8]),
     /// A goodbye.
     Close,
-    /// A pong, or a part of a message.
+    /// The answer to a ping.
+    Pong,
+    /// A part of a message.
     Nothing,
 }
 
@@ -84,6 +86,7 @@ impl<const MAX_BYTES: usize> Decoder<MAX_BYTES> {
         let message = match header.opcode {
             OpCode::Control(Control::Ping) => Message::Ping(payload),
             OpCode::Control(Control::Close) => Message::Close,
+            OpCode::Control(Control::Pong) => Message::Pong,
             OpCode::Control(_) => Message::Nothing,
             OpCode::Data(Data::Binary) if header.is_final => Message::Binary((&*payload).into()),
             OpCode::Data(_) => {

@@ -118,7 +118,7 @@ impl<D: AsyncRead + AsyncWrite + Unpin, N: NodeEnd> Tunnel<D, N> {
                 Message::Binary(bytes) => self.pass_up(&bytes),
                 Message::Ping(bytes) if self.to_device.len() < READ_BYTES => self.say(PONG, bytes),
                 Message::Close => self.end(),
-                Message::Ping(_) | Message::Nothing => {}
+                Message::Ping(_) | Message::Pong | Message::Nothing => {}
             }
         }
         self.partial = if at == 0 { input } else { input[at..].to_vec() };

@@ -82,7 +82,7 @@ fn decode(frames: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
             match message {
                 Message::Binary(bytes) => messages.push(bytes.into_owned()),
                 Message::Ping(bytes) => messages.push(bytes.to_vec()),
-                Message::Close | Message::Nothing => {}
+                Message::Close | Message::Pong | Message::Nothing => {}
             }
             unread.drain(..length);
         }

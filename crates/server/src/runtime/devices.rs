@@ -191,6 +191,7 @@ impl Device {
                     let payload = Bytes::copy_from_slice(payload);
                     self.stream.push(PONG, payload);
                 }
+                Message::Pong => self.stream.queue().note_pong(),
                 Message::Close => return Ok(true),
                 Message::Nothing => {}
             }
@@ -539,6 +540,8 @@ impl Sockets {
             device.closed = true;
             device.stream.inbound = Vec::new();
             device.stream.queue().take_shared_answers();
+            // Its pongs are no longer read.
+            device.stream.queue().window = None;
             device.stream.push(CLOSE, Bytes::from_static(NORMAL_CLOSURE));
             self.schedule(slot_of(conn));
         }

@@ -59,6 +59,7 @@ mod pings;
 mod pool;
 mod pool_size;
 mod process;
+mod push_window;
 mod queue;
 mod rivals;
 mod room;

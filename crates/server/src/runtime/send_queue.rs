@@ -1,10 +1,14 @@
 //! The frames that wait for one connection. A long one leaves in parts, so it is never copied whole.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use bytes::Bytes;
-use lanternpost_edge::websocket::BINARY;
+use lanternpost_edge::websocket::{BINARY, PING};
 use lanternpost_node::SharedFrame;
+use lanternpost_wire::Bulk;
+
+use super::push_window::PushWindow;
 
 /// Appends the bytes that go before a frame of this kind and length.
 pub(super) type Header = fn(kind: u8, length: usize, out: &mut Vec<u8>);
@@ -24,6 +28,13 @@ impl Frame {
         }
     }
 
+    fn is_push(&self) -> bool {
+        match self {
+            Self::Own(kind, frame) => *kind == BINARY && Bulk::of(frame) == Some(Bulk::Push),
+            Self::Shared(frame) => frame.is_push(),
+        }
+    }
+
     /// The memory that it takes for this connection alone, counting its place in the queue.
     fn own_bytes(&self) -> usize {
         if let Self::Own(_, frame) = self { frame.len() + size_of::<Self>() } else { 0 }
@@ -40,11 +51,32 @@ pub(super) struct SendQueue {
     /// The length of all but those.
     bytes: usize,
     own_bytes: usize,
+    /// For a line whose own buffers can't be kept short.
+    pub window: Option<PushWindow>,
 }
 
 impl SendQueue {
     pub fn is_empty(&self) -> bool {
         self.begun.is_none() && self.frames.is_empty() && self.later.is_empty()
+    }
+
+    /// Whether its next frame is a push that waits for the device to have earlier ones.
+    pub fn is_held(&self) -> bool {
+        self.begun.is_none()
+            && self.window.as_ref().is_some_and(PushWindow::is_full)
+            && self.frames.front().is_some_and(Frame::is_push)
+    }
+
+    pub fn note_pong(&mut self) {
+        if self.window.as_mut().is_some_and(|it| it.note_pong(Instant::now())) {
+            self.ping_next();
+        }
+    }
+
+    fn ping_next(&mut self) {
+        let ping = Frame::Own(PING, Bytes::new());
+        self.own_bytes += ping.own_bytes();
+        self.frames.push_front(ping);
     }
 
     /// What a new frame would wait behind.
@@ -118,11 +150,19 @@ impl SendQueue {
     }
 
     fn next(&mut self, crowds_turn: bool) -> Option<Frame> {
-        self.frames.pop_front().or_else(|| {
+        if self.is_held() {
+            return None;
+        }
+        let Some(frame) = self.frames.pop_front() else {
             let answer = self.later.pop_front_if(|_| crowds_turn)?;
             self.bytes += answer.bytes();
-            Some(Frame::Shared(answer))
-        })
+            return Some(Frame::Shared(answer));
+        };
+        let window = self.window.as_mut().filter(|_| frame.is_push());
+        if window.is_some_and(|it| it.note_push(frame.bytes(), Instant::now)) {
+            self.ping_next();
+        }
+        Some(frame)
     }
 }
 
@@ -132,6 +172,26 @@ mod tests {
     use lanternpost_wire::{Answer, FromNode, encode};
 
     use super::*;
+
+    #[test]
+    fn pushes_past_the_window_wait_for_a_pong_where_an_answer_can_pass_them() {
+        let memory = SharedMemory::new(1 << 20);
+        let mut queue = SendQueue { window: Some(PushWindow::default()), ..SendQueue::default() };
+        let push = memory.push(vec![0; 10_000].into(), 0);
+        (0..6).for_each(|_| queue.push(Frame::Shared(push.ending_with(&Bytes::new()))));
+        let kinds = |queue: &mut SendQueue| {
+            let mut out = Vec::new();
+            queue.gather(&mut out, usize::MAX / 2, |kind, _, out| out.push(kind), true);
+            Vec::from_iter(out.into_iter().filter(|byte| *byte != 0))
+        };
+        assert_eq!(kinds(&mut queue), [BINARY, BINARY, PING, BINARY, BINARY]);
+        queue.push(Frame::Own(BINARY, Bytes::from_static(&[7])));
+        queue.rearrange(crate::runtime::behind::make_way);
+        assert_eq!(kinds(&mut queue), [BINARY, 7]);
+        assert!(queue.is_held());
+        queue.note_pong();
+        assert!(kinds(&mut queue).contains(&BINARY));
+    }
 
     #[test]
     fn frames_leave_whole_in_parts_and_pass_only_shared_answers_that_have_not_begun() {

@@ -77,7 +77,8 @@ impl Stream {
         if let Some(socket) = socket.own() {
             socket.set_tcp_notsent_lowat(PACED_BYTES as u32)?;
         }
-        let stream = Self::over(socket, tls, inbound)?;
+        let mut stream = Self::over(socket, tls, inbound)?;
+        stream.queue.window = stream.line.own().is_none().then(Default::default);
         Ok(Self { write_bytes: PACED_BYTES, sealed_at: Some(Instant::now()), ..stream })
     }
 
@@ -167,7 +168,7 @@ impl Stream {
 
     /// Whether it waits for the other end, and not for its turn.
     pub fn is_blocked(&self) -> bool {
-        !self.writable && self.has_unsent()
+        !self.writable && self.has_unsent() || self.queue.is_held()
     }
 
     /// Reads once, onto [`Stream::inbound`], and returns how many bytes came. The end of the
@@ -242,7 +243,10 @@ impl Stream {
         while self.writable {
             if !self.tls.wants_write() {
                 self.note_written();
-                if self.queue.is_empty() || crowd_bytes == 0 && !self.has_own_unsent() {
+                if self.queue.is_empty()
+                    || self.queue.is_held()
+                    || crowd_bytes == 0 && !self.has_own_unsent()
+                {
                     break;
                 }
                 self.seal(&mut scratch.write, header, crowd_bytes > 0)?;

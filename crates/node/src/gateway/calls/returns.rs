@@ -39,9 +39,12 @@ impl Gateway {
                 let waiter = AfterReadIndexBatch::SignIn { arrival: Box::new(arrival), is_return };
                 self.read_index_batches.join(waiter, shards, urgency);
             } else {
+                // A message may be waiting for a hurried one.
+                let is_live =
+                    is_urgent || arrival.is_hurried && self.router.scheduler.admits(Class::Live);
                 let (shards, (query, waiter)) = (arrival.shards, arrival.into_question(None));
                 let task = Step::Ask(query, Freshness::BestEffort).task(shards);
-                let class = if is_urgent { Class::Live } else { Class::SignIn };
+                let class = if is_live { Class::Live } else { Class::SignIn };
                 self.router.route_as(cx, class, task, waiter);
             }
         }
