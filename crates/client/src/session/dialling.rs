@@ -319,6 +319,12 @@ impl<T> Session<T> {
     pub(super) fn hear_busy(&mut self, now_ms: u64, at: usize, busy: Busy) {
         let link = &mut self.spares[at];
         link.busy_until_ms = Some(self.crowding.hear(now_ms, link, busy));
+        // Its first choice was only slow. A second place would double the line, and might lead away from home.
+        if at == 0 && link.is_tunnel && link.purpose == Purpose::Usual {
+            while self.spares[1..].last().is_some_and(|it| it.binding.is_none()) {
+                self.drop_spare(self.spares.len() - 1);
+            }
+        }
     }
 
     /// An open link has been closed from the other end.

@@ -509,6 +509,18 @@ fn a_device_that_is_told_to_wait_dials_no_other_node_and_comes_back_on_time() {
 }
 
 #[test]
+fn through_a_front_a_device_holds_one_place_in_a_crowd_and_that_at_its_home() {
+    let behind = vec![Behind::BlackHole, Behind::Line(10_000), Behind::Line(10_000)];
+    let mut bench = Bench::new(1, behind).through_fronts();
+    // The front is slow to open the first tunnel, so a second has been dialled by then.
+    bench.now_ms = 1_000;
+    bench.answer_dial(LinkId(1), Behind::Line(15_000));
+    bench.now_ms = 0;
+    bench.run_until_up(20_000);
+    assert_eq!((bench.dials, Vec::from_iter(bench.links.into_values())), (2, vec![0]));
+}
+
+#[test]
 fn a_long_crowding_costs_a_dial_in_10_s_at_most() {
     let mut bench = Bench::new(1, vec![Behind::Refusing(25_000); 24]);
     bench.run_until_up(120_000);
