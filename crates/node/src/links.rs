@@ -1,6 +1,6 @@
 //! Carries messages in order, batched for each link. A node talks to itself the same way.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{Priority, ShardId, host_id, lane_of};
@@ -34,12 +34,14 @@ pub(crate) struct Links {
     pub me: NodeId,
     open: BTreeMap<NodeId, Link>,
     opened: u64,
+    /// The links that may have frames. A turn looks at no other.
+    unsent: BTreeSet<NodeId>,
     own: VecDeque<PeerMessage>,
 }
 
 impl Links {
     pub fn new(me: NodeId) -> Self {
-        Self { me, open: BTreeMap::new(), opened: 0, own: VecDeque::new() }
+        Self { me, open: BTreeMap::new(), opened: 0, unsent: BTreeSet::new(), own: VecDeque::new() }
     }
 
     pub fn up(&mut self, peer: NodeId) {
@@ -70,6 +72,7 @@ impl Links {
             self.own.push_back(message);
         } else if let Some(link) = self.open.get_mut(&to) {
             link.push(&message);
+            self.unsent.insert(to);
         }
     }
 
@@ -80,10 +83,12 @@ impl Links {
 
     pub fn send_to_peers(&mut self, message: &PeerMessage) {
         self.open.values_mut().for_each(|link| link.push(message));
+        self.unsent.extend(self.open.keys());
     }
 
     pub fn send_to_each(&mut self, message_for: impl Fn(NodeId) -> PeerMessage) {
         self.open.iter_mut().for_each(|(peer, link)| link.push(&message_for(*peer)));
+        self.unsent.extend(self.open.keys());
     }
 
     pub fn asker(&self, node: NodeId, ticket: u64, work: &Work) -> Asker {
@@ -94,7 +99,9 @@ impl Links {
     pub fn answer(&mut self, asker: Asker, ended: Ended) {
         let is_long = matches!(&ended, Ended::Frame(frame) if frame.len() > BULK_BYTES);
         let answer = PeerMessage::Answer { ticket: asker.ticket, ended };
-        match self.open.get_mut(&asker.node).filter(|link| link.number == asker.link) {
+        let link = self.open.get_mut(&asker.node).filter(|link| link.number == asker.link);
+        self.unsent.extend(link.is_some().then_some(asker.node));
+        match link {
             Some(link) if asker.is_bulk && is_long => append(&mut link.bulk_frames, &answer),
             Some(link) if asker.urgency == Urgency::Lazy => append(&mut link.frames, &answer),
             Some(link) => link.push(&answer),
@@ -109,9 +116,12 @@ impl Links {
 
     /// Takes what is unsent, for the hub to [absorb](Self::absorb).
     pub fn take_frames(&mut self) -> impl Iterator<Item = Frames> {
-        let has_some = |link: &Link| !link.frames.is_empty() || !link.bulk_frames.is_empty();
-        self.open.iter_mut().filter(move |(_, link)| has_some(link)).map(|(&to, link)| {
-            Frames(to, std::mem::replace(link, Link { number: link.number, ..Link::default() }))
+        std::iter::from_fn(|| self.unsent.pop_first()).filter_map(|to| {
+            let link = self.open.get_mut(&to)?;
+            Some(Frames(
+                to,
+                std::mem::replace(link, Link { number: link.number, ..Link::default() }),
+            ))
         })
     }
 
@@ -120,6 +130,7 @@ impl Links {
         let Some(link) = self.open.get_mut(&to).filter(|it| it.number == theirs.number) else {
             return;
         };
+        self.unsent.insert(to);
         link.urgent |= theirs.urgent;
         link.bulk_frames.extend(theirs.bulk_frames);
         for frame in theirs.frames {
@@ -132,11 +143,12 @@ impl Links {
 
     /// The peers for which something must leave at once.
     pub fn urgent_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.open.iter().filter(|(_, link)| link.urgent).map(|(peer, _)| *peer)
+        self.unsent.iter().copied().filter(|peer| self.open.get(peer).is_some_and(|it| it.urgent))
     }
 
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
-        for (&to, link) in &mut self.open {
+        while let Some(to) = self.unsent.pop_first() {
+            let Some(link) = self.open.get_mut(&to) else { continue };
             let urgent = std::mem::take(&mut link.urgent);
             let live = if urgent { Priority::Urgent } else { Priority::Lazy };
             for (frames, priority) in

@@ -19,6 +19,8 @@ const MOST_FOR_NOISE: u64 = 3;
 #[derive(Clone, Default)]
 pub(crate) struct Links {
     pub peers: BTreeMap<NodeId, Peer>,
+    /// Some peer's [heartbeat](Peer::heartbeat_due) may be due. Between ticks, only then are all looked at.
+    pub has_news: bool,
 }
 
 #[derive(Clone)]
@@ -93,6 +95,7 @@ impl Links {
     /// Sends the next heartbeats at once.
     pub(crate) fn heartbeat_soon(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.heartbeat_due = true);
+        self.has_news = true;
     }
 }
 
@@ -180,7 +183,11 @@ impl Peer {
 }
 
 #[derive(Default)]
-pub(crate) struct Outboxes(BTreeMap<NodeId, Outbox>);
+pub(crate) struct Outboxes {
+    by_peer: BTreeMap<NodeId, Outbox>,
+    /// Those in which something is waited for.
+    pub urgent: Vec<NodeId>,
+}
 
 /// The bodies of the frames to send to one peer.
 #[derive(Default)]
@@ -193,24 +200,26 @@ pub(crate) struct Outbox {
 
 impl Outboxes {
     pub(crate) fn of(&mut self, peer: NodeId) -> &mut Outbox {
-        self.0.entry(peer).or_default()
+        self.by_peer.entry(peer).or_default()
     }
 
     /// Queues an item, unless the peer has gone quiet: nothing piles up behind a dead link.
     pub(crate) fn send(&mut self, links: &Links, to: NodeId, item: &Item) {
         if links.peers.get(&to).is_some_and(|peer| peer.heard_ms.is_some()) {
-            let outbox = self.of(to);
-            outbox.urgent |= !item.is_routine();
+            let outbox = self.by_peer.entry(to).or_default();
+            if !item.is_routine() && !std::mem::replace(&mut outbox.urgent, true) {
+                self.urgent.push(to);
+            }
             outbox.push(item);
         }
     }
 
     pub(crate) fn forget(&mut self, peer: NodeId) {
-        self.0.get_mut(&peer).into_iter().for_each(Outbox::forget);
+        self.by_peer.get_mut(&peer).into_iter().for_each(Outbox::forget);
     }
 
     pub(crate) fn forget_all(&mut self) {
-        self.0.values_mut().for_each(Outbox::forget);
+        self.by_peer.values_mut().for_each(Outbox::forget);
     }
 }
 

@@ -94,7 +94,10 @@ impl NodeControl {
         if self.incarnations.others.get(&from) != Some(&incarnation) {
             return false;
         }
-        if self.links.entry(from, self.now_ms).hear(incarnation, mark, self.now_ms) {
+        let peer = self.links.entry(from, self.now_ms);
+        let has_restarted = peer.hear(incarnation, mark, self.now_ms);
+        self.links.has_news |= peer.heartbeat_due;
+        if has_restarted {
             self.order(cx, Order::Reprobe { node: from, has_restarted: true });
             self.judge_peers(cx);
         }
@@ -138,6 +141,7 @@ impl NodeControl {
     pub(super) fn judge_peers(&mut self, cx: &mut Context<impl Machine>) {
         let (now_ms, silence_ms) = (self.now_ms, self.config.tuning.silence_ms);
         let (own_ms, mut turned) = (self.silence_ms(), Vec::new());
+        self.links.has_news = true;
         for (&node, peer) in &mut self.links.peers {
             let liveness = peer.judge(cx.shared.log.mark.run, now_ms, silence_ms, own_ms);
             let before = std::mem::replace(&mut peer.liveness, liveness);
@@ -242,35 +246,42 @@ impl NodeControl {
         if cx.shared.log.mark.writes < cx.shared.log.speak_after_write {
             return;
         }
-        let mut leaving = Vec::new();
-        for (&to, peer) in self.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
-            let outbox = cx.shared.outboxes.of(to);
-            let has_news = std::mem::take(&mut peer.heartbeat_due);
-            let is_round = is_tick && self.ticks.is_multiple_of(2);
-            let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
-            // A quiet link's heartbeat is all that times it, so it must not wait.
-            let urgent = std::mem::take(&mut outbox.urgent) || has_news || is_quiet;
-            if !urgent && !is_round {
-                continue;
-            }
-            let is_spoken_to = has_news || !outbox.live.is_empty();
-            peer.spoken_to = !is_round && (is_spoken_to || peer.spoken_to);
-            // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
-            if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
-                let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
-                let saw = peer.earlier.clone();
-                outbox.push(&Item::Heartbeat(
-                    Heartbeat { hears, saw, ..self.heartbeat.clone() }.into(),
-                ));
-            }
-            let live = if urgent { Priority::Urgent } else { Priority::Lazy };
-            let bulk = outbox.bulk.drain(..).map(|body| (body, Priority::Bulk));
-            let bodies = outbox.live.drain(..).map(|body| (body, live)).chain(bulk);
-            leaving.extend(bodies.map(|(body, priority)| (to, body, priority)));
+        let mut peers = std::mem::take(&mut cx.shared.outboxes.urgent);
+        peers.sort_unstable();
+        if std::mem::take(&mut self.links.has_news) || is_tick {
+            peers = Vec::from_iter(self.links.peers.keys().copied());
         }
-        leaving
-            .into_iter()
-            .for_each(|(to, body, priority)| self.send_frame(cx, to, &body, priority));
+        peers.into_iter().for_each(|to| self.send_frames_to(cx, to, is_tick));
+    }
+
+    fn send_frames_to(&mut self, cx: &mut Context<impl Machine>, to: NodeId, is_tick: bool) {
+        let Some(peer) = self.links.peers.get_mut(&to) else { return };
+        let outbox = cx.shared.outboxes.of(to);
+        let is_awaited = std::mem::take(&mut outbox.urgent);
+        if !peer.linked {
+            return;
+        }
+        let has_news = std::mem::take(&mut peer.heartbeat_due);
+        let is_round = is_tick && self.ticks.is_multiple_of(2);
+        let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
+        // A quiet link's heartbeat is all that times it, so it must not wait.
+        let urgent = is_awaited || has_news || is_quiet;
+        if !urgent && !is_round {
+            return;
+        }
+        let is_spoken_to = has_news || !outbox.live.is_empty();
+        peer.spoken_to = !is_round && (is_spoken_to || peer.spoken_to);
+        // A heartbeat's content is repeated now and then, since it is what asks for a newer map.
+        if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
+            let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
+            let saw = peer.earlier.clone();
+            outbox
+                .push(&Item::Heartbeat(Heartbeat { hears, saw, ..self.heartbeat.clone() }.into()));
+        }
+        let priority = if urgent { Priority::Urgent } else { Priority::Lazy };
+        let (live, bulk) = (std::mem::take(&mut outbox.live), std::mem::take(&mut outbox.bulk));
+        live.iter().for_each(|body| self.send_frame(cx, to, body, priority));
+        bulk.iter().for_each(|body| self.send_frame(cx, to, body, Priority::Bulk));
     }
 
     pub fn time_link(&mut self, cx: &mut Context<impl Machine>, peer: NodeId) {

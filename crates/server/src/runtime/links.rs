@@ -54,6 +54,12 @@ impl Wanted {
 pub(super) struct Links {
     me: NodeId,
     links: BTreeMap<NodeId, Link>,
+    /// The links that may have something to read, and to write. A turn looks at no other, or it would
+    /// cost more the more peers there are.
+    to_read: BTreeSet<NodeId>,
+    to_write: BTreeSet<NodeId>,
+    /// Those whose lazy frames wait, by [`Link::write_at`].
+    waiting: BTreeSet<(Instant, NodeId)>,
     rivals: Rivals,
     /// The peers that hear another process under this node's name.
     refusers: BTreeSet<NodeId>,
@@ -74,6 +80,9 @@ impl Links {
         Self {
             me,
             links: BTreeMap::new(),
+            to_read: BTreeSet::new(),
+            to_write: BTreeSet::new(),
+            waiting: BTreeSet::new(),
             rivals: Rivals::default(),
             refusers: BTreeSet::new(),
             wanted: BTreeMap::new(),
@@ -157,6 +166,7 @@ impl Links {
         }
         self.drop_link(node, peer, "it was replaced");
         self.links.insert(peer, link);
+        self.to_read.insert(peer);
         tracing::info!("linked to {}", name(peer));
         node.link_up(peer);
     }
@@ -211,29 +221,33 @@ impl Links {
     }
 
     pub fn note(&mut self, event: &Event) {
-        if let Some(link) = self.links.get_mut(&(event.token().0 as NodeId)) {
+        let peer = event.token().0 as NodeId;
+        if let Some(link) = self.links.get_mut(&peer) {
             link.note(event);
+            self.to_read.insert(peer);
+            self.to_write.extend((link.unsent_bytes() > 0).then_some(peer));
         }
     }
 
     pub fn has_unread(&self) -> bool {
-        self.links
-            .iter()
-            .any(|(peer, link)| link.has_unread() && !self.deaf_to.contains(&node_of_host(*peer)))
+        self.to_read.iter().any(|peer| !self.deaf_to.contains(&node_of_host(*peer)))
     }
 
     /// Gives the node what has arrived on each link.
     pub fn read(&mut self, node: &mut NodeLane, now: Instant) {
         let mut failed = Vec::new();
-        for (&peer, link) in
-            self.links.iter_mut().filter(|(peer, _)| !self.deaf_to.contains(&node_of_host(**peer)))
-        {
+        self.to_read.retain(|&peer| {
+            let Some(link) = self.links.get_mut(&peer) else { return false };
+            if self.deaf_to.contains(&node_of_host(peer)) {
+                return true;
+            }
             let take = |channel, frame| node.peer_frame(peer, channel, frame);
             if let Err(error) = link.read(&mut self.scratch, now, take) {
                 self.refusers.extend(link.is_refused.then_some(peer));
                 failed.push((peer, error));
             }
-        }
+            link.has_unread()
+        });
         self.broken.extend(failed.iter().map(|(peer, _)| peer));
         failed.into_iter().for_each(|(peer, error)| self.drop_link(node, peer, error));
     }
@@ -242,21 +256,31 @@ impl Links {
     pub fn send(&mut self, peer: NodeId, channel: Channel, frame: Bytes, priority: Priority) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.send(channel, frame, priority);
+            self.to_write.insert(peer);
         }
     }
 
     /// When [`Links::flush`] has something to write that has waited long enough.
     pub fn write_at(&self) -> Option<Instant> {
-        self.links.values().filter_map(|link| link.write_at).min()
+        self.waiting.first().map(|(at, _)| *at)
     }
 
     /// Writes what is due. Returns whether a link was lost, which the node has to act on.
     pub fn flush(&mut self, node: &mut NodeLane, now: Instant) -> bool {
         let mut failed = Vec::new();
-        for (&peer, link) in &mut self.links {
+        let has_waited = self.waiting.extract_if(..=(now, NodeId::MAX), |_| true);
+        self.to_write.extend(has_waited.map(|(_, peer)| peer));
+        for &peer in &self.to_write {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            let before = link.write_at;
             failed.extend(link.flush_live(&mut self.scratch, now).err().map(|error| (peer, error)));
+            if link.write_at != before {
+                before.into_iter().for_each(|at| _ = self.waiting.remove(&(at, peer)));
+                self.waiting.extend(link.write_at.map(|at| (at, peer)));
+            }
         }
-        for (&peer, link) in &mut self.links {
+        while let Some(peer) = self.to_write.pop_first() {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
             match link.flush_bulk(&mut self.scratch) {
                 Err(error) => failed.push((peer, error)),
                 Ok(()) if link.unsent_bytes() > self.max_unsent_bytes => {
@@ -299,6 +323,7 @@ impl Links {
             .collect();
         ended.into_iter().for_each(|(peer, why)| self.drop_link(node, peer, why));
         self.links.values_mut().for_each(|link| link.keep_alive(now));
+        self.to_write.extend(self.links.keys());
         for (&peer, wanted) in &mut self.wanted {
             let missing =
                 !self.links.contains_key(&peer) && !self.deaf_to.contains(&node_of_host(peer));
