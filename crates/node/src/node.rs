@@ -270,14 +270,6 @@ impl NodeLane {
         self.outputs.extend(with_mail.map(|(worker, _)| Output::WakeWorker(worker)));
     }
 
-    /// Experiment.
-    pub fn hurry(&mut self, now: Time, wakes: bool) {
-        self.host.set_defers(true);
-        self.advance(now, &mut []);
-        self.host.set_defers(false);
-        self.outputs.retain(|it| wakes || !matches!(it, Output::WakeWorker(_)));
-    }
-
     /// The next thing for the runtime to do. A turn has no effect on devices until its outputs are
     /// taken, so a node that wakes after a restore can still stop without confirming anything.
     pub fn next_output(&mut self) -> Option<Output> {

@@ -60,7 +60,7 @@ impl<'a, M: Machine> Context<'a, M> {
 
     /// Whether flushes have fallen so far behind that memory would grow without bound.
     pub fn is_backed_up(&self, flushes: u64) -> bool {
-        crate::knobs::get('f') == 0 && self.shared.unflushed_bytes
+        self.shared.unflushed_bytes
             > self.control.config.tuning.flush_after_bytes.max(1 << 20) * flushes
     }
 }

@@ -401,8 +401,6 @@ pub(crate) struct RaftMessage {
     /// Term, whether it changes the members, and data. Their indexes follow `index`.
     #[n(11)]
     entries: Vec<(u64, bool, Blob)>,
-    #[n(12)]
-    pub is_spare: Option<bool>,
 }
 
 const KINDS: [MessageType; 9] = [
@@ -432,7 +430,6 @@ impl RaftMessage {
             rejected_at: message.reject.then_some(message.reject_hint),
             context: message.context,
             shared,
-            is_spare: None,
             entries: entries
                 .map(|entry| {
                     (entry.term, entry.entry_type != EntryType::EntryNormal, Blob(entry.data))
@@ -441,14 +438,10 @@ impl RaftMessage {
         })
     }
 
-    pub(crate) fn is_append(&self) -> bool {
-        self.kind == 0
-    }
-
     /// Whether it is a heartbeat, or the answer to one, that no read waits for.
     fn is_routine(&self) -> bool {
         let kind = KINDS.get(usize::from(self.kind));
-        self.is_spare.is_some() || self.context.is_empty()
+        self.context.is_empty()
             && matches!(kind, Some(MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse))
     }
 

@@ -271,13 +271,6 @@ fn receive(
     Ok(Received::Sound { write: Some((write, part.pieces.len() as u64)), wants, lacks_bytes })
 }
 
-impl Done {
-    /// Experiment.
-    pub fn is_log(&self) -> bool {
-        matches!(self.0, Outcome::Log(_))
-    }
-}
-
 impl fmt::Debug for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Job").field(&self.queue()).finish()

@@ -23,8 +23,6 @@ pub(crate) struct LogWriter {
     pub speak_after_write: u64,
     /// A write waits for space.
     pub is_stuck: bool,
-    pub is_awaited: bool,
-    lazy_at_ms: u64,
     /// The least gap before a write that holds only appends, while the node saves CPU that way.
     pub append_gap_ms: u64,
     /// The write that is out: its number, and when it began.
@@ -42,8 +40,6 @@ impl LogWriter {
             found,
             speak_after_write: 0,
             is_stuck: false,
-            is_awaited: false,
-            lazy_at_ms: 0,
             append_gap_ms: 0,
             writing: None,
             write_at_ms: 0,
@@ -66,9 +62,6 @@ impl LogWriter {
 
     /// When the next write may start, unless one is out.
     pub fn next_write_ms(&self) -> Option<u64> {
-        if !self.is_awaited && !self.ops.is_empty() && self.has_only_appends() && self.writing.is_none() {
-            return Some(self.lazy_at_ms);
-        }
         let can_wait = || self.append_at_ms > self.write_at_ms && self.has_only_appends();
         self.writing
             .is_none()
@@ -91,7 +84,6 @@ impl LogWriter {
         let is_steady = self.ops.len() >= MANY_APPENDS && self.has_only_appends();
         self.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
         self.next_write += 1;
-        (self.is_awaited, self.lazy_at_ms) = (false, now_ms + 25);
         self.writing = Some((mark.writes, now_ms));
         self.write_at_ms = now_ms + if is_steady { 2 * gap_ms } else { gap_ms };
         self.append_at_ms = now_ms + self.append_gap_ms;

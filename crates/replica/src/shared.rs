@@ -40,7 +40,6 @@ pub(crate) struct Shared<M: Machine> {
     /// Liveness or a claim has changed, so every group must look again.
     pub must_review: bool,
     pub must_ask: bool,
-    pub defers: bool,
     pub failure: Option<DiskError>,
     last_token: u64,
 }
@@ -94,7 +93,6 @@ impl<M: Machine> Shared<M> {
 
             must_review: true,
             must_ask: false,
-            defers: false,
             failure: None,
             last_token: 0,
         }

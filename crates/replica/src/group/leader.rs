@@ -101,7 +101,7 @@ impl<M: Machine> Group<M> {
                     },
                 )
         });
-        if is_round && needs_heartbeat && (crate::knobs::get('s') == 0 || cx.control.ticks.is_multiple_of(40)) || self.requests.awaits_heartbeats() {
+        if is_round && needs_heartbeat || self.requests.awaits_heartbeats() {
             self.replica.raft.ping();
         }
     }

@@ -37,7 +37,6 @@ pub(crate) struct Replica {
     pub(super) shared: u64,
     /// A backup has the log up to here, and waits for the rest.
     pub keep_after: u64,
-    pub is_spare: bool,
 }
 
 /// One of Raft's rounds, with the messages that wait for its write.
@@ -163,17 +162,7 @@ impl Replica {
                 raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
                 message.entries = entries.into();
             }
-            let is_spare = crate::knobs::get('s') == 1 && match message.msg_type {
-                raft::eraftpb::MessageType::MsgAppend => {
-                    let homes = cx.control.homes(self.shard());
-                    let quick = homes.iter().find(|it| **it != cx.control.me());
-                    quick.is_some_and(|it| *it != node_of(message.to)) && !is_probed(message.to)
-                }
-                raft::eraftpb::MessageType::MsgAppendResponse => self.is_spare && !message.reject,
-                _ => false,
-            };
-            if let Some(mut message) = RaftMessage::pack(message, shared) {
-                message.is_spare = is_spare.then_some(true);
+            if let Some(message) = RaftMessage::pack(message, shared) {
                 cx.send(node_of(message.to), &Item::Raft(self.shard(), message));
             }
         }

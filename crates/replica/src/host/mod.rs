@@ -96,11 +96,6 @@ impl<M: Machine> Host<M> {
         self.control.is_cut_off = is_cut_off;
     }
 
-    /// Experiment.
-    pub fn set_defers(&mut self, defers: bool) {
-        self.shared.defers = defers;
-    }
-
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
         self.rafts(|it, cx| it.take_outcome(cx, done));
@@ -171,7 +166,6 @@ impl<M: Machine> Host<M> {
 
     fn start_log_write(&mut self) {
         let (now_ms, gap_ms) = (self.control.now_ms, self.control.config.tuning.write_gap_ms);
-        let gap_ms = gap_ms * (1 - crate::knobs::get('w'));
         if let Some((mark, ops)) = self.shared.log.begin(now_ms, gap_ms) {
             let count = self
                 .control

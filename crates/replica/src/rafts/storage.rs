@@ -344,7 +344,7 @@ impl<M: Machine> RaftHost<M> {
     /// waits out the gap between its own writes. Behind a write they pile up for a moment.
     pub(super) fn take_batch_turn(&mut self, cx: &mut Context<M>) -> bool {
         let (storage, now_ms) = (&mut self.storage, cx.now_ms);
-        let is_due = crate::knobs::get('b') == 1 || !cx.shared.log.holds_up_entries(now_ms) || now_ms >= storage.batch_at_ms;
+        let is_due = !cx.shared.log.holds_up_entries(now_ms) || now_ms >= storage.batch_at_ms;
         if is_due {
             storage.batch_at_ms = now_ms + BATCH_MS;
         }
@@ -477,7 +477,6 @@ impl<M: Machine> RaftHost<M> {
     fn advance_flush(&mut self, cx: &mut Context<M>) {
         let (storage, tuning) = (&mut self.storage, &cx.control.config.tuning);
         match &mut storage.flush {
-            Flush::Idle if crate::knobs::get('f') == 1 => {}
             Flush::Idle
                 if cx.now_ms >= storage.flush_at_ms
                     || cx.shared.unflushed_bytes >= tuning.flush_after_bytes =>

@@ -38,10 +38,6 @@ impl<T> Mailbox<T> {
         self.deliver(|state| state.items.push(item));
     }
 
-    pub fn has_items(&self) -> bool {
-        !self.state().items.is_empty()
-    }
-
     /// Has the owner take a round.
     pub fn ring(&self) {
         self.deliver(|state| state.is_rung = true);

@@ -158,7 +158,6 @@ struct Shared {
 /// Runs the node in `dir` until it is told to stop.
 pub fn run(dir: &Path) -> Result<()> {
     log::start()?;
-    lanternpost_replica::knobs::follow();
     let result = serve(dir);
     log::flush();
     if result.is_err() {

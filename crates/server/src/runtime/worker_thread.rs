@@ -66,7 +66,6 @@ impl WorkerThread {
         let mut began = Instant::now();
         loop {
             let round = Duration::from_micros(shared.round_us.load(Relaxed));
-            let round = lanternpost_replica::knobs::get('c').checked_sub(1).map_or(round, Duration::from_micros);
             let due_in = self.due_in(self.ended);
             let rest = (began + round - self.ended).max(self.gathering.read_pause()).min(due_in);
             std::thread::sleep(rest);
