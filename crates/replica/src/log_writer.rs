@@ -23,12 +23,9 @@ pub(crate) struct LogWriter {
     pub speak_after_write: u64,
     /// A write waits for space.
     pub is_stuck: bool,
-    /// The least gap before a write that holds only appends, while the node saves CPU that way.
-    pub append_gap_ms: u64,
     /// The write that is out: its number, and when it began.
     writing: Option<(u64, u64)>,
     write_at_ms: u64,
-    append_at_ms: u64,
 }
 
 impl LogWriter {
@@ -40,10 +37,8 @@ impl LogWriter {
             found,
             speak_after_write: 0,
             is_stuck: false,
-            append_gap_ms: 0,
             writing: None,
             write_at_ms: 0,
-            append_at_ms: 0,
         }
     }
 
@@ -62,10 +57,7 @@ impl LogWriter {
 
     /// When the next write may start, unless one is out.
     pub fn next_write_ms(&self) -> Option<u64> {
-        let can_wait = || self.append_at_ms > self.write_at_ms && self.has_only_appends();
-        self.writing
-            .is_none()
-            .then(|| if can_wait() { self.append_at_ms } else { self.write_at_ms })
+        self.writing.is_none().then_some(self.write_at_ms)
     }
 
     fn has_only_appends(&self) -> bool {
@@ -86,7 +78,6 @@ impl LogWriter {
         self.next_write += 1;
         self.writing = Some((mark.writes, now_ms));
         self.write_at_ms = now_ms + if is_steady { 2 * gap_ms } else { gap_ms };
-        self.append_at_ms = now_ms + self.append_gap_ms;
         Some((mark, std::mem::take(&mut self.ops)))
     }
 
@@ -106,23 +97,5 @@ impl LogWriter {
         }
         self.mark.writes = write;
         Ok(write)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn appends_wait_out_the_longer_gap_and_a_vote_does_not() {
-        let mut log = LogWriter { append_gap_ms: 4, ..LogWriter::new(Mark::default(), 1) };
-        log.put_mark();
-        log.begin(10, 1).unwrap();
-        log.written(Ok(()), 10).unwrap();
-        log.ops.push(LogOp::Append(1, Vec::new()));
-        assert_eq!(log.next_write_ms(), Some(14));
-        assert!(log.begin(11, 1).is_none());
-        log.ops.push(LogOp::Put(1, stored::REPLICA_KEY, Vec::new()));
-        assert!(log.begin(11, 1).is_some());
     }
 }

@@ -351,11 +351,6 @@ impl<M: Machine> Host<M> {
         self.control.set_filling(is_filling)
     }
 
-    /// Keeps writes to the log this far apart while they hold only entries, so that more share a sync.
-    pub fn set_append_gap(&mut self, gap_ms: u64) {
-        self.shared.log.append_gap_ms = gap_ms;
-    }
-
     /// A link to `peer` is open.
     pub fn link_up(&mut self, peer: NodeId) {
         self.control(|it, cx| it.link_up(cx, peer))

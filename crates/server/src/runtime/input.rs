@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use super::Shared;
 use super::link::Link;
 use super::mailbox::Mailbox;
+use super::pace::Writes;
 
 /// Runs between two turns of a lane, whose clock then shows a time from after it was sent.
 pub(super) type Visit = Box<dyn FnOnce(&mut NodeLane) + Send>;
@@ -78,6 +79,7 @@ pub(super) struct LaneDesk {
     pub mailbox: Mailbox<Input>,
     /// How long it has worked since that was last taken.
     pub worked_us: AtomicU64,
+    pub writes: Writes,
     /// While the node stops: how many groups it leads, and whether anything is left to wait for.
     pub leading: AtomicUsize,
     pub has_handed_over: AtomicBool,
@@ -87,8 +89,8 @@ impl LaneDesk {
     /// Also returns the poll on which the lane waits.
     pub fn new() -> io::Result<(Self, Poll)> {
         let (mailbox, poll) = Mailbox::new()?;
-        let (worked_us, leading, has_handed_over) = Default::default();
-        Ok((Self { mailbox, worked_us, leading, has_handed_over }, poll))
+        let (worked_us, writes, leading, has_handed_over) = Default::default();
+        Ok((Self { mailbox, worked_us, writes, leading, has_handed_over }, poll))
     }
 }
 

@@ -10,6 +10,7 @@
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | wakeups | Requests to push services |
 //! | log, state, bulk, load, read, page | Whatever waits for the disk. Each lane has the first three to itself. |
+//! | relief | A lane, while its own thread is held up by a write to the log that should have been quick |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
 //! keep a beat instead: see the module `pace`.
@@ -143,8 +144,6 @@ struct Shared {
     hub_seen_ms: AtomicU64,
     /// The least time between two of a thread's rounds.
     round_us: AtomicU64,
-    /// The same for writes of entries to a log.
-    append_gap_ms: AtomicU64,
     /// Whether the node's own threads fill its processors.
     is_used_up: AtomicBool,
     faults: watch::Sender<Faults>,
@@ -240,7 +239,6 @@ fn serve(dir: &Path) -> Result<()> {
         hub_seen_ms: AtomicU64::new(0),
         backup_lacked_files: Default::default(),
         round_us: AtomicU64::new(0),
-        append_gap_ms: AtomicU64::new(0),
         is_used_up: AtomicBool::new(false),
         faults: watch::Sender::new(faults),
         offsets: Default::default(),
@@ -285,7 +283,7 @@ fn serve(dir: &Path) -> Result<()> {
     for ((lane, poll), disk_threads) in lanes.into_iter().zip(lane_polls).zip(disk_threads) {
         let (name, ended) = (if lane.lane() == 0 { "hub" } else { "lane" }, ended.clone());
         let driver = Driver::new(shared.clone(), lane, poll, disk_threads, dialler.clone());
-        process::spawn(name, move || Ok(_ = ended.send(driver.run())))?;
+        process::spawn(name, move || driver.run(ended))?;
     }
     let result = first_end.recv()?;
     drop(_entered);
