@@ -62,6 +62,11 @@ pub trait Machine: Sized {
     /// Replicas flush at different moments, so a flush must not change any later result. It must
     /// write a key that has changed since the last flush, even if that has changed back.
     fn flush(&mut self, kv: &mut Kv);
+
+    /// Writes back `rows` of those values ahead of a flush, if it holds more than that. Says whether it has.
+    fn flush_part(&mut self, _rows: usize, _kv: &mut Kv) -> bool {
+        false
+    }
 }
 
 /// Why a request was turned away. Nothing was proposed.

@@ -154,7 +154,21 @@ impl<T: Cached> Cache<T> {
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
-        for id in self.dirty.drain(..) {
+        self.write_back_from(0, kv);
+    }
+
+    /// Writes back `rows` values, if more than that have changed. Says whether it has.
+    pub(crate) fn flush_part(&mut self, rows: usize, kv: &mut Kv) -> bool {
+        let has_more = self.dirty.len() > rows;
+        if has_more {
+            // Those that changed first are the likeliest to change again, so they go last.
+            self.write_back_from(self.dirty.len() - rows, kv);
+        }
+        has_more
+    }
+
+    fn write_back_from(&mut self, first: usize, kv: &mut Kv) {
+        for id in self.dirty.drain(first..) {
             self.slots.get_mut(&id).into_iter().for_each(|slot| slot.write_back(&id, kv));
         }
     }
@@ -229,6 +243,21 @@ mod tests {
             Space::Log
                 .of(lanternpost_wire::ChatId(std::array::from_fn(|at| id.to_le_bytes()[at % 4])))
         }
+    }
+
+    #[test]
+    fn a_flush_in_parts_stores_the_last_values_although_they_change_meanwhile() {
+        let (mut cache, mut kv) = (Cache::new(), Kv::in_memory());
+        cache.budget_bytes = usize::MAX;
+        (0..10).for_each(|id| _ = cache.insert(id, Value([1; 20])));
+        cache.keep(&mut kv);
+        assert!(cache.flush_part(4, &mut kv));
+        cache.load(&9, &kv).unwrap().edit().0[0] = 2;
+        cache.keep(&mut kv);
+        assert_eq!([(); 2].map(|()| cache.flush_part(4, &mut kv)), [true, false]);
+        cache.flush(&mut kv);
+        let stored = |id| Value::key(&id).get::<Value>(&kv).unwrap().0[0];
+        assert_eq!(Vec::from_iter((0..10).map(stored)), [1, 1, 1, 1, 1, 1, 1, 1, 1, 2]);
     }
 
     #[test]

@@ -232,6 +232,10 @@ impl Machine for Shard {
         self.accounts.outbox.flush(kv);
         self.chats.flush(kv);
     }
+
+    fn flush_part(&mut self, rows: usize, kv: &mut Kv) -> bool {
+        self.chats.flush_part(rows, kv)
+    }
 }
 
 impl Shard {

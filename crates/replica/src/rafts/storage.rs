@@ -35,6 +35,8 @@ const BATCH_MS: u64 = 3;
 /// After freezing a shard for a flush, a lane freezes none for a millisecond for each so many keys. That
 /// is about four times as long as it took.
 const SEALED_KEYS_PER_MS: usize = 128;
+/// Before that, its machine writes back so many rows in each millisecond. All at once they take several.
+const WRITTEN_ROWS_PER_MS: usize = 64;
 /// So many waiting chores get their turn between two flushes, each of which leaves up to two.
 const CHORES_PER_FLUSH: usize = 4;
 /// A file of the log can go only once a purge has copied forward the old entries that groups still hold.
@@ -501,10 +503,16 @@ impl<M: Machine> RaftHost<M> {
     /// False if no shard was left to seal.
     fn seal_next(&mut self, cx: &mut Context<M>) -> bool {
         let Flush::Sealing(shards, writes) = &mut self.storage.flush else { return false };
+        let has_time = cx.shared.unflushed_bytes < 2 * cx.control.config.tuning.flush_after_bytes;
+        let next = shards.last().and_then(|shard| self.groups.get_mut(shard));
+        if has_time && next.is_some_and(|group| group.flush_part(WRITTEN_ROWS_PER_MS)) {
+            self.storage.seal_at_ms = cx.now_ms + 1;
+            return true;
+        }
         let mut rest = std::iter::from_fn(|| shards.pop());
         let write = rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx));
         let Some(write) = write else { return false };
-        if cx.shared.unflushed_bytes < 2 * cx.control.config.tuning.flush_after_bytes {
+        if has_time {
             self.storage.seal_at_ms = cx.now_ms + (write.keys.len() / SEALED_KEYS_PER_MS) as u64;
         }
         writes.push(write);

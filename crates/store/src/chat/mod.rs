@@ -115,6 +115,12 @@ impl Chats {
         self.growth.flush(kv);
     }
 
+    pub(crate) fn flush_part(&mut self, rows: usize, kv: &mut Kv) -> bool {
+        self.logs.flush_part(rows, kv)
+            || self.circles.flush_part(rows, kv)
+            || self.writers.flush_part(rows, kv)
+    }
+
     pub(crate) fn keep(&mut self, kv: &mut Kv) {
         self.logs.keep(kv);
         self.circles.keep(kv);
