@@ -13,22 +13,22 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Below this many entries a second, rounds would be too empty to save anything. At twice as many, a
+/// Below this many entries for each round, rounds would be too empty to save anything. At twice as many, a
 /// large cluster's nodes already save a fifth. See `journal/decisions/a-turns-fixed-costs.md`.
-const QUIET_PER_S: f64 = 100.0;
-/// Up to this many, work that shares few wake-ups takes a longer round to gather. That round grows as
+const QUIET_PER_ROUND: f64 = 0.1;
+/// Up to this many a second, work that shares few wake-ups takes a longer round to gather. That round grows as
 /// the node's work goes from the first of these shares of one thread's time to the second.
 const SPARSE_PER_S: f64 = 1_000.0;
 const SPARSE_SHARES: (f64, f64) = (0.25, 0.4);
 /// It is as long as a write to the log, within these bounds. A message meets six to eight rounds, so a
 /// machine that is slow anyway can afford longer ones. See `journal/decisions/the-path-of-a-message.md`.
 const SPARSE_ROUNDS: (Duration, Duration) = (Duration::from_micros(400), Duration::from_millis(1));
-/// A lane waits for a write itself for at most this long, which is no longer than it may rest.
-pub(super) const QUICK_WRITE: Duration = Duration::from_millis(1);
+/// A lane waits for a write itself for at most this long.
+pub(super) const QUICK_WRITE: Duration = Duration::from_micros(1_500);
 /// It does so only while its turns and the writes together take less than this share of its time.
 const IN_PLACE_SHARE: f64 = 0.9;
 /// One write counts for no more than this, so that a stall says little about the usual one.
-const LONGEST_COUNTED_WRITE: Duration = Duration::from_millis(2);
+const LONGEST_COUNTED_WRITE: Duration = Duration::from_millis(3);
 /// The usual round is at its longest from this many, if the node also works for this share.
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
@@ -155,8 +155,9 @@ impl Pace {
         self.busy = blend(self.busy, std::mem::take(&mut self.worked).as_secs_f64(), passed);
         let by_rate = ((self.per_s - SPARSE_PER_S) / (BUSY_PER_S - SPARSE_PER_S)).clamp(0.0, 1.0);
         let (from, to) = SPARSE_SHARES;
-        let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
         let sparse = usual_write.clamp(SPARSE_ROUNDS.0, SPARSE_ROUNDS.1);
+        let per_round = self.per_s * sparse.as_secs_f64();
+        let need = ((self.busy - from) / (to - from)).min(per_round / QUIET_PER_ROUND - 1.0);
         LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE))
             + sparse.mul_f64(need.clamp(0.0, 1.0 - by_rate))
     }
@@ -204,6 +205,18 @@ mod tests {
         assert!(!is_in_place_after(40, 0.1, &[5_000]));
         assert!(!is_in_place_after(100, 0.0, &[]));
         assert!(is_in_place_after(1, 0.0, &[300]));
+    }
+
+    #[test]
+    fn a_quick_disk_shortens_the_round_or_leaves_it_too_empty_to_keep() {
+        let round_us = |(per_s, write_us): (u64, u64)| {
+            let (start, span) = (Instant::now(), Duration::from_secs(60));
+            let mut pace = Pace::new(start);
+            pace.note(span);
+            pace.round(60 * per_s, Duration::from_micros(write_us), start + span).as_micros()
+        };
+        let cases = [(800, 100), (800, 700), (800, 3_000), (220, 100), (220, 3_000)];
+        assert_eq!(cases.map(round_us), [400, 700, 1_000, 0, 1_000]);
     }
 
     #[test]
