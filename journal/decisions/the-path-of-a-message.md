@@ -16,13 +16,13 @@ This is counted from the code, for a busy node with fronts and workers on other 
 | Hand-overs between a node's threads: link, worker, lane; lane, log, lane; lane, worker, link | 6 | 4 | 0 |
 | Waits for a thread's next round | 8, of 1 ms each | 7, of 0.4 to 1 ms | 0 |
 | The follower's wait for its next write | Up to 4 ms | Up to 1 ms | 0 |
-| The leader's wait for its own last write, before it sends | Up to 3 ms | None | 0 |
+| The leader's wait for its own last write, before it sends | Up to 3 ms | The same | 0 |
 
 Frames that ride along for 25 ms were never on this path. The leader already sent to both followers before its own sync, took the quicker answer, and could commit without its own disk.
 
 ## What a pause buys
 
-`TRIED` has these switches. They changed every 2 s within a run, forward and then backward, so each cell has two windows. The machine had 32 otherwise idle vCPUs of an EPYC, and the build was a release.
+The commit "Try shorter rounds, turns in two passes and a spare follower, behind switches" has these switches. They changed every 2 s within a run, forward and then backward, so each cell has two windows. The machine had 32 otherwise idle vCPUs of an EPYC, and the build was a release.
 Flushes were held back, and the CPU leaves their threads out. The generator's p99 lag was under 3.3 ms, and no run had a violation.
 
 | Six nodes at half the peak | p50, ms | p99, ms | µs a send | Wake-ups of lanes, workers and logs |
@@ -73,8 +73,6 @@ A round that would gather under a tenth of an entry is not kept: its rest is the
 
 On cores that were shared with a hundred compilers, it took the p50 from 158 to 243 ms down to 102 to 140, and the p99 from 970 to 1,460 down to 530 to 1,150. That run was void, and some of its gain is only that two threads get a larger share of such a machine.
 We had hoped for 9% of the CPU, and got 3%. The sync's own two sleeps leave the lane as cold as its rest did.
-
-**A leader sends at once while its own write is out.** That gained 0.2 ms with a quick disk, and removed a rule. It should gain more with a slow one, which was not measured.
 
 **A shard's changed rows are written back 64 at a time before it is frozen.** In a profile, each of 24 freezes held its lane for 3 to 9 ms, and they were the only long stalls besides the heap's page faults. Its gain in the p99 was not measured by itself.
 

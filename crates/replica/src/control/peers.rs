@@ -247,11 +247,13 @@ impl NodeControl {
             return;
         }
         let mut peers = std::mem::take(&mut cx.shared.outboxes.urgent);
-        peers.sort_unstable();
         if std::mem::take(&mut self.links.has_news) || is_tick {
-            peers = Vec::from_iter(self.links.peers.keys().copied());
+            peers.extend(self.links.peers.keys());
         }
-        peers.into_iter().for_each(|to| self.send_frames_to(cx, to, is_tick));
+        peers.sort_unstable();
+        peers.dedup();
+        peers.drain(..).for_each(|to| self.send_frames_to(cx, to, is_tick));
+        cx.shared.outboxes.urgent = peers;
     }
 
     fn send_frames_to(&mut self, cx: &mut Context<impl Machine>, to: NodeId, is_tick: bool) {
@@ -279,8 +281,9 @@ impl NodeControl {
                 .push(&Item::Heartbeat(Heartbeat { hears, saw, ..self.heartbeat.clone() }.into()));
         }
         let priority = if urgent { Priority::Urgent } else { Priority::Lazy };
-        let (live, bulk) = (std::mem::take(&mut outbox.live), std::mem::take(&mut outbox.bulk));
-        live.iter().for_each(|body| self.send_frame(cx, to, body, priority));
+        let (mut live, bulk) = (std::mem::take(&mut outbox.live), std::mem::take(&mut outbox.bulk));
+        live.drain(..).for_each(|body| self.send_frame(cx, to, &body, priority));
+        cx.shared.outboxes.of(to).live = live;
         bulk.iter().for_each(|body| self.send_frame(cx, to, body, Priority::Bulk));
     }
 
