@@ -23,6 +23,8 @@ const OUTBOX_BYTES: usize = 64 * 1024;
 const RELEASE_BYTES: usize = 32 * 1024;
 /// With so many streams held, a round is worth its packets, and a longer one would keep messages waiting.
 const MOST_HELD: usize = 64;
+/// With so many streams waiting for it, a link has enough to carry.
+const CROWDED: usize = 128;
 
 /// What all of a process's streams may hold. Past it, those that have stalled are ended.
 pub struct Budget {
@@ -39,6 +41,11 @@ impl Budget {
     /// What waits for readers and for links.
     pub fn held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
+    }
+
+    /// Whether it can't wait to see which readers are only slow.
+    pub(crate) fn is_far_passed(&self) -> bool {
+        self.held_bytes() / 2 > self.most_bytes
     }
 
     pub(crate) fn is_passed(&self) -> bool {
@@ -59,6 +66,8 @@ pub(crate) struct Desk {
     requests: Mutex<Requests>,
     /// It is set before any stream is cut for that.
     pub has_failed: AtomicBool,
+    /// How many streams the socket had no room for in the last turn.
+    pub deferred: AtomicUsize,
     /// The streams whose bytes wait for the link's next round. `None` while none is coming.
     held: Mutex<Option<Vec<Arc<Pipe>>>>,
 }
@@ -92,8 +101,8 @@ pub(crate) struct Ends {
     pub waker: Option<Waker>,
     /// The user waits for room in the outbox.
     pub wants_room: bool,
-    /// Bytes have left either buffer since the link last looked for stalls.
-    pub has_moved: bool,
+    /// How often the link has looked for stalls since bytes last left either buffer.
+    pub still_looks: u8,
     /// Nothing more comes in.
     pub is_drained: bool,
     /// Nothing more goes out.
@@ -111,8 +120,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Desk {
     pub fn new(budget: Arc<Budget>) -> Arc<Self> {
-        let (requests, has_failed, held) = Default::default();
-        Arc::new(Self { budget, requests, has_failed, held })
+        let (requests, has_failed, deferred, held) = Default::default();
+        Arc::new(Self { budget, requests, has_failed, deferred, held })
     }
 
     pub fn pipe(self: &Arc<Self>) -> (Carried, Arc<Pipe>) {
@@ -274,6 +283,12 @@ impl Carried {
         self.0.change(|ends| buffer.iter_mut().zip(&ends.inbox).map(|(to, it)| *to = *it).count())
     }
 
+    /// Whether so many streams wait for its link that what can wait had better not be written yet.
+    pub fn is_link_crowded(&self) -> bool {
+        let desk = &self.0.desk;
+        lock(&desk.requests).ready.len() + desk.deferred.load(Relaxed) >= CROWDED
+    }
+
     /// Whether nothing more will come than has come.
     pub fn is_drained(&self) -> bool {
         self.0.change(|ends| ends.is_drained)
@@ -322,7 +337,9 @@ impl AsyncRead for Carried {
                 _ = ends.wait::<()>(cx);
             }
             ends.taken_bytes += length;
-            ends.has_moved |= length > 0;
+            if length > 0 {
+                ends.still_looks = 0;
+            }
             (length, ends.is_drained, ends.taken_bytes >= RELEASE_BYTES)
         });
         if releases {

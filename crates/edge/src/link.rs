@@ -39,6 +39,8 @@ const WINDOW_BYTES: u32 = 256 * 1024;
 const LINK_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// A stream that holds less than this is not worth ending for its memory.
 const STALLED_BYTES: usize = 8 * 1024;
+/// It has stalled once it has not moved for so many looks, which are a tick apart.
+const STALLED_LOOKS: u8 = (700 / TICK_MS) as u8;
 const CALLER: &str = "caller";
 
 /// Where the clock of all links begins.
@@ -219,6 +221,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         {
             self.serve(pipe, &mut room_bytes, true);
         }
+        self.desk.deferred.store(self.deferred.len(), Relaxed);
         read.and(opened)?;
         self.drive(cx, accept)?;
         let mut has_heard_beat = false;
@@ -320,12 +323,21 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Link<T> {
         }
     }
 
-    /// For as long as too much is held, ends the streams that hold much and have not moved since the last look.
+    /// For as long as too much is held, ends the streams that hold much and have stalled. One that
+    /// waits for the link itself has not.
     fn keep_within_budget(&mut self) {
         let budget = &self.desk.budget;
         self.entries.retain(|_, entry| {
             let has_stalled = entry.pipe.change(|ends| {
-                !std::mem::take(&mut ends.has_moved) && ends.held_bytes() >= STALLED_BYTES
+                let blamed_bytes =
+                    if entry.is_deferred { ends.inbox.len() } else { ends.held_bytes() };
+                let patience = if budget.is_far_passed() { 1 } else { STALLED_LOOKS };
+                ends.still_looks = if blamed_bytes < STALLED_BYTES {
+                    0
+                } else {
+                    ends.still_looks.saturating_add(1)
+                };
+                ends.still_looks > patience
             });
             let goes = has_stalled && budget.is_passed();
             if goes {

@@ -104,7 +104,7 @@ impl Entry {
                 false => ends.outbox.split_to(length),
             };
             self.outbound.send_data(bytes.freeze(), false)?;
-            (*room_bytes, ends.has_moved) = (*room_bytes - length, true);
+            (*room_bytes, ends.still_looks) = (*room_bytes - length, 0);
         }
         if !ends.outbox.is_empty() {
             return Ok(Served::Deferred);

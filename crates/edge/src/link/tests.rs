@@ -90,6 +90,25 @@ async fn past_the_budget_stalled_streams_end_and_others_stay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_little_past_the_budget_readers_that_are_only_slow_stay() {
+    let (mut pair, mut readers) = (Pair::new(1 << 20).await, Vec::new());
+    for _ in 0..30 {
+        let (mut near, mut far) = pair.stream().await;
+        far.write_all(&[7; 60_000]).await.unwrap();
+        readers.push(tokio::spawn(async move {
+            for _ in 0..15 {
+                sleep(SECOND / 2).await;
+                near.read_exact(&mut [0; 4_000]).await.unwrap();
+            }
+            drop(far);
+        }));
+    }
+    for reader in readers {
+        reader.await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn thousands_that_hang_up_at_once_are_heard_to_their_end_and_spare_the_link() {
     let mut pair = Pair::new(usize::MAX).await;
     let mut lasting = pair.stream().await;

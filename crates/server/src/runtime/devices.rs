@@ -1,5 +1,6 @@
 //! A worker with its devices' sockets: frames in, checked calls to the worker, and frames out.
 
+mod crowd;
 mod writing;
 
 use std::collections::VecDeque;
@@ -23,7 +24,7 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
-use self::writing::Crowd;
+use self::crowd::Crowd;
 use super::Shared;
 use super::bad_link::BadLink;
 use super::bulk::BulkWrites;
@@ -107,6 +108,8 @@ pub(super) struct Device {
     to_read: bool,
     to_write: bool,
     is_in_crowd: bool,
+    /// When it was last written to as one of a crowd.
+    crowd_written: Option<Instant>,
     /// The worker has forgotten it. It lasts until the device hangs up too, or a sweep ends it.
     closed: bool,
     /// Its part of the set's `held_bytes`.
@@ -138,6 +141,7 @@ impl Device {
             to_read: false,
             to_write: false,
             is_in_crowd: false,
+            crowd_written: None,
             closed: false,
             held_bytes: 0,
             stalled: None,
@@ -362,13 +366,14 @@ impl Sockets {
         if !self.is_cut_off && !self.worker.holds_calls() && !self.to_read.is_empty() {
             self.read(most_bytes, calls);
         }
+        self.read_crowd(most_bytes, calls);
         Ok(())
     }
 
     fn note_news(&mut self, conn: ConnId) {
         if let Some(device) = self.devices.get_mut(slot_of(conn)).filter(|it| it.id == conn) {
             device.stream.note_news();
-            self.schedule(slot_of(conn));
+            self.schedule_news(slot_of(conn));
         }
     }
 
@@ -385,7 +390,7 @@ impl Sockets {
             }
         }
         self.has_events = self.events.iter().count() >= EVENTS;
-        slots.into_iter().for_each(|slot| self.schedule(slot));
+        slots.into_iter().for_each(|slot| self.schedule_news(slot));
         Ok(())
     }
 

@@ -137,6 +137,10 @@ impl Stream {
         matches!(&self.line, Line::Carried(stream, _) if link.carries(stream))
     }
 
+    pub fn is_on_crowded_link(&self) -> bool {
+        matches!(&self.line, Line::Carried(stream, _) if stream.is_link_crowded())
+    }
+
     pub fn note(&mut self, event: &Event) {
         self.closing |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.closing;

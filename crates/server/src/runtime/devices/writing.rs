@@ -4,14 +4,12 @@
 //! connection is dropped only for what its device has not read, or not finished. What waits for
 //! the node is written, or else the device is told to read it.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lanternpost_edge::websocket;
-use lanternpost_node::{ConnId, SharedFrame};
 
-use super::{BULK_BYTES, Device, Sockets, slot_of};
+use super::{BULK_BYTES, Device, Sockets};
 use crate::runtime::{allocator, behind};
 
 /// A connection that has bytes waiting and takes none for this long is dropped.
@@ -21,26 +19,8 @@ const STALL: Duration = Duration::from_secs(60);
 const BEHIND: Duration = Duration::from_millis(500);
 const REARRANGE_EVERY: Duration = Duration::from_millis(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
-/// What one device of a crowd is written before the next has its turn.
-const CROWD_TURN_BYTES: usize = 128 * 1024;
 /// How often all queues are looked through while shared frames are short of memory.
 const RELIEVE_EVERY: Duration = Duration::from_millis(100);
-
-/// The connections that wait for shared frames alone.
-#[derive(Default)]
-pub(super) struct Crowd {
-    /// Slots, each with when it came.
-    line: VecDeque<(usize, Instant)>,
-    relieved: Option<Instant>,
-}
-
-impl Crowd {
-    pub fn join(&mut self, slot: usize, device: &mut Device, now: Instant) {
-        if !std::mem::replace(&mut device.is_in_crowd, true) {
-            self.line.push_back((slot, now));
-        }
-    }
-}
 
 impl Device {
     fn is_behind(&self, now: Instant) -> bool {
@@ -58,14 +38,6 @@ impl Device {
 }
 
 impl Sockets {
-    pub(super) fn send_shared(&mut self, conn: ConnId, frame: SharedFrame) {
-        let slot = slot_of(conn);
-        if let Some(device) = self.devices.get_mut(slot).filter(|it| it.id == conn && !it.closed) {
-            device.stream.push_shared(frame);
-            self.crowd.join(slot, device, self.now);
-        }
-    }
-
     /// Writes to those who have little waiting, and queues the others for [`Sockets::write_bulk`].
     pub(super) fn write(&mut self, most: usize) {
         for _ in 0..most {
@@ -86,36 +58,6 @@ impl Sockets {
         }
     }
 
-    pub fn has_crowd(&self) -> bool {
-        !self.is_cut_off && !self.crowd.line.is_empty()
-    }
-
-    pub(super) fn crowd_due_in(&self) -> Option<Duration> {
-        self.has_crowd().then_some(Duration::ZERO)
-    }
-
-    /// Writes shared frames for about this long.
-    pub fn write_crowd(&mut self, turn: Duration) {
-        let until = Instant::now() + turn;
-        while self.has_crowd()
-            && let Some((slot, since)) = self.crowd.line.pop_front()
-        {
-            let Some(device) = self.devices.get_mut(slot).filter(|it| it.is_in_crowd) else {
-                continue;
-            };
-            device.is_in_crowd = false;
-            if !device.stream.is_blocked() {
-                // It has waited for the node.
-                device.rearrange_at.iter_mut().for_each(|at| *at += self.now - since);
-            }
-            self.flush(slot, CROWD_TURN_BYTES);
-            if Instant::now() >= until {
-                break;
-            }
-        }
-        self.hand_over(&mut std::iter::empty());
-    }
-
     fn flush_own(&mut self, slot: usize) {
         if let Some(device) = self.devices.get_mut(slot).filter(|device| device.to_write) {
             device.to_write = false;
@@ -123,7 +65,7 @@ impl Sockets {
         }
     }
 
-    fn flush(&mut self, slot: usize, crowd_bytes: usize) {
+    pub(super) fn flush(&mut self, slot: usize, crowd_bytes: usize) {
         let (device, now) = (&mut self.devices[slot], self.now);
         if device.rearrange_at.is_some_and(|at| at <= now) {
             device.stream.queue().rearrange(behind::make_way);
