@@ -175,7 +175,7 @@ fn long_journals_that_many_accounts_ask_for_and_never_read_hold_bounded_memory()
     let (mut own, account) = (people[0].connect(&cluster), people[0].account());
     people[0].rotate(&mut own, 250);
     let page = ask(&mut people[1].connect(&cluster), &Request::Facts { account, after: 50 });
-    assert!(encode(&page).len() > 100_000);
+    assert!(encode(&page).len() > lanternpost_wire::limits::JOURNAL_PAGE_BYTES);
 
     // The first page is kept, a later one is fetched for several at once, and no two of the rest are alike.
     for afters in [0..1, 1..2, 1..50] {
