@@ -29,6 +29,7 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
     };
     if !is_roomy {
         forgo_huge_pages();
+        allocator::tighten();
         return Ok(());
     }
     let most_bytes = limits.memory_share(4) as u64 * 3;

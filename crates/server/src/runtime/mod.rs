@@ -84,6 +84,7 @@ use std::time::Instant;
 use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 
+pub use self::allocator::Allocator;
 use self::driver::Driver;
 pub use self::health::{FEW_AWAY, against_stopping};
 use self::input::Input;
