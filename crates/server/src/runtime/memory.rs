@@ -30,12 +30,13 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
     if !is_roomy {
         forgo_huge_pages();
         allocator::tighten();
-        return Ok(());
     }
-    let most_bytes = limits.memory_share(4) as u64 * 3;
+    let most_bytes = limits.memory_share(4) as u64 * if is_roomy { 3 } else { 4 };
     process::spawn("memory", move || {
         #[cfg(target_os = "linux")]
-        super::code_pages::enlarge();
+        if is_roomy {
+            super::code_pages::enlarge();
+        }
         while let Some(usage) = measure(std::process::id()) {
             if usage.memory_bytes > most_bytes {
                 forgo_huge_pages();
