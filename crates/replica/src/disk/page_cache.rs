@@ -14,8 +14,8 @@ use lsm_tree::{CompressionType, DescriptorTable, SeqNo, TreeId};
 
 use super::Miss;
 
-/// A larger block is left to a reader thread.
-const LARGEST_BLOCK_BYTES: u32 = 64 << 10;
+/// A larger block is left to a reader thread, as is one that the cache could not keep.
+const LARGEST_BLOCK_BYTES: u64 = 64 << 10;
 /// Linux may queue a read for what it lacks, and a full queue makes even that wait. A refusal that takes
 /// this long ends all tries for [`PAUSE`].
 const SLOW_REFUSAL: Duration = Duration::from_millis(5);
@@ -71,7 +71,8 @@ impl PageCache {
             return Ok(block);
         }
         let began = Instant::now();
-        if handle.size() > LARGEST_BLOCK_BYTES || began < *self.paused_until() {
+        let largest = LARGEST_BLOCK_BYTES.min(table.cache.capacity());
+        if u64::from(handle.size()) > largest || began < *self.paused_until() {
             return Err(Miss);
         }
         let mut bytes = vec![0; handle.size() as usize];
