@@ -6,7 +6,7 @@
 
 **Cause.** Each step had a whole timeout, or 3 s of its own, however long the steps before it had waited in vain.
 
-**Fix.** A removal looks its device up with three questions at once. Unless the cluster has answered them, that time counts against the one deadline, as does what follows an unconfirmed removal.
+**Fix.** A removal looks its device up with three questions at once. Unless the cluster has answered them, that time counts against the one deadline, as does the listing of the device's acts, which had 3 s of its own.
 After a sync that has used up a setting's time, a further step gets as long as ten answers of the settings' shard take, and at least a tenth of the timeout.
 
 One plain deadline for all steps had been tried before, and failed on a line with round trips of 1 s. So time that has led to answers still does not count.

@@ -34,6 +34,29 @@ The gate joins parts, and hands each on as a ping. So the gateway, its limits an
 It counts uploads, and pages of facts, secrets and lists of conversations, once a transfer has 16 KiB. It goes to all open commands, since they share the line, and a send may wait for any of those.
 The event `Extended` tells the home's other processes, which would otherwise take a patient owner for a frozen one.
 
+## Measurements
+
+On real processes, with a group of 1,000 at 256 kbit/s up. These are single runs on a busy machine. Before, the testers' `send` and removal both failed.
+
+| One try of | Took |
+|---|---|
+| `group create` | 59 s |
+| `group add`, through a `watch` on the same home | 43 s, where the key alone needs 38 |
+| A text to another chat, beside such an upload | 1.6 s |
+| `device remove` beside it, until it is confirmed and its acts are listed | 6.7 s |
+| `device approve` with 1,000 chats, at 24 kbit/s | 23 s |
+
+Fast lines lose nothing that we could measure. The builds before and after took turns three times, on ten cores of their own. The second also has other changes of that day.
+
+| Seconds | Before | After |
+|---|---|---|
+| A file of 50 MiB on loopback | 0.25 to 0.27 | 0.24 to 0.26 |
+| A file of 10 MiB at 20 Mbit/s | 4.50 to 4.52 | 4.52 |
+| 300 texts of 60 kB | 0.23 to 0.28 | 0.20 to 0.23 |
+| 10,000 short texts | 0.97 to 1.01 | 0.92 to 1.06 |
+
+**A wrong guess.** The least window was 8 KiB at first. At 2 kB/s each of a removal's round trips then waited 4 s, and it took 21 s. The least is now 4 KiB.
+
 ## What is left
 
 - An upload lasts as long as its connection. On a line that breaks more often than a key takes, a send gets there only once another member has written the key.

@@ -86,7 +86,10 @@ impl App {
             };
             undone = Box::pin(finish).await.map(|()| outcome);
         } else {
-            let hurried = if outcome == Outcome::Done { self } else { &self.until(deadline) };
+            // Two steps share what is left.
+            let hurried = self.until(deadline);
+            let device = hurried.device.with_timeout(hurried.device.timeout() / 2);
+            let hurried = Self { device, ..hurried };
             if undo_hours.is_some() {
                 let asked = |it: &mut Order| {
                     it.stage = Stage::Asked;
