@@ -84,14 +84,19 @@ impl Scrub<'_> {
         }
     }
 
-    /// Reads every part that the head leads to. A fold reads the layers soon enough.
+    /// Reads from every object that the head leads to. A fold reads the rest of the layers soon enough.
     async fn backup(&self) {
         let (mut sound, mut suspects) = (BTreeSet::new(), BTreeSet::new());
         'refreshed: loop {
-            let Contents { rows, mut history, .. } = self.sound_contents(&suspects).await;
+            let Contents { rows, mut history, mut tail, links } =
+                self.sound_contents(&suspects).await;
+            // A long layer fills packs in which it has no link.
+            let linked = BTreeSet::from_iter(links.iter().map(|it| &it.object));
+            tail.retain(|it| !linked.contains(&it.object));
             let older = history.len().saturating_sub(NEWEST_SEGMENTS);
             history[..older].rotate_left(self.start as usize % older.max(1));
             let mut parts = [
+                Vec::from_iter(tail.chunk_by(|a, b| a.object == b.object).map(Vec::from)),
                 Vec::from_iter(history.into_iter().map(|it| vec![it.runs, it.index])),
                 Vec::from_iter(rows.into_iter().map(|it| vec![it])),
             ];

@@ -174,6 +174,28 @@ fn a_power_cut_of_the_bucket_is_mended_long_before_the_next_scrub() {
 }
 
 #[test]
+fn a_new_leader_finds_a_lost_pack_that_has_no_link() {
+    let pace = Pace { fold_ms: 3_600_000, scrub_ms: 3_600_000, part_bytes: 20_000, ..scrubbing() };
+    let (mut world, people @ [ada, _]) = chatting(8, 1, pace);
+    let texts = vec!["first".to_owned(), "long ".repeat(10_000) + "text"];
+    world.say(ada, "@bob", &texts[1]);
+    let BucketCopy { cut, objects } = caught_up(&mut world);
+    let has_only_writes = |name: &String| {
+        let rest = std::sync::Mutex::new(objects.lock().unwrap().clone());
+        rest.lock().unwrap().0.remove(name);
+        cut.check_links(&rest).is_ok() && cut.verify(&rest).is_err()
+    };
+    let name = names(&mut world, "backup/packs/").into_iter().find(has_only_writes).unwrap();
+    let writer = world.leader(0).unwrap();
+    world.kill_node(writer);
+    world.ledger_store(BUCKET).0.remove(&name);
+    world.run_for(15_000);
+    assert!(is_whole(&mut world));
+    let copy = caught_up(&mut world);
+    assert_eq!(restored_texts(&mut world, &copy, people), texts);
+}
+
+#[test]
 fn a_nodes_scrub_keeps_its_pace() {
     let pace = Pace { fold_ms: 1_000, settle_ms: 60_000, scrub_gap_ms: 1_000, ..Pace::default() };
     let (mut world, [ada, _]) = chatting(6, 1, pace);
