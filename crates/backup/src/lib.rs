@@ -19,6 +19,7 @@
 
 mod choice;
 mod claim;
+mod expectation;
 mod halt;
 mod history;
 mod names;
@@ -30,10 +31,11 @@ mod writing;
 
 pub use choice::{Choice, LedgerId};
 pub use claim::Claim;
+pub use expectation::Expectation;
 pub use halt::Halt;
 pub use history::{History, Holding, Place};
 pub use names::{Chain, Mark, check, is_sound, probe, record_before, with_checksum};
-pub use op::{MemoryStore, Op, Reply};
+pub use op::{Extent, MemoryStore, Op, Reply};
 pub use opening::{Intent, Opened, Opening, Progress};
 pub use reading::{Found, Reading};
 pub use recovery::{Recovery, Sealed, Survey};

@@ -13,7 +13,7 @@
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
 
-use crate::{Claim, Halt, LedgerId, Op};
+use crate::{Claim, Extent, Halt, LedgerId, Op};
 
 const MARKS: &str = "marks/";
 /// It sorts after every claim, so each listing of those has it.
@@ -50,7 +50,7 @@ impl Chain {
     /// Those whose count is at least that of `from`.
     pub fn list_claims(self, from: Option<Claim>) -> Op {
         let after = from.map(Claim::count_name).unwrap_or_default();
-        Op::List { folder: self.folder("claims"), after }
+        Op::list(self.folder("claims"), after)
     }
 
     pub(crate) fn base(self, claim: Claim) -> String {
@@ -58,17 +58,18 @@ impl Chain {
     }
 
     pub(crate) fn list_bases(self) -> Op {
-        Op::List { folder: self.folder("bases"), after: String::new() }
+        Op::list(self.folder("bases"), "")
     }
 
     pub(crate) fn record(self, claim: Claim, number: u64) -> String {
-        format!("{}{claim}/{number:016x}", self.folder("records"))
+        format!("{}{claim}/{}", self.folder("records"), number_name(number))
     }
 
-    /// Those from the number `from` on.
-    pub(crate) fn list_records(self, claim: Claim, from: u64) -> Op {
-        let after = from.checked_sub(1).map(|it| format!("{it:016x}")).unwrap_or_default();
-        Op::List { folder: format!("{}{claim}/", self.folder("records")), after }
+    /// A page of those from the number `from` on, which the asker may expect to stop before an `end`.
+    pub(crate) fn list_records(self, claim: Claim, from: u64, end: Option<u64>) -> Op {
+        let after = from.checked_sub(1).map(number_name).unwrap_or_default();
+        let extent = end.map_or(Extent::Page, |end| Extent::Expected(end.saturating_sub(from)));
+        Op::List { folder: format!("{}{claim}/", self.folder("records")), after, extent }
     }
 }
 
@@ -76,6 +77,10 @@ impl Chain {
 /// some stores limit how often one object is written.
 pub fn probe(node: u16) -> Op {
     Op::Put { name: format!("probe-{node}"), bytes: Bytes::new() }
+}
+
+pub(crate) fn number_name(number: u64) -> String {
+    format!("{number:016x}")
 }
 
 pub(crate) fn parse_number(name: &str) -> Option<u64> {
@@ -111,7 +116,7 @@ pub fn is_sound(name: &str, object: Bytes) -> bool {
 /// The name of the record that is stored before this one, if it is a record and not the first.
 pub fn record_before(name: &str) -> Option<String> {
     let (folder, number) = name.rsplit_once('/').filter(|it| it.0.contains("/records/"))?;
-    Some(format!("{folder}/{:016x}", parse_number(number)?.checked_sub(1)?))
+    Some(format!("{folder}/{}", number_name(parse_number(number)?.checked_sub(1)?)))
 }
 
 /// Something that is said of a whole ledger, and never taken back.
@@ -170,7 +175,7 @@ impl Mark {
 
     /// Lists those of every ledger in the store.
     pub fn list() -> Op {
-        Op::List { folder: MARKS.into(), after: String::new() }
+        Op::list(MARKS, "")
     }
 
     pub(crate) fn parse(name: &str) -> Option<(LedgerId, Self)> {

@@ -37,6 +37,9 @@ pub enum Op {
         /// Only the names that sort after this, which does not repeat the folder. It may be empty.
         #[n(1)]
         after: String,
+        /// A store may ignore this, as followers of 0.6.0 do.
+        #[cbor(n(2), default)]
+        extent: Extent,
     },
     /// Answered [`Reply::Object`], with those of its bytes that are in the range.
     #[n(3)]
@@ -67,6 +70,42 @@ pub enum Op {
     },
 }
 
+/// The fewest names in a listing that has stopped early.
+pub(crate) const PAGE_NAMES: usize = 1_000;
+
+/// What a listing may leave out, so that its time does not grow with its folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub enum Extent {
+    /// Nothing.
+    #[default]
+    #[n(0)]
+    All,
+    /// The names after the first [few](Extent::enough). They are the numbers of records.
+    #[n(1)]
+    Page,
+    /// The same, and the asker expects so many. The store may [confirm that by name](crate::Expectation).
+    #[n(2)]
+    Expected(#[n(0)] u64),
+}
+
+impl Extent {
+    /// After how many names the listing may stop.
+    pub fn enough(self) -> usize {
+        match self {
+            Self::All => usize::MAX,
+            Self::Page => PAGE_NAMES,
+            Self::Expected(count) => PAGE_NAMES.saturating_add(count as usize),
+        }
+    }
+}
+
+impl Op {
+    /// Lists all the names in `folder` that sort `after` that one.
+    pub fn list(folder: impl Into<String>, after: impl Into<String>) -> Self {
+        Self::List { folder: folder.into(), after: after.into(), extent: Extent::All }
+    }
+}
+
 /// The answer to an [`Op`].
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Reply {
@@ -76,7 +115,7 @@ pub enum Reply {
     /// The content, if there is such an object.
     #[n(1)]
     Object(#[cbor(n(0), with = "cbor::bytes")] Option<Bytes>),
-    /// All the names, without their folder, in any order. A folder that does not exist has none.
+    /// The names, without their folder, in any order. A folder that does not exist has none.
     #[n(2)]
     Names(#[n(0)] Vec<String>),
 }
@@ -115,10 +154,11 @@ impl MemoryStore {
                 let first = first.and_then(|(name, _)| name.strip_prefix(folder.as_str()));
                 Reply::Names(first.into_iter().map(Into::into).collect())
             }
-            Op::List { folder, after } => {
+            Op::List { folder, after, extent } => {
                 let names = self.0.range(format!("{folder}{after}")..);
                 let names = names.map_while(|(name, _)| name.strip_prefix(folder.as_str()));
-                Reply::Names(names.filter(|name| name != after).map(Into::into).collect())
+                let names = names.filter(|name| name != after).take(extent.enough());
+                Reply::Names(names.map(Into::into).collect())
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use lanternpost_cbor as cbor;
 
+use crate::op::PAGE_NAMES;
 use crate::{Chain, Claim, Halt, History, Op, Place, Reply, names};
 
 /// Reads one shard's history, and writes nothing.
@@ -21,7 +22,8 @@ enum Stage {
     /// With that base, the later claims that are yet to be shown to have no records. The last is next.
     Unsealed(Option<Claim>, Vec<Claim>),
     Base(Claim),
-    Records(Claim, History),
+    /// With the first number of the page.
+    Records(Claim, History, u64),
 }
 
 /// What a [`Reading`] has found.
@@ -44,15 +46,19 @@ impl Reading {
         match self.stage {
             Stage::Bases => self.chain.list_bases(),
             Stage::Claims(base) => self.chain.list_claims(base),
-            Stage::Unsealed(_, ref later) => self.chain.list_records(later[later.len() - 1], 0),
+            Stage::Unsealed(_, ref later) => {
+                self.chain.list_records(later[later.len() - 1], 0, None)
+            }
             Stage::Base(claim) => Op::Get { name: self.chain.base(claim) },
-            Stage::Records(claim, _) => self.chain.list_records(claim, self.first_listed(claim)),
+            Stage::Records(claim, _, first) => {
+                let end = self.next_under(claim).filter(|end| *end >= first);
+                self.chain.list_records(claim, first, end)
+            }
         }
     }
 
-    /// The last one that the reader has applied is listed too, to show that the ledger still has it.
-    fn first_listed(&self, claim: Claim) -> u64 {
-        self.next.filter(|it| it.claim == claim).map_or(0, |it| it.number.saturating_sub(1))
+    fn next_under(&self, claim: Claim) -> Option<u64> {
+        self.next.filter(|it| it.claim == claim).map(|it| it.number)
     }
 
     /// Takes the answer to that.
@@ -78,10 +84,12 @@ impl Reading {
             (&Stage::Base(claim), Reply::Object(object)) => {
                 let base = names::check(&self.chain.base(claim), object)?;
                 let history = cbor::from_slice(&base).map_err(|_| Halt::Damaged)?;
-                self.stage = Stage::Records(claim, history);
+                // The last one that the reader has applied is listed too, to show that the ledger still has it.
+                let first = self.next_under(claim).map_or(0, |it| it.saturating_sub(1));
+                self.stage = Stage::Records(claim, history, first);
             }
-            (Stage::Records(claim, history), Reply::Names(names)) => {
-                let (first, mut history) = (self.first_listed(*claim), history.clone());
+            (&Stage::Records(claim, ref history, first), Reply::Names(names)) => {
+                let mut history = history.clone();
                 let mut numbers =
                     Vec::from_iter(names.iter().filter_map(|it| names::parse_number(it)));
                 numbers.sort_unstable();
@@ -89,9 +97,12 @@ impl Reading {
                 let end = first + numbers.len() as u64;
                 if !numbers.into_iter().eq(first..end) {
                     return Err(Halt::Damaged);
+                } else if names.len() >= PAGE_NAMES && end > first {
+                    self.stage = Stage::Records(claim, history, end);
+                    return Ok(None);
                 }
-                history.extend(Place { claim: *claim, number: end });
-                return self.end(Found { sealed_by: Some(*claim), history });
+                history.extend(Place { claim, number: end });
+                return self.end(Found { sealed_by: Some(claim), history });
             }
             _ => {}
         }

@@ -55,7 +55,9 @@ impl Writing {
     /// What it waits for.
     pub fn op(&self) -> Op {
         match (&self.stage, &self.put) {
-            (Stage::Audit(latest), _) => self.chain.list_records(self.claim, latest.start),
+            (Stage::Audit(latest), _) => {
+                self.chain.list_records(self.claim, latest.start, Some(latest.end))
+            }
             (Stage::Compare(name), _) => Op::Get { name: name.clone() },
             (Stage::Put, Some(put)) => put.clone(),
             _ => self.chain.list_claims(Some(self.claim)),

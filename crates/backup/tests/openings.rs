@@ -3,9 +3,10 @@
 #![cfg(test)]
 
 use lanternpost_backup::{
-    Chain, Claim, Halt, Holding, Intent, Mark, MemoryStore, Op, Opened, Opening, Place, Progress,
-    Recovery, Survey, Writing,
+    Chain, Claim, Extent, Halt, Holding, Intent, Mark, MemoryStore, Op, Opened, Opening, Place,
+    Progress, Recovery, Survey, Writing,
 };
+use lanternpost_cbor as cbor;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -96,6 +97,53 @@ fn a_ledger_that_has_lost_an_object_is_neither_read_as_whole_nor_filled_again() 
     assert_eq!(write(&mut short, next), Err(Halt::Damaged));
     assert_eq!(short, before);
     assert_eq!(open(&mut MemoryStore::default(), start(next, false)), Err(Halt::Damaged));
+}
+
+#[test]
+fn a_long_ledger_is_read_in_pages_and_a_gap_in_any_of_them_is_damage() {
+    let (mut store, Place { claim, .. }) = ledger();
+    for number in 2..3_000 {
+        store.run(&Writing::record(CHAIN, Place { claim, number }, b"rows").op());
+    }
+    let behind = Holding { next: Place { claim, number: 7 }, has_prepared_next: false };
+    for (holding, lost) in
+        [(None, 999), (None, 1_000), (Some(behind), 1_007), (Some(behind), 2_998)]
+    {
+        let (mut store, intent) = (store.clone(), Intent { holding, ..recovery(2) });
+        let opened = open(&mut store.clone(), intent.clone()).unwrap();
+        assert_eq!(opened.history.places(None).count(), 3_000);
+        remove(&mut store, Place { claim, number: lost });
+        assert_eq!(open(&mut store, intent), Err(Halt::Damaged));
+    }
+}
+
+#[test]
+fn a_writer_and_a_shard_that_opens_say_where_they_expect_the_ledger_to_end() {
+    let (mut store, next) = ledger();
+    let (mut opening, mut ops) = (Opening::new(CHAIN, start(next, false)), Vec::new());
+    while let Progress::Asks(op) = opening.progress() {
+        opening.handle(store.run(&op));
+        ops.push(op);
+    }
+    ops.push(Writing::poll(CHAIN, next.claim).after(1..2).op());
+    let extents = ops.into_iter().filter_map(|op| match op {
+        Op::List { folder, extent, .. } if folder.contains("/records/") => Some(extent),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(extents), [Extent::Expected(1); 2]);
+}
+
+#[test]
+fn a_listing_is_read_across_releases() {
+    #[derive(Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
+    enum Released {
+        #[n(2)]
+        List(#[n(0)] String, #[n(1)] String),
+    }
+    let released = Released::List("a/".into(), "b".into());
+    let own = Op::List { folder: "a/".into(), after: "b".into(), extent: Extent::Expected(1) };
+    assert_eq!(cbor::from_slice::<Op>(&cbor::to_vec(&released)).unwrap(), Op::list("a/", "b"));
+    assert_eq!(cbor::from_slice::<Released>(&cbor::to_vec(&own)).unwrap(), released);
 }
 
 #[test]

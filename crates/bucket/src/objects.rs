@@ -179,8 +179,7 @@ pub(crate) async fn list(
     folder: &str,
     after: &str,
 ) -> Result<Vec<String>, Error> {
-    let op = Op::List { folder: folder.into(), after: after.into() };
-    let Reply::Names(mut names) = ask(objects, op).await? else {
+    let Reply::Names(mut names) = ask(objects, Op::list(folder, after)).await? else {
         return Err(Error::Failed("the store's answer makes no sense".into()));
     };
     names.retain(|it| it.as_str() > after);

@@ -31,7 +31,7 @@ impl Folder {
 
     /// Lists the lines.
     pub fn list(self) -> Op {
-        Op::List { folder: self.path().into(), after: String::new() }
+        Op::list(self.path(), "")
     }
 
     /// Fetches a line.

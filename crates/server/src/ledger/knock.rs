@@ -15,7 +15,7 @@ pub const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Lists knocks and their answers.
 pub fn list() -> Op {
-    Op::List { folder: FOLDER.into(), after: String::new() }
+    Op::list(FOLDER, "")
 }
 
 /// The answers of `node` to those in the listing that have none.

@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
-use lanternpost_backup::{Op, Reply};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lanternpost_backup::{Expectation, Extent, Op, Reply};
 use lanternpost_node::LedgerResult;
 use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
+use tokio::task::spawn_blocking;
 
 use crate::s3;
 use crate::s3::listing::{Folder, probe_names};
@@ -26,6 +27,10 @@ use crate::s3::progress::{Progress, while_moving};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The folder of the empty objects that show how a bucket lists.
 const PROBES: &str = "probes/";
+/// Any bucket lists a folder of so many records in a millisecond or two.
+const SHORT_RECORDS: u64 = 2_048;
+/// How many records are asked for by name at once.
+const AT_ONCE: usize = 32;
 
 /// The objects of a cluster's ledgers.
 pub struct Store {
@@ -67,7 +72,9 @@ impl Store {
                 Op::Read { name, start, end } => self.get(&name, Some(start..end)).await?,
                 Op::Delete { name } => self.delete(&name).await?,
                 Op::First { folder } => Reply::Names(Vec::from_iter(self.first(&folder).await?)),
-                Op::List { folder, after } => Reply::Names(self.names(&folder, &after).await?),
+                Op::List { folder, after, extent } => {
+                    Reply::Names(self.names(&folder, &after, extent).await?)
+                }
             };
             self.check_in_place().map(|()| reply)
         };
@@ -130,11 +137,31 @@ impl Store {
         }
     }
 
-    async fn names(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        match self.in_bucket_at(folder) {
-            Some(folder) => folder.names(after).await,
-            None => self.names_in_folder(folder, after).await,
+    async fn names(&self, folder: &str, after: &str, extent: Extent) -> io::Result<Vec<String>> {
+        let is_long = |it: &Expectation| self.folder.is_some() || it.records() > SHORT_RECORDS;
+        if let Some(expected) = Expectation::of(after, extent).filter(is_long) {
+            let found = self.those_stored(folder, expected.names()).await?;
+            if expected.is_met_by(&found) {
+                return Ok(found);
+            }
         }
+        match (self.in_bucket_at(folder), &self.folder) {
+            (Some(folder), _) => folder.at_least(after, extent.enough()).await,
+            (_, Some((dir, _))) if extent != Extent::All => {
+                let (dir, after, progress) = (dir.join(folder), after.into(), Progress::current());
+                spawn_blocking(move || files_in(&dir, after, &progress)).await?
+            }
+            _ => self.names_in_folder(folder, after).await,
+        }
+    }
+
+    async fn those_stored(&self, folder: &str, names: Vec<String>) -> io::Result<Vec<String>> {
+        let look = |name: String| async move {
+            let reply = self.get(&format!("{folder}{name}"), Some(0..1)).await?;
+            io::Result::Ok((reply != Reply::Object(None)).then_some(name))
+        };
+        let found: Vec<_> = stream::iter(names).map(look).buffered(AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     async fn names_in_folder(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
@@ -160,6 +187,21 @@ impl Store {
             _ => Err(io::Error::other(format!("{} has been moved or deleted", path.display()))),
         }
     }
+}
+
+/// The names in a folder of records, without the library's look at each file.
+fn files_in(dir: &Path, after: String, progress: &Progress) -> io::Result<Vec<String>> {
+    let (entries, mut names) = match dir.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => (entries?, Vec::new()),
+    };
+    for entry in entries {
+        progress.note_received();
+        // A name with `#` is that of a write that has not ended.
+        let name = entry?.file_name().into_string().ok();
+        names.extend(name.filter(|it| *it > after && !it.contains('#')));
+    }
+    Ok(names)
 }
 
 /// The library's own text names one object, and so differs for each shard.

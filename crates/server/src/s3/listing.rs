@@ -27,13 +27,10 @@ impl Folder<'_> {
         Ok(self.at_least("", PAGE_NAMES[0]).await?.into_iter().min())
     }
 
-    /// All names that sort after `after`.
-    pub async fn names(&self, after: &str) -> io::Result<Vec<String>> {
-        self.at_least(after, usize::MAX).await
-    }
-
+    /// The names that sort after `after`, or the first of them if those are `enough`.
+    ///
     /// A store that breaks the order or the bound is asked for all that it has, so that it can still be left.
-    async fn at_least(&self, after: &str, enough: usize) -> io::Result<Vec<String>> {
+    pub async fn at_least(&self, after: &str, enough: usize) -> io::Result<Vec<String>> {
         let mut names = self.pages(after, enough).await?;
         if flaw(&names, after).is_some() {
             if !after.is_empty() || names.len() >= enough {

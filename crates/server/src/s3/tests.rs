@@ -90,7 +90,7 @@ async fn a_listing_is_whole_and_within_its_bounds_whatever_the_store_does() {
     ];
     for store in odd.into_iter().chain([FIT]).map(listing) {
         assert_eq!(listed(&store, Op::First { folder: "a/".into() }).await.unwrap(), ["00"]);
-        let after = Op::List { folder: "a/".into(), after: "03".into() };
+        let after = Op::list("a/", "03");
         assert_eq!(listed(&store, after).await.unwrap(), names()[4..]);
     }
 }
@@ -98,7 +98,7 @@ async fn a_listing_is_whole_and_within_its_bounds_whatever_the_store_does() {
 #[tokio::test]
 async fn a_listing_that_cannot_be_ended_fails() {
     let store = listing(Ways { gives_tokens: false, heeds_start: false, ..FIT });
-    let all = Op::List { folder: "a/".into(), after: String::new() };
+    let all = Op::list("a/", "");
     assert_eq!(listed(&store, all).await.unwrap_err(), "the store cuts listings short");
 }
 

@@ -124,7 +124,7 @@ mod bucket {
             let (folder, mut seen) = (format!("backup/{kind}/"), BTreeSet::new());
             wait_until(&format!("some of the {kind} have been deleted"), || {
                 uploader.say(&cluster, 0, None);
-                let list = Op::List { folder: folder.clone(), after: String::new() };
+                let list = Op::list(&folder, "");
                 let listed = runtime.block_on(store.run(list)).unwrap();
                 let names = Vec::from_iter(listed.names().unwrap().map(String::from));
                 seen.extend(names.iter().cloned());

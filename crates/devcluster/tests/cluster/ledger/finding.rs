@@ -280,7 +280,7 @@ mod bucket {
         };
         super::super::runtime().block_on(async {
             let (from, to) = (open(&server), open(&mirror));
-            let all = from.run(Op::List { folder: String::new(), after: String::new() }).await;
+            let all = from.run(Op::list("", "")).await;
             for name in all.unwrap().names().unwrap() {
                 let object = from.run(Op::Get { name: name.into() }).await;
                 let Ok(Reply::Object(Some(bytes))) = object else { panic!("{name} is gone") };

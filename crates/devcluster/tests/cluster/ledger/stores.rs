@@ -1,6 +1,6 @@
 //! A folder, Garage and MinIO keep a ledger's objects alike.
 
-use lanternpost_backup::{MemoryStore, Op, Reply};
+use lanternpost_backup::{Extent, MemoryStore, Op, Reply};
 use lanternpost_server::ledger::Store;
 use lanternpost_server::s3::Access;
 
@@ -18,7 +18,7 @@ fn get(name: &str) -> Op {
 }
 
 fn list(folder: &str, after: &str) -> Op {
-    Op::List { folder: folder.into(), after: after.into() }
+    Op::list(folder, after)
 }
 
 async fn keeps_objects(store: &Store) {
@@ -46,10 +46,41 @@ async fn keeps_objects(store: &Store) {
     }
 }
 
+/// A listing would show the stray object, so its absence shows that the folder was not read.
+async fn confirms_the_end_of_an_aged_ledger_by_name(store: &Store) {
+    let name = |number: u64| format!("{:016x}", 1_200_000 + number);
+    for name in [0, 1, 2, 3, 6].map(name).into_iter().chain(["stray".into()]) {
+        store.run(put(&format!("aged/{name}"))).await.unwrap();
+    }
+    let listed = async |after, extent| {
+        let op = Op::List { folder: "aged/".into(), after: name(after), extent };
+        let Ok(Reply::Names(mut names)) = store.run(op).await else { panic!("it is not listed") };
+        names.sort();
+        names
+    };
+    let all = [name(2), name(3), name(6), "stray".into()];
+    for extent in (0..5).map(Extent::Expected).chain([Extent::Page]) {
+        assert_eq!(listed(1, extent).await, all, "a record behind a gap is seen");
+    }
+    store.run(Op::Delete { name: format!("aged/{}", name(6)) }).await.unwrap();
+    for count in [1, 2] {
+        assert_eq!(listed(1, Extent::Expected(count)).await, all[..2]);
+    }
+    for count in [0, 3] {
+        assert_eq!(listed(1, Extent::Expected(count)).await, [name(2), name(3), "stray".into()]);
+    }
+}
+
 #[tokio::test]
 async fn a_folder_keeps_objects() {
     let dir = tempfile::tempdir().unwrap();
     keeps_objects(&Store::in_folder(dir.path()).unwrap()).await;
+}
+
+#[tokio::test]
+async fn an_aged_ledger_folder_is_not_read_for_a_change() {
+    let dir = tempfile::tempdir().unwrap();
+    confirms_the_end_of_an_aged_ledger_by_name(&Store::in_folder(dir.path()).unwrap()).await;
 }
 
 mod bucket {
@@ -59,6 +90,7 @@ mod bucket {
         let open = |access: &Access, key| Store::in_bucket(access, key).unwrap();
         let (access, all) = (server.access(), || list("1/all/", ""));
         keeps_objects(&open(&access, b"ours")).await;
+        confirms_the_end_of_an_aged_ledger_by_name(&open(&access, b"ours")).await;
         assert_eq!(open(&access, b"them").run(all()).await, Ok(Reply::Names(Vec::new())));
         let mistyped = open(&Access { bucket: "mistyped".into(), ..access.clone() }, b"ours");
         for op in [all(), get("1/all/0000")] {
