@@ -117,9 +117,9 @@ impl AuditLog {
         parts.flat_map(|(_, it)| it.lines.values().cloned()).collect()
     }
 
-    /// The ids of one part's lines.
-    pub fn ids_in(&self, part: u8) -> impl Iterator<Item = Hash> {
-        self.parts.get(&part).into_iter().flat_map(|it| it.lines.keys().copied())
+    /// One part's lines with their ids.
+    pub fn part(&self, part: u8) -> impl Iterator<Item = (&Hash, &String)> {
+        self.parts.get(&part).into_iter().flat_map(|it| &it.lines)
     }
 
     /// Every line with its id, those of the [`STANDING_PART`] first.

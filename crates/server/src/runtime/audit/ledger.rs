@@ -11,7 +11,7 @@ use lanternpost_backup::{Choice, Op, Reply};
 use lanternpost_crypto::Hash;
 use tokio::time::timeout;
 
-use crate::audit::STANDING_PART;
+use crate::audit::{AuditLog, STANDING_PART};
 use crate::audit::objects::{self, Folder};
 use crate::runtime::Shared;
 use crate::runtime::input::visit;
@@ -21,11 +21,11 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// Reads that folder of each ledger once, and then writes whatever it lacks.
 pub(super) async fn keep(shared: Arc<Shared>, folder: Folder) -> Result<()> {
-    let (audit, mut read, mut is_whole) = (&shared.audit, None, false);
+    let (audit, mut read, mut stored) = (&shared.audit, None, AuditLog::default().digests());
     loop {
         let choice = live_ledger(&shared).await?;
         if read != choice.as_ref().map(|it| it.id) {
-            (read, is_whole) = (None, false);
+            (read, stored) = (None, AuditLog::default().digests());
             audit.state().in_ledger[folder as usize].clear();
         }
         if let Some(Choice { id, place, .. }) = choice {
@@ -34,10 +34,11 @@ pub(super) async fn keep(shared: Arc<Shared>, folder: Folder) -> Result<()> {
             {
                 (audit.state().in_ledger[folder as usize], read) = (sound, Some(id));
             }
-            is_whole = is_whole || read.is_some() && store(&shared, &place, folder).await.is_ok();
+            if read.is_some() {
+                stored = store(&shared, &place, folder, &stored).await.unwrap_or(stored);
+            }
         }
-        is_whole &=
-            timeout(PAUSE, audit.news_for_ledger[folder as usize].notified()).await.is_err();
+        timeout(PAUSE, audit.news_for_ledger[folder as usize].notified()).await.ok();
     }
 }
 
@@ -82,20 +83,19 @@ fn ids_for(shared: &Shared, folder: Folder) -> Vec<Hash> {
     let log = &shared.audit.state().log;
     match folder {
         Folder::Log => log.lines().map(|(id, _)| *id).collect(),
-        Folder::Standing => log.ids_in(STANDING_PART).collect(),
+        Folder::Standing => log.part(STANDING_PART).map(|(id, _)| *id).collect(),
     }
 }
 
-async fn store(shared: &Shared, place: &str, folder: Folder) -> Result<()> {
-    let lacking = {
+/// Looks only at the parts that have changed since the log had the digests `stored`. Returns the present ones.
+async fn store(shared: &Shared, place: &str, folder: Folder, stored: &[u64]) -> Result<Vec<u64>> {
+    let (lacking, digests) = {
         let state = shared.audit.state();
-        let standing = BTreeSet::from_iter(state.log.ids_in(STANDING_PART));
-        let is_due = |id: &Hash| {
-            standing.contains(id) == (folder == Folder::Standing)
-                && !state.in_ledger[folder as usize].contains(id)
-        };
-        let lines = state.log.lines().filter(|(id, _)| is_due(id));
-        Vec::from_iter(lines.map(|(id, line)| (*id, objects::puts(line))))
+        let mut parts = state.log.differences(stored).concat();
+        parts.retain(|part| (*part == STANDING_PART) == (folder == Folder::Standing));
+        let lines = parts.into_iter().flat_map(|part| state.log.part(part));
+        let lines = lines.filter(|(id, _)| !state.in_ledger[folder as usize].contains(id));
+        (Vec::from_iter(lines.map(|(id, line)| (*id, objects::puts(line)))), state.log.digests())
     };
     for (id, puts) in lacking {
         for put in puts {
@@ -103,5 +103,5 @@ async fn store(shared: &Shared, place: &str, folder: Folder) -> Result<()> {
         }
         shared.audit.state().in_ledger[folder as usize].insert(id);
     }
-    Ok(())
+    Ok(digests)
 }
