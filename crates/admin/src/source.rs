@@ -202,7 +202,7 @@ impl ObjectBackup {
 }
 
 /// How many further shards' first chunks are fetched while one is stored.
-const SHARDS_AHEAD: usize = 2;
+const SHARDS_AHEAD: usize = 3;
 
 /// The same chunks, from a thread that stays two ahead.
 fn in_background(

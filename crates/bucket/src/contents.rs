@@ -27,8 +27,17 @@ pub(crate) struct Contents {
 
 impl Contents {
     pub async fn of(objects: &dyn Objects, head: &Head) -> Result<Self, Error> {
-        let (base, tail) =
-            try_join(Self::of_base(objects, &head.base.span), Self::of_tail(objects, head)).await?;
+        Self::seeing_writes(objects, head, |_| {}).await
+    }
+
+    /// The same, and `see` is given each layer's writes just after its link has been read.
+    pub async fn seeing_writes(
+        objects: &dyn Objects,
+        head: &Head,
+        see: impl FnMut(&mut Span),
+    ) -> Result<Self, Error> {
+        let base = Self::of_base(objects, &head.base.span);
+        let (base, tail) = try_join(base, Self::follow_tail(objects, head, see)).await?;
         Ok(Self { tail: tail.tail, links: [base.links, tail.links].concat(), ..base })
     }
 
@@ -47,6 +56,14 @@ impl Contents {
     }
 
     pub async fn of_tail(objects: &dyn Objects, head: &Head) -> Result<Self, Error> {
+        Self::follow_tail(objects, head, |_| {}).await
+    }
+
+    async fn follow_tail(
+        objects: &dyn Objects,
+        head: &Head,
+        mut see: impl FnMut(&mut Span),
+    ) -> Result<Self, Error> {
         let (mut contents, mut next) = (Self::default(), head.tail.clone());
         let mut reached = head.stamp.moment.commands;
         while reached > head.base.until {
@@ -55,7 +72,10 @@ impl Contents {
             if layer.until != reached || layer.since >= reached {
                 return Err(link.damaged());
             }
-            contents.tail.extend(layer.more.into_iter().flatten().rev().chain([layer.writes]));
+            for mut writes in layer.more.into_iter().flatten().rev().chain([layer.writes]) {
+                see(&mut writes);
+                contents.tail.push(writes);
+            }
             contents.links.push(link);
             (reached, next) = (layer.since, layer.previous);
         }

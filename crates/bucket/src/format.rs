@@ -16,6 +16,8 @@ use crate::objects::{Span, hash};
 pub const CUTS: &str = "backup/cuts/";
 /// That of the pieces of files.
 pub(crate) const FILES: &str = "backup/files/";
+/// It has a folder for each writer of packs.
+const PACKS: &str = "backup/packs/";
 /// It has an empty object for each writer of packs.
 pub(crate) const WRITERS: &str = "backup/writers/";
 /// The kinds of objects that a base has or names.
@@ -237,12 +239,23 @@ pub(crate) fn writer_name(writer: u64) -> String {
 }
 
 pub(crate) fn packs_of(writer_name: &str) -> String {
-    format!("backup/packs/{writer_name}/")
+    format!("{PACKS}{writer_name}/")
 }
 
 /// The latest sorts first. Some stores read a whole folder to list one name, so none has over 4,096.
 pub(crate) fn pack_name(writer: u64, number: u64) -> String {
-    format!("{}{:013x}/{:03x}", packs(writer), !number >> 12, !number & 0xfff)
+    pack_in(&packs(writer), number)
+}
+
+fn pack_in(folder: &str, number: u64) -> String {
+    format!("{folder}{:013x}/{:03x}", !number >> 12, !number & 0xfff)
+}
+
+/// The names of the packs before this one, from the latest, if it is a pack.
+pub(crate) fn earlier_packs(name: &str) -> Option<impl Iterator<Item = String> + use<>> {
+    let (writer, number) = name.strip_prefix(PACKS)?.split_once('/')?;
+    let (folder, number) = (packs_of(writer), u64::from_str_radix(&number.replace('/', ""), 16));
+    Some((1..!number.ok()?).rev().map(move |it| pack_in(&folder, it)))
 }
 
 /// The latest sorts first.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `objects` | The way to a store, and checked parts of its objects |
 //! | `readers` | Reading a store on several threads |
+//! | `read_ahead` | Following a shard's layers without a round trip for each |
 //! | `draft` | Trying writes out on a store, which never sees them |
 //! | `retry` | Repeating a request, and telling a damaged object from a store that is down |
 //! | `format` | What each object holds, and its name |
@@ -31,6 +32,7 @@ mod heads;
 mod objects;
 pub mod old;
 mod pieces;
+mod read_ahead;
 mod readers;
 mod receipts;
 mod retry;

@@ -78,6 +78,9 @@ pub(crate) struct Span {
     pub bytes: u64,
     #[n(3)]
     hash: Hash,
+    /// Those bytes, if they have come with others.
+    #[cbor(skip)]
+    kept: Option<Bytes>,
 }
 
 pub(crate) fn hash(bytes: &[u8]) -> Hash {
@@ -88,7 +91,7 @@ impl Span {
     /// That of `content`, where it stands at `offset`.
     pub fn of(object: &str, offset: usize, content: &[u8]) -> Self {
         let (offset, bytes) = (offset as u64, content.len() as u64);
-        Self { object: object.into(), offset, bytes, hash: hash(content) }
+        Self { object: object.into(), offset, bytes, hash: hash(content), kept: None }
     }
 
     /// Adds `content` to the object that is being made.
@@ -99,8 +102,17 @@ impl Span {
     }
 
     pub fn is_in(&self, object: &[u8]) -> bool {
+        self.part_of(object).is_some()
+    }
+
+    /// Spares a later [read](Self::read), if `object` has it sound.
+    pub fn keep_from(&mut self, object: &[u8]) {
+        self.kept = self.part_of(object).map(Bytes::copy_from_slice);
+    }
+
+    fn part_of<'a>(&self, object: &'a [u8]) -> Option<&'a [u8]> {
         let rest = object.get(self.offset as usize..).unwrap_or_default();
-        rest.get(..self.bytes as usize).is_some_and(|it| hash(it) == self.hash)
+        rest.get(..self.bytes as usize).filter(|it| hash(it) == self.hash)
     }
 
     pub fn damaged(&self) -> Error {
@@ -108,6 +120,9 @@ impl Span {
     }
 
     pub async fn read(&self, objects: &dyn Objects) -> Result<Bytes, Error> {
+        if let Some(kept) = &self.kept {
+            return Ok(kept.clone());
+        }
         let range = self.offset..self.offset.saturating_add(self.bytes);
         let found = read_range(objects, &self.object, range).await?;
         found

@@ -16,12 +16,13 @@ use crate::contents::{Contents, Loader, read_writes};
 use crate::format::{Files, loss_name};
 use crate::objects::{AT_ONCE, all, has};
 use crate::pieces::read_piece;
+use crate::read_ahead::ReadAhead;
 use crate::{Error, Objects};
 
 /// How much of a shard is read at once.
 const BATCH_BYTES: u64 = 32 << 20;
 
-/// How many shards' links are read side by side. Each waits for hundreds of round trips.
+/// How many shards' links are read side by side. Each may wait for hundreds of round trips.
 pub(super) const SHARDS_AT_ONCE: usize = 128;
 
 /// Some shards of a cut, whose parts have been looked up.
@@ -44,8 +45,8 @@ impl Cut {
         objects: &dyn Objects,
         shards: &[ShardId],
     ) -> Result<Vec<(ShardId, Contents)>, Error> {
-        let read =
-            |&shard| async move { Ok((shard, Contents::of(objects, self.head(shard)).await?)) };
+        let objects = &ReadAhead::of(objects);
+        let read = |&shard| async move { Ok((shard, objects.contents(self.head(shard)).await?)) };
         block_on(stream::iter(shards).map(read).buffered(SHARDS_AT_ONCE).try_collect())
     }
 

@@ -1,10 +1,13 @@
 //! Trimming a bucket, and mending what it loses.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use bytes::Bytes;
-use lanternpost_backup::Op;
-use lanternpost_bucket::{Cut, Hold, Pace, old};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use lanternpost_backup::{Op, Reply};
+use lanternpost_bucket::{Cut, Hold, Objects, Pace, old};
 use lanternpost_sim::{BUCKET, BucketCopy, Setup, Who, World};
 
 use crate::bucket_backups::{caught_up, chatting, objects, restored_texts};
@@ -181,7 +184,7 @@ fn a_new_leader_finds_a_lost_pack_that_has_no_link() {
     world.say(ada, "@bob", &texts[1]);
     let BucketCopy { cut, objects } = caught_up(&mut world);
     let has_only_writes = |name: &String| {
-        let rest = std::sync::Mutex::new(objects.lock().unwrap().clone());
+        let rest = Mutex::new(objects.lock().unwrap().clone());
         rest.lock().unwrap().0.remove(name);
         cut.check_links(&rest).is_ok() && cut.verify(&rest).is_err()
     };
@@ -193,6 +196,29 @@ fn a_new_leader_finds_a_lost_pack_that_has_no_link() {
     assert!(is_whole(&mut world));
     let copy = caught_up(&mut world);
     assert_eq!(restored_texts(&mut world, &copy, people), texts);
+}
+
+#[test]
+fn a_reading_asks_for_each_pack_once_and_ahead() {
+    /// Notes each request for a pack when it is made, and an empty name when it is awaited.
+    struct Noting(BucketCopy, Mutex<Vec<String>>);
+    impl Objects for Noting {
+        fn run(&self, op: Op) -> BoxFuture<'_, Result<Reply, String>> {
+            let (Op::Get { name } | Op::Read { name, .. }) = op.clone() else { panic!("{op:?}") };
+            let is_pack = name.contains("/packs/");
+            let note = move |it| self.1.lock().unwrap().extend(is_pack.then_some(it));
+            note(name);
+            self.0.objects.run(op).inspect(move |_| note(String::new())).boxed()
+        }
+    }
+    let (mut world, [ada, _]) = chatting(9, 4, Pace::default());
+    talk(&mut world, ada, &mut Vec::new(), 60);
+    let store = Noting(caught_up(&mut world), Mutex::default());
+    store.0.cut.verify(&store).unwrap();
+    let notes = store.1.into_inner().unwrap();
+    let asked = Vec::from_iter(notes.iter().filter(|it| !it.is_empty()));
+    assert!(asked.len() >= 60 && BTreeSet::from_iter(&asked).len() == asked.len());
+    assert!(notes.split(String::is_empty).any(|in_a_row| in_a_row.len() >= 32));
 }
 
 #[test]
@@ -240,7 +266,7 @@ fn lost_history_is_stored_again_while_the_disks_have_it_and_is_reported_afterwar
     let wanted =
         |it: &World| Vec::from_iter(it.bucket_upkeep().into_iter().flat_map(|it| it.wanted));
     assert!(world.run_until(25_000, |it| wanted(it) == [(0, segments[0])]));
-    let bucket = std::sync::Mutex::new(world.ledger_store(BUCKET).clone());
+    let bucket = Mutex::new(world.ledger_store(BUCKET).clone());
     assert_eq!(old::mend(0, &segments[..1], &*other.objects, &bucket).unwrap(), 1);
     *world.ledger_store(BUCKET) = bucket.into_inner().unwrap();
     assert!(world.run_until(6_000, |it| wanted(it).is_empty()));

@@ -11,8 +11,8 @@ use lanternpost_backup::{Choice, Op, Reply};
 use lanternpost_crypto::Hash;
 use tokio::time::timeout;
 
-use crate::audit::{AuditLog, STANDING_PART};
 use crate::audit::objects::{self, Folder};
+use crate::audit::{AuditLog, STANDING_PART};
 use crate::runtime::Shared;
 use crate::runtime::input::visit;
 
