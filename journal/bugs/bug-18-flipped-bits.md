@@ -135,9 +135,9 @@ So that second kind is only slow: a replica that must borrow for every command s
 
 ## What is left
 
-Each needs a lost disk and damaged keys on both others. The first two have tests that begin with `known_issue_a_key_is_lent`.
+Each needs a lost disk and damaged keys on both others. The second has a test that begins with `known_issue_a_key_is_lent`.
 
-- The fellow has flushed both the command and a change to the key. Only if the command's result also fell into the fellow's own damage is the data really gone.
+- The fellow has flushed both the command and a change to the key, and has also written among its own damaged keys. Without that last part, [a patch](../decisions/patching-a-replica.md) heals the shard.
 - The fellow has flushed over 16 times since.
 - The command needs a record whose index is lost, and the fellow has flushed the command. No note says when a record was appended.
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::kv::{Damage, KeyRead, Lent};
+use crate::patch::Excerpt;
 use crate::speed::{Stamp, Vote};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
 use crate::transfer::{Part, Summary};
@@ -81,6 +82,11 @@ pub(crate) enum Item {
     Compare(#[n(0)] ShardId, #[n(1)] Position),
     #[n(15)]
     Digest(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] [u8; 16]),
+    /// The sender can't read its keys from this one on, and its shard needs a copy.
+    #[n(16)]
+    AskExcerpt(#[n(0)] ShardId, #[n(1)] Blob),
+    #[n(17)]
+    Excerpt(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] Excerpt),
     /// From the leaders of all groups that have just fallen quiet.
     #[n(30)]
     Commits(#[n(0)] Vec<CommitNotice>),
@@ -132,7 +138,7 @@ impl Item {
         match self {
             Self::Chunk(chunk) => !matches!(chunk.body, ChunkBody::Offer | ChunkBody::OfferOf(_)),
             Self::ChunkAnswer(_, answer) => matches!(**answer, ChunkAnswer::Wants(_)),
-            Self::Records(..) | Self::Keys(..) => true,
+            Self::Records(..) | Self::Keys(..) | Self::Excerpt(..) => true,
             _ => false,
         }
     }

@@ -13,6 +13,7 @@ use crate::disk::{
 use crate::kv::{Damage, Load, Loaded, Pinned};
 use crate::old_entries::OldEntries;
 use crate::outside::Count;
+use crate::patch::{Draft, Step};
 use crate::stored::{self, Checkpoint, NO_CHECKPOINT, Position};
 use crate::transfer::{Cursor, Part, Summary};
 use crate::{Counter, Disk, DiskError, History, NodeId, ShardId};
@@ -90,6 +91,7 @@ pub(crate) enum Work {
         history: History,
     },
     Scrub(Pinned, Cursor),
+    Patch(ShardId, Box<Draft>),
     Digest(ShardId, Position, Box<Reading>),
     Load(ShardId, Load),
     Retry(crate::read_watch::Retry),
@@ -130,6 +132,7 @@ pub(crate) enum Outcome {
     Supply(NodeId, ShardId, Damage, Option<Vec<(u64, Bytes)>>),
     /// Where the scrub goes on in this replica, if anywhere.
     Scrub(Result<Option<Cursor>, DiskError>),
+    Patch(ShardId, Step),
     Digest(ShardId, Position, Result<Progress, DiskError>),
     Load(ShardId, Loaded),
     Retry,
@@ -151,6 +154,7 @@ impl Job {
             | Work::Supply { .. }
             | Work::Scrub(..)
             | Work::Digest(..)
+            | Work::Patch(..)
             | Work::Compact => JobQueue::Bulk,
             _ => JobQueue::State,
         }
@@ -238,6 +242,7 @@ impl Job {
                 Outcome::Supply(to, shard, asked, records)
             }
             Work::Digest(shard, at, reading) => Outcome::Digest(shard, at, reading.step()),
+            Work::Patch(shard, draft) => Outcome::Patch(shard, draft.step()),
             Work::Scrub(state, from) => Outcome::Scrub(Part::whole(&state, from).map(|it| it.next)),
         })
     }

@@ -12,7 +12,7 @@ use super::Group;
 use super::rewrites::{self, Rewrites};
 use crate::backup::commands;
 use crate::context::Context;
-use crate::disk::{Keys, LogOp};
+use crate::disk::{Keys, LogOp, Slot};
 use crate::frame::Item;
 use crate::kv::{KeyRead, Lent, PARTIAL_LOANS_VERSION, Read};
 use crate::stored::{MAP_GROUP, Position, node_of};
@@ -146,6 +146,12 @@ impl<M: Machine> Group<M> {
             backlog.loans.borrowing.take_if(|it| it.read == read);
             backlog.loans.has_borrowed = true;
         }
+    }
+
+    /// What a snapshot of its disk shows now, if that counts.
+    pub(crate) fn on_disk(&self) -> Option<(Slot, Position)> {
+        (self.recovery.is_cleared() && self.replica.sealed.is_none())
+            .then(|| (self.kv.slot(), self.replica.flushed))
     }
 
     /// Notes the `keys` of a flush that begins.

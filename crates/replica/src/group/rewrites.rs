@@ -5,14 +5,15 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Keys, LogOp, LogStore, Slot};
 use crate::kv::Lent;
+use crate::patch::{self, Written};
 use crate::stored::{self, Position, REWRITES_KEYS};
 
-/// What one flush has written.
+/// What one flush has written. From version 0.7.0, the sum of the put keys' whole hashes follows it.
 #[derive(Serialize, Deserialize)]
 struct Note {
     /// The flush before it, and its own.
@@ -31,7 +32,7 @@ pub(super) struct Rewrites {
 }
 
 fn hash(key: &[u8]) -> [u8; 4] {
-    (xxh3_64(key) as u32).to_le_bytes()
+    patch::short(patch::hash(key))
 }
 
 fn note_at(log: &dyn LogStore, slot: Slot, key: u8) -> Option<Note> {
@@ -53,13 +54,18 @@ impl Rewrites {
         self.next_key = Some(key + 1);
         let (after, until) = (span.start, span.end);
         let mut note = Note { after, until, put: Vec::new(), deleted: Vec::new() };
+        let mut sum = 0u64;
         for (key, value) in keys {
             match value {
-                Some(_) => note.put.push(hash(key)),
+                Some(_) => {
+                    let hash = patch::hash(key);
+                    note.put.push(patch::short(hash));
+                    sum = sum.wrapping_add(hash);
+                }
                 None => note.deleted.push(key.to_vec()),
             }
         }
-        LogOp::Put(slot, key, stored::encode(&note))
+        LogOp::Put(slot, key, stored::encode(&(note, sum)))
     }
 }
 
@@ -75,16 +81,45 @@ pub(super) fn changed(
     if lent.has_records() {
         return None;
     }
-    let notes: Vec<_> = REWRITES_KEYS.filter_map(|key| note_at(log, slot, key)).collect();
-    let (start, mut until, mut changed) = (span.start, span.end, BTreeSet::new());
-    loop {
-        let note = notes.iter().find(|note| note.until == until && note.after < until)?;
+    let mut changed = BTreeSet::new();
+    for (note, ()) in notes_over(log, slot, span)? {
         let put = BTreeSet::from_iter(&note.put);
         changed.extend(lent.keys().filter(|key| put.contains(&hash(key))).map(Vec::from));
-        changed.extend(note.deleted.iter().filter(|key| lent.covers(key)).cloned());
-        if note.after.index <= start.index {
-            return (note.after..until).contains(&start).then_some(changed);
+        changed.extend(note.deleted.into_iter().filter(|key| lent.covers(key)));
+    }
+    Some(changed)
+}
+
+/// All that the flushes over `span` have written, if the notes can tell.
+pub(crate) fn written_since(
+    log: &dyn LogStore,
+    slot: Slot,
+    span: Range<Position>,
+) -> Option<Written> {
+    let mut written = Written::default();
+    for (note, sum) in notes_over(log, slot, span)? {
+        written.puts.push((note.put, sum));
+        written.deleted.extend(note.deleted);
+    }
+    Some(written)
+}
+
+/// Those that cover `span` with no gap, each with what follows it.
+fn notes_over<T: DeserializeOwned>(
+    log: &dyn LogStore,
+    slot: Slot,
+    span: Range<Position>,
+) -> Option<Vec<(Note, T)>> {
+    let all =
+        REWRITES_KEYS.filter_map(|key| stored::decode::<(Note, T)>(&log.get(slot, key)?).ok());
+    let (mut all, mut over, mut until) = (Vec::from_iter(all), Vec::new(), span.end);
+    loop {
+        let at = all.iter().position(|(note, _)| note.until == until && note.after < until)?;
+        let after = all[at].0.after;
+        over.push(all.swap_remove(at));
+        if after.index <= span.start.index {
+            return (after..until).contains(&span.start).then_some(over);
         }
-        until = note.after;
+        until = after;
     }
 }

@@ -216,6 +216,7 @@ impl<M: Machine> Host<M> {
         self.shared.news |= self.control.heartbeat.unfit != self.avoids_leadership();
         self.rafts(RaftHost::tick_groups);
         self.control(NodeControl::tick_cluster);
+        self.rafts(RaftHost::tick_patches);
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);

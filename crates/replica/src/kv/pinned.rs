@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::Shared;
 use crate::disk::{Keys, Outline, Pairs, Records, Snapshot};
+use crate::patch::Patch;
 use crate::{DiskError, moved};
 
 /// Recent writes over a snapshot of the disk, which a flush under way may have given some of them.
@@ -19,6 +20,7 @@ struct Layers {
     replica: Arc<Shared>,
     /// Unless an earlier read has failed, so that the recent writes can't be trusted.
     flushed: Option<Box<dyn Snapshot>>,
+    patch: Arc<Patch>,
     keys: Keys,
     records: Records,
 }
@@ -27,7 +29,8 @@ impl Pinned {
     pub(super) fn new(replica: &Arc<Shared>, keys: Keys, records: Records) -> Self {
         let is_sound = !replica.lost.load(Ordering::Acquire);
         let flushed = is_sound.then(|| replica.store.snapshot(replica.slot));
-        Self(Arc::new(Layers { replica: replica.clone(), flushed, keys, records }))
+        let patch = replica.patch().clone().unwrap_or_default();
+        Self(Arc::new(Layers { replica: replica.clone(), flushed, patch, keys, records }))
     }
 
     fn flushed<T>(
@@ -47,7 +50,7 @@ impl Snapshot for Pinned {
     }
 
     fn keys(&self, from: &[u8]) -> Pairs {
-        let mut flushed = match self.flushed(|it| Ok(it.keys(from))) {
+        let mut flushed = match self.flushed(|it| Ok(self.0.patch.keys(it, from))) {
             Ok(pairs) => pairs.peekable(),
             Err(error) => return Box::new(std::iter::once(Err(error))),
         };

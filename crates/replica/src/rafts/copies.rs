@@ -199,7 +199,7 @@ impl<M: Machine> RaftHost<M> {
     /// The next read of history: for another node's repair, for a copy in either direction, or else for the scrub.
     pub(super) fn next_read(&mut self, cx: &mut Context<M>) -> Option<Work> {
         let urgent = self.repairs.reads.pop_front().or_else(|| self.next_received(cx));
-        let wanted = urgent.or_else(|| self.next_part());
+        let wanted = urgent.or_else(|| self.next_patch_step()).or_else(|| self.next_part());
         wanted.or_else(|| self.next_scrub(cx)).or_else(|| self.next_digest_step(cx.now_ms))
     }
 

@@ -4,6 +4,7 @@ mod backup;
 mod comparisons;
 mod copies;
 mod partials;
+mod patching;
 mod peers;
 mod repair;
 mod report;
@@ -39,6 +40,7 @@ pub(crate) struct RaftHost<M: Machine> {
     copies: Copies,
     partials: partials::Partials,
     repairs: repair::Repairs,
+    patchings: patching::Patchings,
     scrub: scrub::Scrub,
     comparisons: comparisons::Comparisons,
     /// Peer replicas' questions that wait for a write to the log.
@@ -60,6 +62,7 @@ impl<M: Machine> RaftHost<M> {
             repairs: Default::default(),
             scrub: scrub::Scrub::load(disk),
             comparisons: Default::default(),
+            patchings: Default::default(),
             questions: BTreeMap::new(),
         }
     }

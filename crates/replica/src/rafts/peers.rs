@@ -117,6 +117,8 @@ impl<M: Machine> RaftHost<M> {
                     cx.send(from, &Item::Keys(shard, at, lent));
                 }
             }),
+            Item::AskExcerpt(shard, key) => self.lend_excerpt(cx, from, shard, key),
+            Item::Excerpt(shard, at, excerpt) => self.take_excerpt(cx, shard, at, excerpt),
             Item::Keys(shard, at, lent) => {
                 self.with_group(cx, shard, |group, _| group.take_lent(at, lent));
             }

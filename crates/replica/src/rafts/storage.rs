@@ -568,6 +568,7 @@ impl<M: Machine> RaftHost<M> {
             | Outcome::Receive(..)
             | Outcome::Supply(..)
             | Outcome::Digest(..)
+            | Outcome::Patch(..)
             | Outcome::Scrub(_) => self.storage.bulk_since_ms = None,
             Outcome::Compact(_) => {
                 let took_ms = self.storage.bulk_since_ms.take().map_or(0, |it| cx.now_ms - it);
@@ -647,6 +648,10 @@ impl<M: Machine> RaftHost<M> {
             Outcome::Retry => Ok(()),
             Outcome::Digest(shard, at, result) => {
                 self.digest_step_done(cx, (shard, at), result);
+                Ok(())
+            }
+            Outcome::Patch(shard, step) => {
+                self.patch_step_done(cx.now_ms, shard, step);
                 Ok(())
             }
             Outcome::Scrub(result) => {

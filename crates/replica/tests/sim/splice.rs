@@ -63,6 +63,30 @@ fn a_copy_is_pieced_together_from_two_replicas_with_damaged_keys() {
     }
 }
 
+/// From version 7, patches and piecing together run side by side.
+#[test]
+fn random_faults_while_replicas_are_patched_lose_nothing() {
+    chaos::for_each_seed(|seed| {
+        let mut world = World::new(seed, 3, 1, 3);
+        world.config.tuning.scrub_every_ms = 20_000;
+        let mut world = world.serving_in(7);
+        fill(&mut world);
+        (1..)
+            .zip([1_000, 2_500])
+            .for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
+        world.kill(3);
+        world.node(3).disk = MemoryDisk::new();
+        world.start(3);
+        world.load = 0.2;
+        world.run(seed * 499 % 8_000);
+        chaos::shake(&mut world, 4);
+        chaos::heal(&mut world);
+        // Only the scrub finds the damage of a replica that has had nothing to send.
+        world.run(40_000);
+        heal(&mut world);
+    });
+}
+
 #[test]
 fn no_copy_passes_over_a_key_that_is_damaged_on_both() {
     let mut world = damaged_at(1, [2_000, 2_000]);
@@ -328,7 +352,10 @@ fn random_faults_while_a_key_is_lent_lose_nothing() {
 
 /// Node 1 misses commands that read its damaged key, and node 2 flushes them `flushes` times.
 fn flushed_past(flushes: u64, bytes: usize) -> World {
-    let mut world = World::serving(1, 3, 1, 3);
+    flush_past(World::serving(1, 3, 1, 3), flushes, bytes)
+}
+
+fn flush_past(mut world: World, flushes: u64, bytes: usize) -> World {
     fill(&mut world);
     world.kill(1);
     world.run_until(5_000, |world| world.host(2).leader(0).is_some_and(|it| it != 1));
@@ -361,6 +388,49 @@ fn a_key_is_not_lent_as_it_is_once_it_has_been_overwritten_or_deleted() {
         world.run(60_000);
         assert!(world.host(1).applied(0) < Some(world.checker.length(0)));
     }
+}
+
+#[test]
+fn from_version_7_a_replica_that_has_overwritten_or_deleted_it_is_patched_instead() {
+    for (seed, bytes) in (0..6).zip([OVERWRITE_COMMAND_BYTES, DELETE_COMMAND_BYTES].repeat(3)) {
+        let mut world = flush_past(World::new(seed, 3, 1, 3).serving_in(7), 2, bytes);
+        let unchanged = world.node(1).disk.keys().split_off(&cold_key(RECALLED + 100)[..]);
+        world.run_until(60_000, World::is_whole);
+        world.compare_states();
+        world.run(2 * world.config.tuning.flush_every_ms);
+        assert_eq!(world.node(3).disk.keys().split_off(&cold_key(RECALLED + 100)[..]), unchanged);
+    }
+}
+
+#[test]
+fn a_replica_whose_tree_has_a_bad_block_is_patched() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(1, 3, 1, 3);
+    world.config.version = 7;
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.settle();
+    fill(&mut world);
+    world.kill(1);
+    world.run_until(5_000, |world| world.host(2).leader(0).is_some_and(|it| it != 1));
+    for bytes in [RECALL_COMMAND_BYTES, OVERWRITE_COMMAND_BYTES] {
+        let leader = world.host(2).leader(0).unwrap();
+        world.command_bytes = bytes;
+        world.propose(leader, 0).unwrap();
+        world.run(2 * world.config.tuning.flush_every_ms);
+    }
+    let before = world.checker.length(0);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    for (id, nth) in (1..).zip([RECALLED as usize - 1, 2_000]) {
+        flip(&root, id, world.checker.outputs[&0][nth].0);
+    }
+    fs::remove_dir_all(folder(&root, 3)).unwrap();
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.run_until(60_000, |world| world.host(3).applied(0) == Some(before));
+    let has_all = world.host(3).read(0, |_, kv| {
+        let is_cold = |index| kv.get(&cold_key(index)).is_some_and(|it| it.ends_with(&[7; 991]));
+        (1..=4_000).all(|index| is_cold(index) == (index != RECALLED))
+    });
+    assert_eq!(has_all, Some(true));
 }
 
 #[test]

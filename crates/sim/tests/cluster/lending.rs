@@ -101,7 +101,6 @@ fn a_fellow_that_has_flushed_lends_any_kind_of_key_that_has_not_changed() {
 }
 
 #[test]
-#[should_panic(expected = "the shard has stopped")]
-fn known_issue_a_key_is_lent_that_a_flush_has_overwritten() {
+fn a_fellow_that_has_overwritten_the_key_sends_the_whole_copy_with_a_patch() {
     try_keys(true, |has_changed| has_changed);
 }
