@@ -4,8 +4,10 @@
 
 **Cause.** Only the idle ping shows that, and it left every 15 s.
 
-**Fix.** A page in sight and `watch` renew a word that someone looks. While it holds, the device pings after 0.7 s of silence, which is twenty times as often, unless the cluster is crowded or has lately answered slowly. A hidden tab and the library ping as before.
+**The first fix** had a page in sight and `watch` ping after 0.7 s of silence. An idle `watch` then woke 494 times in a minute, and exchanged 16 kB. A scripted case allows it 60 wake-ups, which 0.6.0 met.
 
-**Cost.** An idle `watch` woke 494 times in a minute, and exchanged 16 kB. A scripted case allows it 60 wake-ups, which 0.6.0 met, and now fails. A longer gap between pings with a shorter grace might meet both, but has not been tried.
+**Fix.** Their node sends them [a pulse every 2.5 s](../decisions/pulses.md) instead, and the device is offline as soon as one is late. A hidden tab and the library ping as before.
 
-**Test.** `a_watch_says_within_5_s_that_its_line_is_silent`, `a_device_pings_often_only_while_it_is_in_sight` and one in `truth.test.js`. They were written with the fix.
+**Cost.** An idle `watch` wakes 53 times a minute, against 25 to 30 in 0.6.0.
+
+**Test.** `a_watch_says_within_5_s_that_its_line_is_silent`, `an_idle_watch_hears_two_dozen_frames_a_minute_and_sends_none_but_its_standbys_ping` and one in `truth.test.js`. They were written with the fixes.

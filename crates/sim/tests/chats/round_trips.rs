@@ -205,3 +205,25 @@ fn a_new_device_reads_its_oldest_notes_wherever_pages_of_secrets_are_cut() {
         assert_eq!(world.texts(new, "@ada"), ["a note"], "cut after epoch {cut}");
     }
 }
+
+#[test]
+fn approving_a_link_takes_two_round_trips_and_signing_it_seven() {
+    let (mut world, [ada, _]) = people(5);
+    let second = world.link(&[ada]);
+    world.say(ada, "@bob", "hello");
+    world.run_for(5_000);
+    let (_, code) = world.offer("ada");
+    let mut command = Command::Approve { code };
+    let round_trips = [ada, second].map(|who| {
+        world.set_round_trip(who, ROUND_TRIP_MS);
+        let began_ms = world.now_ms();
+        let status = world.change(&[who], command.clone());
+        let took_ms = world.now_ms() - began_ms;
+        if let lanternpost_client::ChangeStatus::Pending(proposal) = status {
+            command = Command::Sign(proposal);
+        }
+        world.run_for(5_000);
+        took_ms / ROUND_TRIP_MS
+    });
+    assert_eq!(round_trips, [2, 7]);
+}
