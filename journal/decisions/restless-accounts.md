@@ -34,3 +34,32 @@ The commit "Let an account change twice a second before it meets lulls" raises t
 just slowly enough to meet no lull, beside senders 150 to 500 ms away. All their sends were saved, and the earlier tests of lulls passed.
 
 **Its gain was not measured.** Both runs with it were stopped at a limit of 200 s, before their reports, while other work filled the machine. The run without it had taken about 170 s. It loosens a defence, so it was reverted until a quiet machine has shown what that buys.
+
+## What the pauses cost
+
+Lulls are now called pauses. A record of `restless-after-a-cut.toml`, on ten cores, gave each operation's own time, without its wait in the queue. That run was void in its cut, and valid before it, where these are from.
+
+| Before the cut, in seconds | p25 | p50 | p75 | p90 |
+|---|---|---|---|---|
+| A rotation | 0.14 | 0.23 | 1.0 | 2.1 |
+| A link | 1.1 | 1.7 | 2.2 | 2.8 |
+
+**The wrong guess had been that only the busiest accounts meet pauses.** A third of all rotations did, since [conversations asked for them without cause](../bugs/bug-0.6-new-senders-paused-a-group.md). Three changes followed.
+
+| Change | What it does |
+|---|---|
+| Pauses are asked for only when one sender has been outrun for a second (`d04d0921`). | Ordinary accounts meet hardly any. |
+| The allowance of two changes a second is back (`3909a86e`), with its attack in the simulator. | The busiest accounts meet none of their own. |
+| Approving and signing ask for the offer, the ballots, the proposals and the facts together (`045802e0`). An approver skips its last look at the proposals if no other ballot approves the link. | 7 round trips from the code to the fact, in place of 13 |
+
+An answer that was asked for ahead counts only until the flow makes any other call, and for at most a second. The steps themselves are unchanged.
+
+The three were timed only together, since each run takes three minutes of a quiet machine. Their parts can be told from the operations: a rotation makes the same calls as before, so its gain is the pauses'. The rows below are three valid runs on a quiet machine of 32 vCPUs, with no violation.
+The first row is from the run above, on fewer and noisier cores.
+
+| Own time in seconds: p50; p75 | A rotation | A link | A link that races a removal |
+|---|---|---|---|
+| Before | 0.23; 1.0 | 1.7; 2.2 | 2.3 at p50 |
+| After | 0.16 to 0.17; 0.35 to 0.41 | 0.90 to 0.92; 1.18 to 1.19 | 1.46 to 1.47; 1.88 to 1.91 |
+
+From 30 s after the heal, the p99 until shown was 1.21, 1.28 and 1.12 s. The queue of the cut had drained 25 s after the heal.
