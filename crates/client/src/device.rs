@@ -323,7 +323,7 @@ impl Device {
                 cx.sender_sessions.on_link_changed();
                 account.on_link_changed(cx);
                 if cx.member().is_some() {
-                    chats.on_link_changed(cx);
+                    chats.on_link_changed(cx, matches!(session_event, SessionEvent::Up));
                 }
             }
             SessionEvent::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),

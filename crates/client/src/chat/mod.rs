@@ -222,10 +222,12 @@ impl Chats {
         Self { early: EarlyQuestion::Withheld, ..Self::open(cx) }
     }
 
-    /// The active link has gone or is new, and the device has signed out.
-    pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
+    /// The active link has gone or `is_new`, and the device has signed out.
+    pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx, is_new: bool) {
         self.take_answers_ahead(cx);
-        Ahead::ask(cx, &mut self.scheduler);
+        if is_new {
+            Ahead::ask(cx, &mut self.scheduler);
+        }
     }
 
     fn take_answers_ahead(&mut self, cx: &mut Ctx) {

@@ -66,6 +66,28 @@ fn a_resting_device_sends_in_two_round_trips() {
     }
 }
 
+#[test]
+fn a_sender_that_moves_straight_from_a_frozen_node_asks_ahead_too() {
+    let mut world = World::new(1, 5);
+    let [_, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "before");
+    world.run_for(15_000);
+    let are_opens = Rc::new(RefCell::new(Vec::new()));
+    let noted = are_opens.clone();
+    world.filter(move |who, frame| {
+        if let Frame::Up(call) = frame
+            && who == bob
+            && matches!(call.request, Request::Open(_) | Request::SignIn(_))
+        {
+            noted.borrow_mut().push(matches!(call.request, Request::Open(_)));
+        }
+        Verdict::Pass
+    });
+    world.set_frozen(world.nodes_of(bob)[0], true);
+    world.say(bob, "@ada", "answer");
+    assert_eq!(are_opens.borrow()[..2], [true, false]);
+}
+
 /// The generations under which bob sends, when ada has removed a device before he begins or while
 /// his welcome is late.
 fn generations_after_a_removal(seed: u64, is_removed_first: bool) -> Vec<u64> {
