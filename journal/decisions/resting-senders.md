@@ -30,3 +30,4 @@ The later build also has [the new rounds](returns-ask-their-own-shards.md). A re
 **What it costs.** On a quiet gateway, the `Open` is one call more than before. If the standby's node has had a gap in a feed, the `Open` waits for a check of the role, and the sign-in behind it.
 
 **Tests.** `a_resting_device_sends_in_two_round_trips` and `no_message_leaves_under_a_key_that_was_replaced_during_the_rest_or_a_slow_sign_in`. They were written with the change, and not run without it.
+Reading it again, we found that a device which moved straight from a frozen node asked for the link that had gone, and so gained nothing. `a_sender_that_moves_straight_from_a_frozen_node_asks_ahead_too` came with that fix.

@@ -1,6 +1,6 @@
 # Accounts that never stop changing
 
-**The problem.** In a workload of 380 accounts with 4 to 12 devices each, on distant lines, with 8.5 links, removals and rotations a second, the p99 of the worst 10 s grew from 1.3 s to 12 s with no fault. The goal was 2 s. **It is not met.**
+**The problem.** In a workload of 380 accounts with 4 to 12 devices each, on distant lines, with 8.5 links, removals and rotations a second, the p99 of the worst 10 s grew from 1.3 s to 12 s with no fault. The goal was 2 s. [The last section](#what-the-pauses-cost) has where it stands.
 
 **The wrong guess** was [the stall on old hints](hints-without-calls.md). Fixing that changed nothing here. The next was the flood of refusals for rate in the lab's counts, but at 50 a second for minutes those fit removed devices, which the lab keeps asking.
 
@@ -50,7 +50,7 @@ Lulls are now called pauses. A record of `restless-after-a-cut.toml`, on ten cor
 |---|---|
 | Pauses are asked for only when one sender has been outrun for a second (`d04d0921`). | Ordinary accounts meet hardly any. |
 | The allowance of two changes a second is back (`3909a86e`), with its attack in the simulator. | The busiest accounts meet none of their own. |
-| Approving and signing ask for the offer, the ballots, the proposals and the facts together (`045802e0`). An approver skips its last look at the proposals if no other ballot approves the link. | 7 round trips from the code to the fact, in place of 13 |
+| Approving and signing ask for the offer, the ballots, the proposals and the facts together (`045802e0`). An approver skips its last look at the proposals if no other ballot approves the link. | 8 round trips from the code to the fact, in place of 14 |
 
 An answer that was asked for ahead counts only until the flow makes any other call, and for at most a second. The steps themselves are unchanged.
 
@@ -62,4 +62,16 @@ The first row is from the run above, on fewer and noisier cores.
 | Before | 0.23; 1.0 | 1.7; 2.2 | 2.3 at p50 |
 | After | 0.16 to 0.17; 0.35 to 0.41 | 0.90 to 0.92; 1.18 to 1.19 | 1.46 to 1.47; 1.88 to 1.91 |
 
-From 30 s after the heal, the p99 until shown was 1.21, 1.28 and 1.12 s. The queue of the cut had drained 25 s after the heal.
+From 30 s after the heal, the p99 until shown was 1.21, 1.28 and 1.12 s. Until saved, that of the worst 10 s was 1.7, 1.8 and 1.5 s, with windows that slide by 5 s. The queue of the cut had drained 25 s after the heal.
+We did not keep the worst 10 s until shown, which is the goal's figure and was 3.6 to 4.3 s in 0.6.0. Showing adds about 0.1 s, so it is close to 2 s, on either side.
+
+**No valid run of five minutes was made.** The small workload from above, with the cut and a lost disk, ran for that long on a machine whose load was 110. Both builds ran side by side, and both runs are void, with a lag of 30 ms. Neither had a violation or anything unfinished.
+
+| Worst p99, s | Healthy | From 30 s after the heal | Each further 55 s |
+|---|---|---|---|
+| Before | 45 | 31 | 23; 23; 11 |
+| After | 5.6 | 11 | 18; 17; 8.5 |
+
+So the queue does not grow there, but starved devices still keep it long. The whole workload, on ten cores that builds had invaded, fell behind until commands timed out, and we ended it. Its generator alone needs six cores.
+
+**What is left.** A new device still fetches every fact and secret of its account before it joins, so a link takes longer as the journal grows. The lab makes one account's operations in turn, so its queue grows if they take over about 2.5 s on average. They now take about 0.9.

@@ -97,12 +97,14 @@ impl<T> Calls<T> {
         Call::new(self.last_id, request)
     }
 
-    /// `None` for a repeated answer.
-    pub(super) fn answered(&mut self, id: u64, now_ms: u64) -> Option<T> {
+    /// `None` for a repeated answer. One that `was_held` for a shard to find a leader says nothing of its node's load.
+    pub(super) fn answered(&mut self, id: u64, now_ms: u64, was_held: bool) -> Option<T> {
         let Some((tag, sent_ms)) = self.sent.remove(&id) else {
             return self.in_line.remove(&id).map(|(tag, _)| tag);
         };
-        self.lag_ms = (self.lag_ms + now_ms - sent_ms) / 2;
+        if !was_held {
+            self.lag_ms = (self.lag_ms + now_ms - sent_ms) / 2;
+        }
         Some(tag)
     }
 

@@ -367,7 +367,9 @@ impl<T> Session<T> {
                 if let Some(uploaded) = self.uplink.note_answer(now_ms, id) {
                     self.extension.note_moved(now_ms, uploaded);
                 }
-                let (tag, lane) = self.calls.answered(id, now_ms).flatten().unzip();
+                let was_held =
+                    matches!(result, Err(Failure::Unavailable { why: Outage::NoMajority, .. }));
+                let (tag, lane) = self.calls.answered(id, now_ms, was_held).flatten().unzip();
                 if let Ok(Answer::Welcome(welcome)) = &result {
                     (self.is_welcomed, self.nodes.second) = (true, welcome.standby);
                 }

@@ -207,9 +207,11 @@ fn a_new_device_reads_its_oldest_notes_wherever_pages_of_secrets_are_cut() {
 }
 
 #[test]
-fn approving_a_link_takes_two_round_trips_and_signing_it_seven() {
+fn approving_a_link_takes_three_round_trips_and_signing_it_eight() {
     let (mut world, [ada, _]) = people(5);
     let second = world.link(&[ada]);
+    // With three members, a link takes two signers.
+    world.link(&[ada, second]);
     world.say(ada, "@bob", "hello");
     world.run_for(5_000);
     let (_, code) = world.offer("ada");
@@ -225,5 +227,6 @@ fn approving_a_link_takes_two_round_trips_and_signing_it_seven() {
         world.run_for(5_000);
         took_ms / ROUND_TRIP_MS
     });
-    assert_eq!(round_trips, [2, 7]);
+    // The last of each asks whether the change is backed up.
+    assert_eq!(round_trips, [3, 8]);
 }
