@@ -98,7 +98,7 @@ impl<T> Session<T> {
             }
         }
         loop {
-            let from_ms = if urgent { self.sweep_due_ms() } else { self.standby_due_ms() };
+            let from_ms = if urgent { self.sweep_due_ms(now_ms) } else { self.standby_due_ms() };
             let paced_ms = self.nodes.next_dial_ms(self.hurried && urgent).max(self.rest_until_ms);
             let paced_ms =
                 paced_ms.max(self.crowding.next_dial_ms(&self.nodes.list, purpose, self.hurried));
@@ -158,7 +158,7 @@ impl<T> Session<T> {
             && self.spares.iter().all(is_unopened)
     }
 
-    fn sweep_due_ms(&self) -> Option<u64> {
+    fn sweep_due_ms(&self, now_ms: u64) -> Option<u64> {
         if self.is_retrying_tunnel() {
             return self.spares.last().map(|link| link.dialled_ms + RETRY_TUNNEL_MS);
         }
@@ -184,7 +184,8 @@ impl<T> Session<T> {
             true => MAX_TUNNELS,
             false => MAX_REACHED,
         };
-        (count < most).then(|| self.spares.iter().map(after).max().unwrap_or(0))
+        let due_ms = self.spares.iter().map(after).max().unwrap_or(0);
+        (count < most).then(|| self.raced_ms(now_ms, due_ms, HEDGE_DIAL_MS))
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
@@ -205,7 +206,7 @@ impl<T> Session<T> {
                 .filter(|pinged_ms| *pinged_ms > self.spare_sought_ms)
                 .map(late);
         }
-        Some(asked.map(late).fold(standby_ms, u64::min))
+        Some(asked.map(late).fold(standby_ms.max(self.standby_from_ms()), u64::min))
     }
 
     /// Dials a node, or else puts off the next attempt.
@@ -274,6 +275,9 @@ impl<T> Session<T> {
 
     /// A spare's dial has been answered. If enough others have, it or the one before it has to go.
     pub(super) fn reached(&mut self, now_ms: u64, at: usize) {
+        if at == 0 {
+            self.call_race_off(now_ms);
+        }
         self.spares[at].progress_ms.get_or_insert(now_ms);
         if self.spares.iter().filter(|link| link.is_reached()).count() > MAX_REACHED {
             let is_shaking = |link: &Link| link.is_reached() && link.binding.is_none();
@@ -312,7 +316,8 @@ impl<T> Session<T> {
             if is_watched || self.crowding.is_recent(now_ms) { crowded_ms } else { calm_ms };
         let by_sign_in = self.member.map_or(0, |it| SIGN_INS_PER_PING * it.sign_in_ms);
         let by_wait = heard_ms.saturating_sub(self.guarded_ms.max(self.needed_ms)) / 2;
-        least_ms.max(by_sign_in).max(by_wait).min(self.idle_ping_ms)
+        let by_crowd = if is_watched { self.crowd.least_ping_ms() } else { 0 };
+        least_ms.max(by_sign_in).max(by_wait).max(by_crowd).min(self.idle_ping_ms)
     }
 
     /// What is at a spare's address has asked the device to wait.

@@ -112,6 +112,9 @@ impl<T> Session<T> {
                 self.parting.refusals += 1;
                 self.dial_again(at);
             }
+            // If that silence lasts, the active link's node says so, or the front closes this tunnel.
+            (FrontNotice::NodeSilent, Some(at), Some(_))
+                if self.spares[at].stands_by_in_a_crowd() => {}
             (FrontNotice::NodeSilent, Some(at), active) if active.is_some() || self.is_resting => {
                 self.fail_spare(now_ms, at)
             }

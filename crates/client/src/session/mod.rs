@@ -6,6 +6,7 @@
 
 mod beside;
 mod calls;
+mod crowd;
 mod crowding;
 mod dialling;
 mod extension;
@@ -13,6 +14,7 @@ mod fronts;
 mod line;
 mod nodes;
 mod overload;
+mod race;
 mod refusals;
 mod sight;
 mod standby;
@@ -34,6 +36,7 @@ use lanternpost_wire::{
 
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
+use self::crowd::Crowd;
 use self::crowding::Crowding;
 use self::extension::Extension;
 use self::fronts::{Parting, Passage};
@@ -148,6 +151,7 @@ pub(crate) struct Session<T> {
     extension: Extension,
     refusals: Refusals,
     crowding: Crowding,
+    crowd: Crowd,
     /// By lane.
     overloads: [Overload; 2],
     last_link: u64,
@@ -208,6 +212,7 @@ impl<T> Session<T> {
             extension: Extension::default(),
             refusals: Refusals::default(),
             crowding: Crowding::default(),
+            crowd: Crowd::default(),
             overloads: Default::default(),
             last_link: 0,
             active: None,
@@ -437,7 +442,8 @@ impl<T> Session<T> {
                 link.watch = Watch::Watching;
             }
             Input::Frame(_, FromNode::Answer { id, result }) if link.is_answered_by(id) => {
-                link.on_standby_sign_in(result)
+                link.on_standby_sign_in(result);
+                self.note_spread(at)
             }
             Input::Certified(_, node) => self.identify(now_ms, at, node),
             Input::Busy(_, busy) => self.hear_busy(now_ms, at, busy),
@@ -546,10 +552,13 @@ impl<T> Session<T> {
                 let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
                 heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
             }
-            None if self.is_unguarded() => self
-                .first_ping_ms
-                .min(heard_ms + self.idle_ping_ms)
-                .max(heard_ms + self.unguarded_ping_ms(now_ms, heard_ms)),
+            None if self.is_unguarded()
+                && self.unguarded_ping_ms(now_ms, heard_ms) < self.idle_ping_ms =>
+            {
+                self.first_ping_ms
+                    .min(heard_ms + self.idle_ping_ms)
+                    .max(heard_ms + self.unguarded_ping_ms(now_ms, heard_ms))
+            }
             None => {
                 self.ping_early(now_ms, id, heard_ms + self.idle_ping_ms);
                 heard_ms + self.idle_ping_ms
@@ -634,6 +643,7 @@ impl<T> Session<T> {
         self.needed_ms = if link.watch == Watch::Unasked { link.dialled_ms } else { now_ms };
         self.moved_by_choice = !doubted && self.active.is_some() && link.watch != Watch::Unasked;
         self.refusals.moved(now_ms);
+        self.spread_next_standby(now_ms, &link);
         self.homing &= self.active.is_none() && !doubted;
         self.close_active();
         self.close_spares();

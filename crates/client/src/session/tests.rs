@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Answer, Busy, ChatId, Failure, FromNode, FrontNotice, NodeAddress, NodeId, Outage, Request,
-    SignIn, WebAddress,
+    Answer, Busy, ChatId, Failure, FromNode, FrontNotice, NodeAddress, NodeId, Notice, Outage,
+    Request, SignIn, WebAddress,
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -585,4 +585,71 @@ fn a_device_pings_a_node_that_has_no_pulses_often_only_while_it_is_in_sight() {
     assert_eq!(std::mem::take(&mut bench.pings), 3);
     bench.run_until_up(30_000);
     assert!(bench.pings <= 4);
+}
+
+#[test]
+fn someone_who_waits_is_soon_past_a_home_that_is_cut_off_or_frozen() {
+    for (home, most_ms) in [(Behind::BlackHole, 200), (Behind::Tarpit, 400)] {
+        let mut bench = Bench::new(1, vec![home, Behind::Node]);
+        bench.session.hurried = true;
+        let took_ms = bench.run_until_up(5_000);
+        assert!(took_ms <= most_ms, "{home:?}: {took_ms} ms");
+    }
+}
+
+#[test]
+fn a_race_on_a_slow_line_ends_before_a_second_handshake() {
+    let mut bench = Bench::new(1, vec![Behind::BlackHole; 3]);
+    bench.session.hurried = true;
+    bench.after(120, Input::Progress(LinkId(1)));
+    bench.run_until_up(119);
+    assert_eq!(bench.links.len(), 2);
+    bench.run_until_up(100);
+    assert_eq!(Vec::from_iter(bench.links.values()), [&0]);
+}
+
+/// A device behind fronts, whose standby is on a node with a crowd. Returns that link too.
+fn in_a_crowd(seed: u64) -> (Bench, LinkId) {
+    let mut bench = Bench::in_zones(seed, vec![Behind::Node; 9]).through_fronts();
+    bench.run_until_up(5_000);
+    let (active, spare) = (bench.session.active.as_ref().unwrap().id, bench.session.spares[0].id);
+    bench.session.spares[0].cover = super::Cover::Ready { spread_ms: 100_000 };
+    bench.session.note_spread(0);
+    bench.after(0, Input::Front(active, FrontNotice::Through(1)));
+    (bench, spare)
+}
+
+#[test]
+fn a_crowd_keeps_its_standbys_through_a_stall_and_pings_no_more_once_they_are_lost() {
+    let (mut bench, spare) = in_a_crowd(1);
+    bench.after(0, Input::Front(spare, FrontNotice::NodeSilent));
+    bench.run_until_up(1_000);
+    assert!(bench.links.contains_key(&spare));
+    bench.after(0, Input::Closed(spare));
+    bench.behind[1..].fill(Behind::BlackHole);
+    bench.all_pings.clear();
+    bench.run_until_up(30_000);
+    let pings = bench.all_pings;
+    assert!(pings.len() <= 3 && pings.iter().all(|(_, is_unhurried)| *is_unhurried), "{pings:?}");
+}
+
+#[test]
+fn the_devices_of_a_lost_zone_spread_their_new_standbys_unless_they_are_invited_home() {
+    let is_prompt = |seed, lost: &[NodeId], is_invited| {
+        let (mut bench, spare) = in_a_crowd(seed);
+        bench.session.has_work = true;
+        bench.after(0, Input::Frame(spare, FromNode::Notice(Notice::Avoid(lost.into()))));
+        bench.run_until_up(100);
+        bench.session.signed_in(bench.now_ms, None);
+        if is_invited {
+            bench.session.go_home(0);
+        }
+        let dials = bench.dials;
+        bench.run_until_up(5_000);
+        bench.dials > dials
+    };
+    let prompt =
+        |lost, is_invited| (0..40).filter(|seed| is_prompt(*seed, lost, is_invited)).count();
+    assert_eq!([prompt(&[0], false), prompt(&[0, 1, 2], true)], [40, 40]);
+    assert!(prompt(&[0, 1, 2], false) <= 6);
 }

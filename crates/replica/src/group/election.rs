@@ -431,14 +431,17 @@ fn has_applied_its_past<M: Machine>(
         })
 }
 
-/// How long the disks of the quickest majority can take over a vote. The candidate and then
-/// each voter must store it, behind a write that may have just begun.
+/// How long the quickest majority can take over a vote. The candidate and then each voter must
+/// store it, behind a write that may have just begun. The vote and then word of the win must travel.
 fn voting_ms<M: Machine>(cx: &Context<M>, replica: &Replica, membership: &Membership) -> u64 {
     let members = &replica.applied.members;
     let is_heard =
         |id| id == replica.record.id || membership.peer_replica(replica, cx.control, id).is_some();
     let heard = members.voters.iter().filter(|id| is_heard(**id));
-    let mut writes_ms = Vec::from_iter(heard.map(|id| cx.control.speeds.write_ms(node_of(*id))));
-    writes_ms.sort_unstable();
-    4 * writes_ms.get(members.majority() - 1).map_or(0, |ms| STALL_MS.min(*ms))
+    let speeds = &cx.control.speeds;
+    let takes_ms =
+        |node| 4 * speeds.write_ms(node).min(STALL_MS) + 2 * speeds.trip_ms(node).min(STALL_MS);
+    let mut votes_ms = Vec::from_iter(heard.map(|id| takes_ms(node_of(*id))));
+    votes_ms.sort_unstable();
+    votes_ms.get(members.majority() - 1).copied().unwrap_or(0)
 }

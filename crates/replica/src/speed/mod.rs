@@ -226,6 +226,11 @@ impl Speeds {
         self.peers.get(&peer).is_some_and(|it| it.clog.is_on(self.now_ms)) && !self.is_slow(peer)
     }
 
+    /// The latest round trip to a peer.
+    pub(crate) fn trip_ms(&self, peer: NodeId) -> u64 {
+        self.peers.get(&peer).map_or(0, |it| it.timing.delay.trip_ms)
+    }
+
     /// The stalls that the link to a peer has every few seconds.
     pub(crate) fn tail_ms(&self, peer: NodeId) -> u64 {
         self.peers.get(&peer).map_or(0, |it| it.noise.tail_ms)

@@ -480,3 +480,16 @@ fn a_node_whose_own_line_stalls_briefly_gives_no_zone_up() {
     world.run(1_000);
     assert_eq!(world.host(1).leading(), led);
 }
+
+#[test]
+fn an_election_that_needs_a_late_nodes_vote_takes_one_term() {
+    for seed in 0..6 {
+        let mut world = World::serving(seed, 3, 6, 3);
+        world.node(1).drag = DELAY;
+        world.run(3_000);
+        world.kill(2);
+        world.run(50);
+        let took_ms = world.run_until(10_000, |world| world.host(3).status().leaderless == 0);
+        assert!(took_ms <= 700, "seed {seed}: {took_ms} ms");
+    }
+}
