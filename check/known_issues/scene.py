@@ -88,14 +88,6 @@ class Scene:
     def kill_nodes(self) -> None:
         kill_together(self.nodes)
 
-    def move(self, node: Node) -> int:
-        """Starts the node again on another port than the one that others know, and gives that."""
-        node.stop()
-        port = port_of(node.name) + 100
-        node.configure([f'listen="127.0.0.1:{port}"'])
-        node.start()
-        return port
-
     def follow(self) -> Follower:
         follower = Follower(self.program, self.operator, self.folder / "backup")
         need(until(follower.keeps_up, PATIENCE_S), "the follower did not get ready")

@@ -1,10 +1,9 @@
 """All cases, with the longest first."""
 
 from check.known_issues.case import Case
-from check.known_issues.cases import backups, commands, slow_lines, wakeups
+from check.known_issues.cases import backups, commands, wakeups
 
 CASES = [
-    Case(slow_lines.a_device_sends_past_one_thin_link_between_nodes, depends_on_timing=True),
     Case(wakeups.a_message_from_a_suspension_wakes_when_that_ends, depends_on_timing=True),
     Case(backups.restored_nodes_use_the_key_that_restore_was_given, depends_on_timing=False),
     Case(commands.a_send_is_settled_after_a_power_cut, depends_on_timing=False),

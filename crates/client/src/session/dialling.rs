@@ -125,7 +125,7 @@ impl<T> Session<T> {
     }
 
     /// Closes a spare that has not failed, so its node may be dialled again.
-    fn drop_spare(&mut self, at: usize) {
+    pub(super) fn drop_spare(&mut self, at: usize) {
         let link = self.spares.remove(at);
         self.outputs.push_back(Output::Close(link.id));
         self.nodes.set_swept(link.node.id, false);

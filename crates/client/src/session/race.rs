@@ -4,7 +4,6 @@
 //! closed before it has cost any node a handshake.
 
 use super::{Link, Session};
-use crate::Output;
 
 /// A first dial is late after this long, and so many of its line's round trips once those are known.
 const RACE_MS: u64 = 50;
@@ -34,9 +33,7 @@ impl<T> Session<T> {
             && !first.is_reached()
             && !second.is_reached()
         {
-            self.outputs.push_back(Output::Close(second.id));
-            self.nodes.set_swept(second.node.id, false);
-            self.spares.pop();
+            self.drop_spare(1);
         }
     }
 
