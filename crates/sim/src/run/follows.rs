@@ -102,6 +102,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     }
     let mut story = Story::new(seed, Kind::Follower);
     story.churn();
+    story.remove_while_unfollowed();
     let (backup, lost_ms) = story.restore()?;
     story.check_removals()?;
     story.check_messages(|shard| held_until(&backup, shard, backup.round_ms()), lost_ms)?;
@@ -152,6 +153,20 @@ impl Story {
                 let is_new = self.copies.last().is_none_or(|it| it.entries() != now.entries());
                 self.copies.extend(is_new.then_some(now));
             }
+        }
+    }
+
+    /// If the story has ended with no follower and no ledger, someone removes a device even so. The backup
+    /// stays as it was, so that removal must not be called backed up.
+    fn remove_while_unfollowed(&mut self) {
+        if self.folder.is_some()
+            && !self.has_ledger
+            && let Some(user) = self.users.iter().position(|it| it.spare.is_some())
+            && let Some(device) = self.users[user].spare.take()
+        {
+            let ticket = self.world.start(self.users[user].who, Command::Remove(vec![device]));
+            self.pending.push((ticket, Intent::RemoveDevice(user, device)));
+            self.wait(15_000);
         }
     }
 
