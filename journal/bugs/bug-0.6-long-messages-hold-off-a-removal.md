@@ -10,4 +10,4 @@
 
 **Test.** `an_overloaded_leader_keeps_a_bounded_reserve_for_urgent_commands`. It uses the new interface, so it was not run on the old code.
 
-**What is left.** The reserve is not shared out by account. A removal still has no priority before its sign-in, behind a front's window, or behind a large frame on its own line.
+**What is left.** The reserve is not shared out by account. The other hops [got theirs later](../decisions/one-class-from-end-to-end.md), and the script then had all 16 removals confirmed.
