@@ -42,3 +42,22 @@ The last of those stages grows with the shards, and not with the bytes. So we ca
 A fixed 128 requests would have been simpler. But on a line of 1 MB a second the first of them would end after three minutes, and a command gives up on a store that answers nothing for 30 s. So large reads pass a window, which begins at the former 16 and widens while answers take under 2 s.
 
 We did not trace why Garage moved four times the backup's size. The ledger, which `verify` reads too, is over half as large as the backup.
+
+## Following the layers
+
+That test had hardly any layers, and so it missed a second cause. In a rehearsal on six nodes, with a store that took 45 to 90 ms, `restore` needed 107 s and each `node join` 46 s for only 1.5 GB.
+A shard has up to 600 layers, and each link names the one before, so more requests at once don't help. `restore` follows the first shard's twice.
+
+But a writer's packs are numbered. A reading now fetches whole packs, up to 32 ahead, and all shards share them. It keeps a layer's writes from there if they are small, and checks every span as before.
+
+These are single runs on a busy machine, with 400 s of layers in 21 shards, 31 MB, and the relay of 30 ms. The last is a test build.
+
+| `verify` | Seconds | CPU |
+|---|---|---|
+| `5eabd75b` | 35.3 | 3.0 |
+| Side by side | 20.0 | 2.6 |
+| With packs fetched ahead too | 3.4 | 0.5 |
+
+A node that joins now also reads the parts of those packs that are of other shards, which is about 32 MiB for each former leader at most.
+
+A shard's folds are still followed one by one. There are up to 1,024 after a week, which at 70 ms would take 72 s, for 128 shards at once. Their names can't be guessed, but a listing would give them.

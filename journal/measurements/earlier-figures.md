@@ -647,3 +647,13 @@ At the daily peak, a quiet device's first wake-up reached a stub 0.55 s after it
 Both meet their goals of 2 s and 10%, but **this is the only valid pair of three**. In it, messages' p99 in the worst 10 s rose from 55 to 97 ms.
 In the void pairs the host withheld CPU, the nodes were overloaded, and wake-ups added 10% and 24%.
 The runs were of `light-peak.toml` without its faults, with `--nodes 6 --real-share 0.01` and `--wakeups` at 0 or 1, at `bcf9716a`. [The journal](../decisions/wake-ups.md#speed-and-cost) has each.
+
+## Compaction and turnover at `5eabd75b`
+
+Each is one run of an optimised build on 32 cores, at a load of 80 to 170, so the times say little. Neither ran at its full size, which needs 28 to 36 GB that the machine could not spare.
+
+| Run | What it showed |
+|---|---|
+| `compaction --other-accounts 100`: 200,000 facts, with the whole largest account | No violation. That account opened in 34 ms, and in 120 the first time. The nodes stored 2.7 GB. |
+| `turnover --scale 0.5`: 500 members and 5,000 changes | No violation. A change took 135 ms. New devices opened the group in 1.4 and 1.7 s, and the first message after a removal took 253 ms. |
+| `turnover`, stopped after 6,000 of its 10,000 changes | No change had failed. Each took 1.2 MB on every replica, so the whole run needs 36 GB. |
