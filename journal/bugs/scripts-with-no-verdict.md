@@ -19,7 +19,7 @@ Each has a test here that guards the same promise. A model that had written neit
 | `disks_that_fill_in_turn_take_no_new_node` | `disks_that_fill_in_turn_under_a_long_backlog_take_a_new_node` | Its disks are simulated, so it can't show a real file system's rounding. |
 | `full_browser_shuts_the_app` | "a browser that can store nothing more shows what it has, and can be erased" | It tries one amount of room, and the script several. |
 | `full_browser_cannot_be_erased` | The same, and "a device can be erased while the browser's quota is full" | They accept the page's true word that a new device would not fit. |
-| `journal_reads_exhaust_memory` | `an_accounts_open_answers_are_bounded_and_hold_up_none_of_its_other_devices`, `the_calls_in_line_are_bounded_in_bytes` | They count open answers and bytes, and not the process's memory. |
+| `journal_reads_exhaust_memory` | `an_accounts_open_answers_are_bounded_and_hold_up_none_of_its_other_devices`, `the_calls_in_line_are_bounded_in_bytes`, `long_journals_that_many_accounts_ask_for_and_never_read_hold_bounded_memory` | The script wants a page of 100 kB, and pages now end at 64 KiB. The last test has full pages, eight times the connections, and a lower cap on the processes' peak memory. |
 | `overload_outlasts_a_lost_zone` | `an_overload_ends_soon_after_a_lost_zone_is_back` | Its CPU is simulated, so it needs no quiet machine. |
 | `corrected_clock_keeps_wakeups_refused` | `a_token_is_not_kept_once_the_clock_is_put_back` | It tests the token alone. |
 
