@@ -47,7 +47,12 @@ They cost time in which devices rest or have no standby. Those that may lack som
 | The zone | 553; 335; 319 | 639; 250; 577 |
 
 All runs were valid. **Both are worse than 0.6.0's 41 and 246 in the row as it stands,** and the death's p99.9 was 1.4 to 2.0 s in all six.
-We suspect the returning node, which may still have been catching up at the cut. But we did not trace that, and did not play 0.6.0 with those phases, so a regression is not ruled out.
+We did not play 0.6.0 with those phases on that machine, so a regression is not ruled out.
+
+Smaller runs point at the returning node. Devices that dial it in its first moments are all current at about the same time, 0.8 to 2.2 s after its start. That was so in two runs with 0.6.0's rules and three with these.
+We did not find what they wait for. A node that turned devices away until it can serve them should end that tail.
+
+At a third of the peak on ten busy cores, the zone cost 657 and 193 ms with these rules. The one run with 0.6.0's had 1,677, and was void.
 
 **22,000 devices behind three fronts,** one run each. The worst p99 of the cut was 2.7 s with 0.6.0's rules and 5.1 s with these, and the slowest thousandth took over 7 s in both. After the cut it was 122 and 34 ms.
 The lab's cut leaves the fronts' links beating, and we take it that some devices had no standby yet, so soon after the setup. Nothing tells such a device until its next ping. A run with a longer setup, on three nodes, had no such tail.
