@@ -52,6 +52,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [What a group's name means](decisions/what-a-name-means.md). Why a group's name reaches only a group that you have accepted.
 - [A name is pinned to its group](decisions/pinned-titles.md). Where a name leads while a shard is down.
 - [What proves a group's signer once a restore has lost it](decisions/what-proves-a-signer.md). Checking a change whose author a restore has lost.
+- [A closing is signed in parts](decisions/closings-in-parts.md). Each group gets only its own part of a closed admin's facts.
 - [Groups and places after a restore](decisions/groups-after-a-restore.md). Replaced. The first way in which groups outlasted a restore, and why `seq`s jump.
 - [Lost changes of groups that are older than facts](decisions/lost-changes-of-old-groups.md). Replaced. How devices repeated lost changes from before 0.4.0.
 
@@ -70,6 +71,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [A home that is a copy, and a key that is used again](decisions/copies-of-a-home.md). How a device finds out that it was put back from a copy.
 - [Files on the nodes](decisions/files-on-nodes.md). Files are saved on a majority, apart from the Raft log.
 - [Files on a device](decisions/files-on-a-device.md). Large files resume, take little memory and hold up no text.
+- [Large things on slow lines](decisions/large-things-on-slow-lines.md). Long calls travel in parts, and progress extends a deadline.
 
 ## Coming back online
 
@@ -81,6 +83,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Backlogs from memory](decisions/backlogs-from-memory.md). Replicas keep recent messages in memory.
 - [Renewing a long visit's cursor](decisions/renewing-cursors.md). A long connection still ends in a cheap return.
 - [Returning devices take turns](decisions/returns-take-turns.md). A node catches up only a few devices at once.
+- [A return asks only its own shards](decisions/returns-ask-their-own-shards.md). A returning device waits for no node that it does not need.
 
 ## The device and the app
 
@@ -95,6 +98,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [A message is read only if it has been shown](decisions/shown-is-read.md). One rule for unread messages, in place of four wrong answers.
 - [A version for each setting](decisions/versions-of-settings.md). Which of two settings is the later, even after a rollback.
 - [What `watch` waits for](decisions/watch-looks-again.md). Why `watch` was slow to say that it was offline.
+- [Pulses in place of pings](decisions/pulses.md). An idle device notices a silent line with few wake-ups.
 - [A push is printed with no call](decisions/pushes-need-no-call.md). How a device knows that its blocks are current without asking.
 - [Exit 0 means that the thing was done](decisions/exit-0-means-done.md). No command succeeds without having done its job.
 - [Slow name servers](decisions/name-servers.md). A slow look-up outlives the dial that began it.
@@ -115,10 +119,14 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Keeping reads of the disk off the core thread](decisions/reads-off-the-core.md). The thread that applies commands never waits for a read.
 - [A lane reads what the page cache has](decisions/reading-the-page-cache.md). A cold row costs microseconds, and no trip to another thread.
 - [A bad block in the tree](decisions/salvaging-the-tree.md). One bad block costs only the keys near it.
+- [Patching a damaged replica](decisions/patching-a-replica.md). A peer that is behind can still mend a damaged one.
+- [Comparing replicas](decisions/comparing-replicas.md). Finding a replica that has gone wrong with sound checksums.
 - [A log that lost writes](decisions/a-log-that-lost-writes.md). Noticing that a flipped bit has taken back a vote.
 - [Rebuilding a node faster](decisions/rebuild-speed.md). Where the time of copying a shard went.
 - [Old history in a bucket](decisions/old-history.md). Messages move to S3, and the disks keep only an index.
+- [A pass over old history goes by the index](decisions/passes-by-the-index.md). Finding what can move without reading it.
 - [Keeping a node within its memory budget](decisions/memory-budget.md). How one setting bounds caches and queues.
+- [Every bound from one budget](decisions/one-budget.md). The bounds in bytes are shares that a test adds up.
 
 ## When nodes fail
 
@@ -126,12 +134,15 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [A death in a crowd](decisions/a-death-in-a-crowd.md). Why one death overloaded the dead node's neighbours, and how idle devices now wait for spare time.
 - [Moving devices off a silent node](decisions/moving-off-a-silent-node.md). How devices learn that their node has frozen.
 - [Losing a zone](decisions/losing-a-zone.md). A device's spare connection goes to another zone.
+- [A lost zone, at one node's pace](decisions/a-zone-at-one-nodes-pace.md). Spreading the sign-ins and standbys of a zone's devices.
+- [A resting device sends in two round trips](decisions/resting-senders.md). It asks about its key while it signs in.
 - [Moving devices off a node that stops, and home again](decisions/gentle-moves.md). Why a restart was worse than a crash, and no longer is.
 - [The slowest message after a node fails](decisions/a-crowd-after-a-failure.md). Keeping sends quick while a dead node's devices sign in elsewhere.
 - [Brakes on false alarms](decisions/false-alarms.md). Keeping the cluster's reactions to noise from bringing it down.
 - [Doubting a node before its crowd leaves](decisions/doubt-before-leaving.md). Why only devices with something to do leave a node that stalls or is late.
 - [A slow node: demote it, or go round it](decisions/slow-nodes.md). Two designs for a slow node, measured against each other.
 - [Finding slow nodes: what the thresholds missed](decisions/finding-slow-nodes.md). Tuning the test for a slow node on real processes.
+- [Judging nodes on noisy machines](decisions/judging-noisy-nodes.md). A node is demoted only if it stands out from the noise.
 - [When leaders move, and when they don't](decisions/moving-leaders-gently.md). Hand-overs that don't make a fault worse.
 - [Going round a cut link](decisions/detours.md). A third node relays between two that can't reach each other.
 - [No answer rests on one clock](decisions/clocks.md). A wrong clock expires nothing, and shortens no wait.
@@ -150,6 +161,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [The backup as a witness](decisions/backup-as-witness.md). Rebooted nodes ask the backup whether their disks are old.
 - [Preparing a change, and applying it once the ledger has it](decisions/prepare-then-apply.md). What a shard does with a change until the ledger has it.
 - [Operating the ledger](decisions/operating-the-ledger.md). Where the ledger is kept, and how it is moved.
+- [An aged ledger](decisions/an-aged-ledger.md). Why old records no longer slow a change, and why none is trimmed.
 - [How a restore finds its ledger](decisions/finding-the-ledger.md). The backup names its ledger by an id.
 - [No sign-up before a backup](decisions/no-sign-up-before-a-backup.md). A new cluster waits for its ledger.
 - [The operator's word begins an era](decisions/eras.md). Every recovery is announced, so that no number is used twice.
@@ -185,6 +197,8 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Why throughput fell past capacity](decisions/demotions-under-overload.md). Busy nodes were taken for slow ones.
 - [One scheduler, and a connection for bulk](decisions/one-scheduler.md). Five controls of load became one.
 - [One account's load on others](decisions/one-accounts-load.md). Limits count the work that a call causes.
+- [One class from end to end](decisions/one-class-from-end-to-end.md). A removal passes every line between a device and its shard.
+- [A large group's frames are shared, and served last](decisions/shared-frames.md). A busy group does not hold up other people's messages.
 
 ## Threads and CPU
 
@@ -193,6 +207,7 @@ Its figures and names are those of their day, and [the manual](../README.md#docu
 - [Keeping a beat under load](decisions/keeping-a-beat.md). A busy node gathers work, so that messages share packets and syncs.
 - [Cold turns](decisions/cold-turns.md). Where a send's CPU goes, and what each saving gained.
 - [A turn's fixed costs](decisions/a-turns-fixed-costs.md). Code in huge pages, an earlier beat, and why a small memory budget is passed.
+- [The path of a message](decisions/the-path-of-a-message.md). What each pause on the way costs in delay, and saves in CPU.
 - [Splitting the node's state, and a design for several cores](decisions/splitting-the-node.md). Dividing the node's state among owners.
 - [Owners in the gateway and the group](decisions/owners-in-the-gateway-and-the-group.md). Dividing the two largest types.
 - [Which thread does what in a node](decisions/threads-and-sockets.md). Replaced. The first layout of threads.
