@@ -64,3 +64,25 @@ None asserts nothing. Two demand only that a command succeeds: `a_muted_group_is
 |---|---|
 | `a_suspended_watch_beside_another_command_swallows_no_wakeup` | **For a time.** It sends up to 20 messages, waits 3 s after each, and passes on any one wake-up. So 19 may be swallowed. It should wait until the cluster knows that no one looks, and then send one. |
 | `a_request_may_take_longer_than_its_patience_while_bytes_move` | Its mock sends a byte every 100 ms of real time, against a patience of 3 s. Time is its subject, but a stall of 3 s would fail it. |
+
+## A second review, from `5eabd75b` to `bf6e2e24`
+
+A model that did not write the changes read those to existing tests in this range. It built and ran nothing. It found no failing fault test that was eased to let a loss or a wrong answer pass.
+
+| Test | Verdict |
+|---|---|
+| The simulator's `finish`, which ends most commands | **It is looser, and can hide a late command.** It now waits for every `Event::Extended`, from any device and on any line. By reading, a device on a fast line also earns that time when the cluster is slow to answer with 16 KiB of facts, and no story would notice. It should count only the command's own device, and only behind `set_line`. |
+| `an_aged_ledger_folder_takes_changes_as_fast`, which was expected to fail | Its successor is as strict about speed, since it proves that the folder is not listed. **But it leaves a new fault unshown.** It asserts that "a record behind a gap is seen" with a gap of two. The fix [misses one behind a gap of five or six](../decisions/an-aged-ledger.md), which the old listing saw. That needs a test that is expected to fail. |
+| The cases of a flood and of a slow uplink through a front, and of a thin link between nodes | They are looser. Their faults are reported fixed, but they were deleted where they could have become plain tests. Their successors have no real front, and the thin link's demands a handover and no saved send. So CI would miss a relapse in how the parts are joined. No test shows the stalls at each new try of a thin link. |
+| The other four cases that left `check/known_issues` | The two of large groups ask for more, since one command must now do, and a removal's timeout is tighter. All four are looser in that they no longer use real processes. The successor for a shared home asks only for a local status, and not for a saved send. None hides a known fault. |
+| `stalls_that_the_others_have_had_lately_…` (`141af62e`) | It is looser for a sound reason. Beside noise of 70 ms, stalls now count from about 290 ms and no longer from about 150, and the test pins that more closely than before. The threshold is the fix itself. [Its price](../decisions/judging-noisy-nodes.md) is a worse p99 in the simulator, which belongs in the known issues. |
+| `a_node_that_stays_late_is_emptied_…` (`141af62e`) | It is turned round with the design, and is as strict. No idle device may move, and no message may wait over 50 ms. Another test still demands that a device leaves with its next news. |
+| `a_node_is_doubted_only_while_…` (`141af62e`) and `appends_wait_out_the_longer_gap_…` (`d5b33087`) | Each was deleted with the code that it tested, which is sound. |
+| The stories of a follower (`f95f9cc0`) | They are as strict. The seeds, the checks and the marks that must be reached are the same. The new removal comes after the follower has stopped, so the backup is the same too, and a false "backed up" would fail the story. |
+| `sign_ins_that_wait_for_a_round_…` (`d73660e1`, `1bcbe99c`) | It is as strict about the bound, which is still exactly 8, and all 100 devices must still catch up with one node frozen. One frozen node no longer holds up a round, so it had to freeze more. It now looks at one node and not four, but all run the same check. |
+| `long_journals_that_many_accounts_ask_for_…` (`accd45b9`) | It is as strict. Only a check of its set-up changed, since pages now end at 64 KiB, and it still demands a full page. The bound on memory is the same. |
+| `an_accounts_open_answers_are_bounded_…` | It is as strict. Equal calls now share a fetch, so it makes unequal ones, and the test above makes equal ones. |
+| `a_device_pings_often_only_while_it_is_in_sight` | It is looser for a sound reason, since pulses replace the pings. The promise of 5 s now has 20 seeds, but none with a node that sends no pulses. |
+| The stories of returns | A quarter of the seeds now have busy gateways in place of the default. No check changed, so they are as strict. |
+| The two tests of lending, a setting's timeout, `an_empty_file_stops_no_node`, `a_folder_is_outrun_only_by_…`, `read_all` and the test of `SentFiles` | They are stricter. Two of them were expected to fail and must now pass. |
+| `check/procedures`, and the rest | They follow new options, names and arguments, and are as strict. |
