@@ -75,7 +75,7 @@ A model that did not write the changes read those to existing tests in this rang
 | `an_aged_ledger_folder_takes_changes_as_fast`, which was expected to fail | Its successor is as strict about speed, since it proves that the folder is not listed. **But it leaves a new fault unshown.** It asserts that "a record behind a gap is seen" with a gap of two. The fix [misses one behind a gap of five or six](../decisions/an-aged-ledger.md), which the old listing saw. That needs a test that is expected to fail. |
 | The cases of a flood and of a slow uplink through a front, and of a thin link between nodes | They are looser. Their faults are reported fixed, but they were deleted where they could have become plain tests. Their successors have no real front, and the thin link's demands a handover and no saved send. So CI would miss a relapse in how the parts are joined. No test shows the stalls at each new try of a thin link. |
 | The other four cases that left `check/known_issues` | The two of large groups ask for more, since one command must now do, and a removal's timeout is tighter. All four are looser in that they no longer use real processes. The successor for a shared home asks only for a local status, and not for a saved send. None hides a known fault. |
-| `stalls_that_the_others_have_had_lately_…` (`141af62e`) | It is looser for a sound reason. Beside noise of 70 ms, stalls now count from about 290 ms and no longer from about 150, and the test pins that more closely than before. The threshold is the fix itself. [Its price](../decisions/judging-noisy-nodes.md) is a worse p99 in the simulator, which belongs in the known issues. |
+| `stalls_that_the_others_have_had_lately_…` (`141af62e`) | It is looser for a sound reason. Beside noise of 70 ms, stalls now count from about 290 ms and no longer from about 150, and the test pins that more closely than before. The threshold is the fix itself. [Its price](../decisions/judging-noisy-nodes.md) is a worse p99 in the simulator, which the known issues list. |
 | `a_node_that_stays_late_is_emptied_…` (`141af62e`) | It is turned round with the design, and is as strict. No idle device may move, and no message may wait over 50 ms. Another test still demands that a device leaves with its next news. |
 | `a_node_is_doubted_only_while_…` (`141af62e`) and `appends_wait_out_the_longer_gap_…` (`d5b33087`) | Each was deleted with the code that it tested, which is sound. |
 | The stories of a follower (`f95f9cc0`) | They are as strict. The seeds, the checks and the marks that must be reached are the same. The new removal comes after the follower has stopped, so the backup is the same too, and a false "backed up" would fail the story. |
@@ -86,3 +86,5 @@ A model that did not write the changes read those to existing tests in this rang
 | The stories of returns | A quarter of the seeds now have busy gateways in place of the default. No check changed, so they are as strict. |
 | The two tests of lending, a setting's timeout, `an_empty_file_stops_no_node`, `a_folder_is_outrun_only_by_…`, `read_all` and the test of `SentFiles` | They are stricter. Two of them were expected to fail and must now pass. |
 | `check/procedures`, and the rest | They follow new options, names and arguments, and are as strict. |
+
+One test that did not change says less than its name does. `a_copy_is_pieced_together_although_an_index_of_history_is_damaged_too` runs in version 5. The author of the patching of replicas reports that its seed 1 stops the shard in version 7, with or without a patch, and did not trace that. That run should be a test that is expected to fail.
