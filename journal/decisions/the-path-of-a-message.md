@@ -13,8 +13,8 @@ This is counted from the code, for a busy node with fronts and workers on other 
 |---|---|---|---|
 | Crossings between machines | 6 | 6 | 6 |
 | Syncs, one after another | 1 | 1 | 1 |
-| Hand-overs between a node's threads: link, worker, lane; lane, log, lane; lane, worker, link | 6 | 4 | 0 |
-| Waits for a thread's next round | 8, of 1 ms each | 7, of 0.4 to 1 ms | 0 |
+| Hand-overs between a node's threads: link, worker, lane; lane, log, lane; lane, worker, link | 6 | 3 | 0 |
+| Waits for a thread's next round | 8, of 1 ms each | 7, of 0.25 to 1 ms | 0 |
 | The follower's wait for its next write | Up to 4 ms | Up to 1 ms | 0 |
 | The leader's wait for its own last write, before it sends | Up to 3 ms | The same | 0 |
 
@@ -57,7 +57,7 @@ Flushes were held back, and the CPU leaves their threads out. The generator's p9
 
 Local figures are from ten cores of a Xeon whose other cores were full of compilers, in builds without LTO. Switches changed within one run, so compare only a table's own rows.
 
-**Rounds are as long as a write to the log, from 0.4 to 1 ms, and the gap of 4 ms is gone.** A machine whose disk is quick gets the short rounds that the goal for delay needs. Those of the full size, whose writes take about a millisecond, keep the round that saves a fifth.
+**Rounds are as long as a write to the log, from 0.25 to 1 ms, and the gap of 4 ms is gone.** A machine whose disk is quick gets the short rounds that the goal for delay needs. Those of the full size, whose writes take about a millisecond, keep the round that saves a fifth.
 A round that would gather under a tenth of an entry is not kept: its rest is then one more wake-up.
 
 **A lane writes a quick log itself,** in place of its rest. A second thread sleeps on a timer, and runs the lane if the write lasts for 1.5 ms. Setting and clearing the timer wakes no one. The log's own thread is used if writes are usually slower than that, or the lane has no time for them.
@@ -74,9 +74,36 @@ A round that would gather under a tenth of an entry is not kept: its rest is the
 On cores that were shared with a hundred compilers, it took the p50 from 158 to 243 ms down to 102 to 140, and the p99 from 970 to 1,460 down to 530 to 1,150. That run was void, and some of its gain is only that two threads get a larger share of such a machine.
 We had hoped for 9% of the CPU, and got 3%. The sync's own two sleeps leave the lane as cold as its rest did.
 
+On the idle EPYC, with rounds of 1 ms and the twelve nodes below, it took the p50 from 7.4 or 7.5 ms to 6.8 to 7.0, for the same CPU. At half the peak it saved 1 to 4% of the CPU, and the p99 was about 1 ms worse.
+
+**A worker with at most eight frames takes their links' turns itself.** These are four windows each on the idle EPYC, with 12 nodes of two lanes, 16 fronts and 3,470 sends a second of `returns.toml`.
+
+| | p50, ms | p99, ms | µs a send | Of that, the links' threads |
+|---|---|---|---|---|
+| The link's thread is woken | 5.3 to 6.8 | 10.6 to 13.8 | 4,544 | 535 |
+| In place | 4.9 to 5.8 | 9.9 to 11.3 | 4,395 | 301 |
+| With rounds of 1 ms: woken | 6.8 to 7.0 | 11.6 to 13.5 | 4,199 | 500 |
+| In place | 6.7 to 7.1 | 12.3 to 13.0 | 4,094 | 299 |
+
+The first version saved no wake-up, since `h2` wakes its own task whenever it is given bytes. The worker now polls twice. On crowded cores, two void runs showed no gain, and up to 9% more CPU.
+With one lane in place of two, that cluster took 3,842 µs against 4,233, and its p50 was 0.6 ms less.
+
 **A shard's changed rows are written back 64 at a time before it is frozen.** In a profile, each of 24 freezes held its lane for 3 to 9 ms, and they were the only long stalls besides the heap's page faults. Its gain in the p99 was not measured by itself.
 
 **A turn looks only at the peers that it has traffic for.** This was [tried before](a-turns-fixed-costs.md#tried-and-taken-out-again), and lost in the noise. On 24 nodes the walks over all peers were about 7% of a profile.
+
+## The result
+
+These are single runs of the row `half-peak` on the idle EPYC, valid and with no violation. They have the other work of that day too. 0.6.0's figures are three earlier runs on a machine of the same kind, and did not take turns with these.
+
+| Times in ms | p50 | p99 | A death | µs a send |
+|---|---|---|---|---|
+| 0.6.0 | 10 | 20 | 41 | 1,284 to 1,360 |
+| The goal | 5 | 12 | 25 | About 930 |
+| Rounds of at least 0.4 ms | 5.4 | 14.3 | 27 | 1,429 |
+| Rounds of 0.25 ms, with the workers always on one other thread | 4.7 | 12.1 | 19 | 1,500 |
+
+So the least round became 0.25 ms. That default was not run itself, and should lie between the two. The first run also played the lost zone, which cost 322 ms against 0.6.0's 246. We did not trace that.
 
 ## What lost
 
@@ -84,6 +111,7 @@ We had hoped for 9% of the CPU, and got 3%. The sync's own two sleeps leave the 
 |---|---|
 | A turn in two passes: peers' frames and the flush first, and then devices and followers' applies | It gained 0.2 to 0.5 ms for 4% of the CPU, which a shorter round does as well. We had expected 2 ms. |
 | A spare follower, whose entries, sync and answer ride with other traffic | It saved 4% on six nodes, 9% on 24 with no rounds, and nothing with rounds. A message then waits on one chosen peer, and a new leader needs one more round trip to find the spare's log. The trial had no timer to call the spare in, so those gains are upper bounds. |
+| A leader that sends at once while its own write is out ("Send commands to the followers while the leader's own write is out") | It gained 0.2 ms with a quick disk, and moved the simulator's stories. Two of the replicas' 270 then failed, and we had no time to trace them: `a_removed_replica_is_kept_whole_until_its_shard_has_all_its_copies` and `a_copy_is_pieced_together_although_a_checkpoint_is_damaged_too`. |
 | Direct writes with `O_DSYNC` | A C program took 57 µs of CPU and 3.3 sleeps for each, against 53 to 60 and 3.3. The virtual disk has no forced writes. |
 | The log's thread sends the followers' answers | Not built. Frames carry the count of writes, which must never go back, and a lane may have to stop before any output. |
 | Entries as bytes | Not built. Their parsing and encoding between nodes is 3% of the profile below. |
