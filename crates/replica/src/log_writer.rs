@@ -64,6 +64,11 @@ impl LogWriter {
         self.ops.iter().all(|op| matches!(op, LogOp::Append(..)))
     }
 
+    /// Whether the next write is due, and waits only for the one that is out.
+    pub fn holds_up_entries(&self, now_ms: u64) -> bool {
+        self.writing.is_some() && now_ms >= self.write_at_ms
+    }
+
     /// The next write, with the mark that ends it, if it is due.
     pub fn begin(&mut self, now_ms: u64, gap_ms: u64) -> Option<(Mark, Vec<LogOp>)> {
         self.next_write_ms().filter(|due_ms| *due_ms <= now_ms && !self.ops.is_empty())?;

@@ -117,7 +117,7 @@ impl<M: Machine> Host<M> {
     /// When [`Host::advance`] is due if nothing else happens. It may be due already.
     pub fn wake_at_ms(&self) -> u64 {
         let (log, rafts) = (&self.shared.log, &self.rafts);
-        let write_ms = log.next_write_ms().filter(|_| !log.ops.is_empty());
+        let write_ms = log.next_write_ms().filter(|_| !log.ops.is_empty() || rafts.has_batches());
         let due_ms = if self.shared.must_review || self.shared.news {
             0
         } else {

@@ -29,7 +29,7 @@ use crate::{Disk, Kv, Lane, Load, Loaded, Machine, NodeId, Refusal, ShardId, Tok
 
 pub(crate) struct RaftHost<M: Machine> {
     groups: BTreeMap<ShardId, Box<Group<M>>>,
-    /// Groups with something to do, with commands for their next entry, and waiting for a write.
+    /// Groups with something to do, with commands for the next write, and waiting for a write.
     queue: Vec<ShardId>,
     batching: Vec<ShardId>,
     unsynced: BTreeSet<ShardId>,
@@ -168,10 +168,18 @@ impl<M: Machine> RaftHost<M> {
         self.groups.keys().chain(self.retired.keys()).any(|shard| !lane.has(*shard))
     }
 
+    pub fn has_batches(&self) -> bool {
+        !self.batching.is_empty()
+    }
+
     /// When the groups must next be advanced, apart from ticks.
     pub fn due_ms(&self) -> Option<u64> {
-        let is_idle = self.queue.is_empty() && self.batching.is_empty();
-        if is_idle { self.storage.next_seal_ms() } else { Some(0) }
+        let dues_ms = [
+            (!self.queue.is_empty()).then_some(0),
+            self.storage.next_seal_ms(),
+            self.has_batches().then_some(self.storage.batch_at_ms),
+        ];
+        dues_ms.into_iter().flatten().min()
     }
 
     pub fn is_voting_damaged(&self) -> bool {
@@ -234,8 +242,10 @@ impl<M: Machine> RaftHost<M> {
     }
 
     pub fn advance_groups(&mut self, cx: &mut Context<M>) {
-        for shard in std::mem::take(&mut self.batching) {
-            self.with_group(cx, shard, |group, cx| group.submit_batch(cx));
+        if self.take_batch_turn(cx) {
+            for shard in std::mem::take(&mut self.batching) {
+                self.with_group(cx, shard, |group, cx| group.submit_batch(cx));
+            }
         }
         for shard in std::mem::take(&mut self.queue) {
             self.advance_group(cx, shard);

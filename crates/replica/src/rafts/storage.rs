@@ -30,6 +30,8 @@ const SURVEY_MS: u64 = 250;
 const STATE_STALL_MS: u64 = 60_000;
 /// The same for a step of compaction, a copy or the scrub, which no device waits for.
 const BULK_STALL_MS: u64 = 5 * STATE_STALL_MS;
+/// The longest that commands pile up behind a write, before they go to the followers without it.
+const BATCH_MS: u64 = 3;
 /// After freezing a shard for a flush, a lane freezes none for a millisecond for each so many keys. That
 /// is about four times as long as it took.
 const SEALED_KEYS_PER_MS: usize = 128;
@@ -47,6 +49,7 @@ const VOTE_DAMAGED_AFTER_MS: u64 = 3 * STALL_MS;
 
 #[derive(Default)]
 pub(super) struct Storage {
+    pub batch_at_ms: u64,
     /// A flush waits for space.
     flush_is_stuck: bool,
     pub log_bytes: u64,
@@ -337,6 +340,17 @@ impl<M: Machine> RaftHost<M> {
         self.storage
             .deferred
             .push_back((cx.shared.log.next_write, Work::Erase(slot, Bytes::new())));
+    }
+
+    /// Whether commands should become entries now. Followers can then store them while this node
+    /// waits out the gap between its own writes. Behind a write they pile up for a moment.
+    pub(super) fn take_batch_turn(&mut self, cx: &mut Context<M>) -> bool {
+        let (storage, now_ms) = (&mut self.storage, cx.now_ms);
+        let is_due = !cx.shared.log.holds_up_entries(now_ms) || now_ms >= storage.batch_at_ms;
+        if is_due {
+            storage.batch_at_ms = now_ms + BATCH_MS;
+        }
+        is_due
     }
 
     /// Looks after damaged and removed replicas, which are still better than none.
