@@ -14,7 +14,7 @@ This is counted from the code, for a busy node with fronts and workers on other 
 | Crossings between machines | 6 | 6 | 6 |
 | Syncs, one after another | 1 | 1 | 1 |
 | Hand-overs between a node's threads: link, worker, lane; lane, log, lane; lane, worker, link | 6 | 3 | 0 |
-| Waits for a thread's next round | 8, of 1 ms each | 7, of 0.25 to 1 ms | 0 |
+| Waits for a thread's next round | 8, of 1 ms each | 7, of 0.4 to 1 ms | 0 |
 | The follower's wait for its next write | Up to 4 ms | Up to 1 ms | 0 |
 | The leader's wait for its own last write, before it sends | Up to 3 ms | The same | 0 |
 
@@ -57,7 +57,7 @@ Flushes were held back, and the CPU leaves their threads out. The generator's p9
 
 Local figures are from ten cores of a Xeon whose other cores were full of compilers, in builds without LTO. Switches changed within one run, so compare only a table's own rows.
 
-**Rounds are as long as a write to the log, from 0.25 to 1 ms, and the gap of 4 ms is gone.** A machine whose disk is quick gets the short rounds that the goal for delay needs. Those of the full size, whose writes take about a millisecond, keep the round that saves a fifth.
+**Rounds are as long as a write to the log, from 0.4 to 1 ms, and the gap of 4 ms is gone.** A machine whose disk is quick gets the short rounds that the goal for delay needs. Those of the full size, whose writes take about a millisecond, keep the round that saves a fifth.
 A round that would gather under a tenth of an entry is not kept: its rest is then one more wake-up.
 
 **A lane writes a quick log itself,** in place of its rest. A second thread sleeps on a timer, and runs the lane if the write lasts for 1.5 ms. Setting and clearing the timer wakes no one. The log's own thread is used if writes are usually slower than that, or the lane has no time for them.
@@ -76,7 +76,7 @@ We had hoped for 9% of the CPU, and got 3%. The sync's own two sleeps leave the 
 
 On the idle EPYC, with rounds of 1 ms and the twelve nodes below, it took the p50 from 7.4 or 7.5 ms to 6.8 to 7.0, for the same CPU. At half the peak it saved 1 to 4% of the CPU, and the p99 was about 1 ms worse.
 
-**A worker with at most eight frames takes their links' turns itself.** These are four windows each on the idle EPYC, with 12 nodes of two lanes, 16 fronts and 3,470 sends a second of `returns.toml`.
+**A worker with at most eight frames can take their links' turns itself.** That is `b2c95221`, which is taken out again for now, since no one has tested it under faults. These are four windows each on the idle EPYC, with 12 nodes of two lanes, 16 fronts and 3,470 sends a second of `returns.toml`.
 
 | | p50, ms | p99, ms | µs a send | Of that, the links' threads |
 |---|---|---|---|---|
@@ -103,7 +103,7 @@ These are single runs of the row `half-peak` on the idle EPYC, valid and with no
 | Rounds of at least 0.4 ms | 5.4 | 14.3 | 27 | 1,429 |
 | Rounds of 0.25 ms, with the workers always on one other thread | 4.7 | 12.1 | 19 | 1,500 |
 
-So the least round became 0.25 ms. That default was not run itself, and should lie between the two. The first run also played the lost zone, which cost 322 ms against 0.6.0's 246. We did not trace that.
+A least round of 0.25 ms is `6421cb86`. It should lie between the two, but was never run, so the default stays at 0.4 ms. The first run also played the lost zone, which cost 322 ms against 0.6.0's 246. We did not trace that.
 
 ## What lost
 

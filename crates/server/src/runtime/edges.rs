@@ -4,7 +4,6 @@
 //! device's stream passes the same gates as a socket would, and then goes to a worker as one does.
 
 mod fronts;
-mod in_place;
 
 use std::io;
 use std::net::IpAddr;
@@ -20,7 +19,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use self::fronts::{Fronts, Standing};
-pub(super) use self::in_place::running_woken;
 use super::gates::Arrival;
 use super::socket::{Accepted, Socket};
 use super::{Shared, devices};
@@ -94,10 +92,10 @@ impl Edges {
 /// Takes over a link whose front has proved that it has the key. It ends when that is replaced.
 pub(super) fn adopt(shared: &Arc<Shared>, link: Proved, file: OwnedSemaphorePermit) {
     let (own, Edges { threads, dealt, .. }) = (shared.clone(), &shared.edges);
-    threads[dealt.fetch_add(1, Relaxed) % threads.len()].spawn(in_place::lend(async move {
+    threads[dealt.fetch_add(1, Relaxed) % threads.len()].spawn(async move {
         let (_file, Ok(why) | Err(why)) = (file, carry(&own, link).await);
         tracing::debug!("a front's link has ended: {why}");
-    }));
+    });
 }
 
 async fn carry(shared: &Shared, (mut tls, mut key): Proved) -> io::Result<io::Error> {

@@ -22,7 +22,7 @@ const SPARSE_PER_S: f64 = 1_000.0;
 const SPARSE_SHARES: (f64, f64) = (0.25, 0.4);
 /// It is as long as a write to the log, within these bounds. A message meets six to eight rounds, so a
 /// machine that is slow anyway can afford longer ones. See `journal/decisions/the-path-of-a-message.md`.
-const SPARSE_ROUNDS: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
+const SPARSE_ROUNDS: (Duration, Duration) = (Duration::from_micros(400), Duration::from_millis(1));
 /// A lane waits for a write itself for at most this long.
 pub(super) const QUICK_WRITE: Duration = Duration::from_micros(1_500);
 /// It does so only while its turns and the writes together take less than this share of its time.
@@ -215,8 +215,8 @@ mod tests {
             pace.note(span);
             pace.round(60 * per_s, Duration::from_micros(write_us), start + span).as_micros()
         };
-        let cases = [(900, 100), (800, 700), (800, 3_000), (220, 100), (220, 3_000)];
-        assert_eq!(cases.map(round_us), [250, 700, 1_000, 0, 1_000]);
+        let cases = [(800, 100), (800, 700), (800, 3_000), (220, 100), (220, 3_000)];
+        assert_eq!(cases.map(round_us), [400, 700, 1_000, 0, 1_000]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use mio::{Events, Poll, Registry, Token};
 use super::devices::{BATCH_BYTES, MAX_WORKERS, Sockets};
 use super::gathering::Gathering;
 use super::mailbox::MAIL;
-use super::{Shared, edges, process};
+use super::{Shared, process};
 
 /// A worker's token in a thread's poll is this plus its number.
 const FIRST_TOKEN: usize = MAIL.0 - MAX_WORKERS;
@@ -20,9 +20,6 @@ const FIRST_TOKEN: usize = MAIL.0 - MAX_WORKERS;
 const WRITES_PER_ROUND: usize = 1024;
 /// A round gives crowds this long, or a quarter of what the rest of it took.
 const CROWDS_TURN: Duration = Duration::from_micros(200);
-/// With no more frames than this, a round also writes them to their fronts' links. More are worth waking
-/// those links' threads for.
-const FEW_FRAMES: usize = 8;
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// A round is [`WorkerThread::take_in`], a turn of the workers, and [`WorkerThread::give_out`].
@@ -113,12 +110,7 @@ impl WorkerThread {
         self.frames = self.sets.iter_mut().flatten().map(Sockets::carry_out).sum();
         let is_due = self.gathering.left(began).is_zero();
         let writes = if is_due { WRITES_PER_ROUND / self.count() } else { 0 };
-        let mut give_out = || self.sets.iter_mut().flatten().for_each(|set| set.give_out(writes));
-        if self.frames <= FEW_FRAMES {
-            edges::running_woken(give_out)
-        } else {
-            give_out()
-        }
+        self.sets.iter_mut().flatten().for_each(|set| set.give_out(writes));
         self.ended = Instant::now();
         self.spared = Duration::ZERO;
         if self.sets.iter().flatten().any(Sockets::has_crowd) {
