@@ -1,6 +1,6 @@
 //! What the index alone says of a log.
 
-/// Bounds on a log's records. They may cover some that have [moved](crate::moved).
+/// Bounds on a log's records. They may cover some that have moved to a bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outline {
     /// No record is before this position.
