@@ -6,10 +6,10 @@
 
 **Cause.** A leader looks only at its latest records.
 
-**Fix.** The node that leads the first shard reads every record, 20 a second, an hour after its start and then weekly. Damage that it sees twice makes the cluster name a new ledger in the same place, to which the shards copy their present rows. A record can't be written again, since no shard keeps its past ones.
+**Fix.** The node that leads the first shard reads every record, 20 a second, an hour after its start and then weekly. Damage that it sees twice makes `status` say `damaged`. At first it also named a new ledger, which [was unsafe](bug-0.6-scrub-retires-a-needed-ledger.md).
 
-**Cost.** One GET for each record a week. A restore while the new ledger is incomplete begins a quarantine, as in any move.
+**Cost.** One GET for each record a week.
 
-**Test.** `a_ledger_that_has_lost_an_old_record_is_replaced_by_a_whole_one`
+**Test.** `a_ledger_that_has_lost_an_old_record_is_reported_and_left_to_the_operator`
 
-**What is left.** Beside a backup in a bucket, a new ledger would begin that backup anew, so `status` only says `damaged`. A pass begins again whenever its node restarts.
+**What is left.** A pass begins again whenever its node restarts, and what the last one found is forgotten.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_server::audit::STANDING_PART;
-use lanternpost_server::ledger::{Place, knock};
+use lanternpost_server::ledger::Place;
 use lanternpost_server::token::{Restore, Token, TokenLedger};
 use lanternpost_wire::era_rank;
 
@@ -138,7 +138,8 @@ impl Operator {
              `trust-disk` since this one was made. If in doubt, say more, since too few would give \
              two messages one `seq`"
         );
-        if !options.stop_old_nodes && backup.active_version() >= Some(knock::VERSION) {
+        // The cluster may have been upgraded since the backup, and then answers.
+        if !options.stop_old_nodes {
             ledger.iter().try_for_each(|it| it.ensure_unused())?;
         }
         // The new nodes' backup would take the place of that one. In the same bucket, that is what an

@@ -50,6 +50,8 @@ pub(super) struct Calls<T> {
     in_line: BTreeMap<u64, (T, u64)>,
     /// About how long the last few answers took.
     pub(super) lag_ms: u64,
+    /// When the last of them came.
+    pub(super) lag_noted_ms: u64,
     /// As [`Call::last_push`].
     pub(super) last_push: Option<LogHash>,
     /// Waiting for room in the node's windows.
@@ -63,6 +65,7 @@ impl<T> Calls<T> {
             sent: BTreeMap::new(),
             in_line: BTreeMap::new(),
             lag_ms: 0,
+            lag_noted_ms: 0,
             last_push: None,
             queued: VecDeque::new(),
         }
@@ -104,6 +107,7 @@ impl<T> Calls<T> {
         };
         if !was_held {
             self.lag_ms = (self.lag_ms + now_ms - sent_ms) / 2;
+            self.lag_noted_ms = now_ms;
         }
         Some(tag)
     }

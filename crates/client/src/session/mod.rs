@@ -346,7 +346,11 @@ impl<T> Session<T> {
         let is_late = |sent_ms: u64| now_ms >= sent_ms.max(link.heard_ms) + DOUBT_MS;
         link.was_slow |= self.calls.oldest_ms().is_some_and(is_late);
         let heard_ms = link.heard_ms;
-        (link.heard_ms, link.pinged_ms) = (now_ms, None);
+        // A pulse comes unasked, so it does not show that a call or a ping has arrived.
+        let is_asking = link.pinged_ms.is_some() || self.calls.oldest_ms().is_some();
+        if !(is_asking && matches!(input, Input::Frame(_, FromNode::Notice(Notice::Pulse)))) {
+            (link.heard_ms, link.pinged_ms) = (now_ms, None);
+        }
         link.passage.is_blocked = false;
         let is_progress = matches!(input, Input::Progress(_));
         if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
@@ -411,7 +415,7 @@ impl<T> Session<T> {
                 self.sent_away = true;
                 self.hear_dismissal()
             }
-            Input::Frame(_, FromNode::Notice(Notice::Pulse)) => {}
+            Input::Frame(_, FromNode::Notice(Notice::Pulse)) => self.sight.pulsed_ms = now_ms,
             Input::Frame(_, FromNode::Notice(Notice::Home(home))) => self.go_home(home),
             Input::Frame(_, FromNode::Notice(Notice::Queued { call })) => {
                 self.calls.put_in_line(call, now_ms)

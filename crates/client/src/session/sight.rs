@@ -13,6 +13,8 @@ use crate::Output;
 const OVERDUE_MS: u64 = PULSE_MS + 350;
 /// A node that sends no pulses is pinged after this long.
 const PING_MS: u64 = 1_500;
+/// For this long, slow answers count as a sign that the node is short of time.
+const SLOW_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub(super) struct Sight {
@@ -20,6 +22,8 @@ pub(super) struct Sight {
     until_ms: u64,
     /// Whether the active link's node has been asked for pulses.
     pub(super) has_pulses: bool,
+    /// When the last one came.
+    pub(super) pulsed_ms: u64,
 }
 
 impl<T> Session<T> {
@@ -35,9 +39,11 @@ impl<T> Session<T> {
     /// Since when the active link has been silent, if that is to be told of soon. A crowd's pings must not
     /// keep the nodes busy, whoever looks.
     fn silent_in_sight_ms(&self, now_ms: u64) -> Option<u64> {
-        let is_calm = !(self.is_in_line() || self.crowding.is_recent(now_ms) || self.rest_ms() > 0);
+        let is_slow = self.rest_ms() > 0 && now_ms < self.calls.lag_noted_ms + SLOW_MS;
+        let is_calm = !(self.is_in_line() || self.crowding.is_recent(now_ms) || is_slow);
         let is_watched = now_ms < self.sight.until_ms && self.is_welcomed && is_calm;
-        Some(self.active.as_ref().filter(|_| is_watched)?.heard_ms.max(self.sight.since_ms))
+        let heard_ms = self.active.as_ref().filter(|_| is_watched)?.heard_ms;
+        Some(heard_ms.max(self.sight.pulsed_ms).max(self.sight.since_ms))
     }
 
     /// Whether someone who looks is to be told that the device is offline, although it still has its link.

@@ -588,6 +588,31 @@ fn a_device_pings_a_node_that_has_no_pulses_often_only_while_it_is_in_sight() {
 }
 
 #[test]
+fn slow_answers_hide_a_silent_line_from_sight_only_for_a_while() {
+    let mut bench = Bench::new(1, vec![Behind::Node]);
+    bench.run_until_up(1_000);
+    (bench.session.is_welcomed, bench.session.calls.lag_ms) = (true, 1_800);
+    bench.session.note_sight(bench.now_ms, 100_000);
+    assert!(!bench.session.is_overdue(bench.now_ms + 5_000));
+    bench.run_until_up(40_000);
+    assert!(bench.session.is_overdue(bench.now_ms + 5_000));
+}
+
+#[test]
+fn pulses_do_not_keep_a_link_whose_calls_no_longer_arrive() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    bench.run_until_up(5_000);
+    let link = bench.session.active.as_ref().unwrap().id;
+    bench.behind[0] = Behind::Mute;
+    for delay_ms in (1_700..30_000).step_by(2_500) {
+        bench.after(delay_ms, Input::Frame(link, FromNode::Notice(Notice::Pulse)));
+    }
+    bench.session.call(bench.now_ms, (), Request::Removal);
+    let took_ms = bench.run_until_up(30_000);
+    assert!(took_ms < 2_500, "{took_ms} ms");
+}
+
+#[test]
 fn someone_who_waits_is_soon_past_a_home_that_is_cut_off_or_frozen() {
     for (home, most_ms) in [(Behind::BlackHole, 200), (Behind::Tarpit, 400)] {
         let mut bench = Bench::new(1, vec![home, Behind::Node]);

@@ -34,13 +34,6 @@ impl NodeLane {
         Some(id)
     }
 
-    /// Replaces a damaged `ledger` by a new one in the same place, unless the cluster has left it.
-    pub fn renew_ledger(&mut self, ledger: LedgerId) {
-        let present = self.naming.choice.clone().filter(|it| it.live() == Some(ledger));
-        let word = present.and_then(|old| self.naming(|it, cx| it.name(cx, &old.place)));
-        word.into_iter().for_each(|it| self.learn_ledger(it));
-    }
-
     /// Says that `place` answers, and may hold the ledger if the cluster has none. `found` is the
     /// [live one](lanternpost_backup::Survey::live) there. To be called on every node, again and again.
     pub fn offer_ledger(&mut self, place: &str, found: Option<LedgerId>) {

@@ -1,7 +1,7 @@
 //! Reads all of the ledger now and then, to find a loss while the shards still have every change.
 //!
-//! The node that leads the first shard does this. It mends a ledger by naming a new one in the same place.
-//! With a backup beside it, that would begin the backup anew, so it is left to the operator.
+//! The node that leads the first shard does this. It only reports: a ledger may have changes that this
+//! node's shards lack, or be another cluster's by now, so retiring it is left to the operator.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,9 +48,6 @@ async fn pass(shared: &Shared) -> Result<bool> {
         if !is_sound(shared, &word, shard).await? {
             tracing::error!(shard, "the ledger has lost or damaged an object");
             shared.ledger.note_damage(Some(word.id));
-            if !word.has_backup {
-                visit(shared, move |node| node.renew_ledger(word.id)).await?;
-            }
             return Ok(false);
         }
     }

@@ -365,7 +365,7 @@ fn a_suspension_from_an_outage_comes_back_after_a_restore() {
 }
 
 #[test]
-fn a_ledger_that_has_lost_an_old_record_is_replaced_by_a_whole_one() {
+fn a_ledger_that_has_lost_an_old_record_is_reported_and_left_to_the_operator() {
     let mut cluster = Cluster::with(1, |it| {
         (it.replicas, it.shards, it.tuning.scrub_every_ms) = (1, 1, 1_000);
     });
@@ -378,6 +378,11 @@ fn a_ledger_that_has_lost_an_old_record_is_replaced_by_a_whole_one() {
     let entries = |dir| std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
     let claim = entries(shell.path(&format!("store/{first:016x}/00000/records"))).min().unwrap();
     std::fs::write(entries(claim).min().unwrap(), "damaged").unwrap();
+    wait_for(&cluster, LedgerState::Damaged);
+    assert_eq!(cluster.status().unwrap().ledger.choice.unwrap().live(), Some(first));
+    let store = shell.path("store");
+    shell.run(&command(&cluster, &format!("retire-backup {}", store.display())));
+    cluster.operator().keep_ledger_in(&Access::SharedFolder(store)).unwrap();
     cluster.wait_for_status("a new ledger is whole", |it| {
         let is_new = it.ledger.choice.as_ref().is_some_and(|word| word.id > first);
         is_new && it.ledger.state == LedgerState::Whole
