@@ -380,9 +380,8 @@ fn a_ledger_that_has_lost_an_old_record_is_reported_and_left_to_the_operator() {
     std::fs::write(entries(claim).min().unwrap(), "damaged").unwrap();
     wait_for(&cluster, LedgerState::Damaged);
     assert_eq!(cluster.status().unwrap().ledger.choice.unwrap().live(), Some(first));
-    let store = shell.path("store");
-    shell.run(&command(&cluster, &format!("retire-backup {}", store.display())));
-    cluster.operator().keep_ledger_in(&Access::SharedFolder(store)).unwrap();
+    shell.run(&command(&cluster, "retire-backup dev"));
+    cluster.operator().keep_ledger_in(&Access::SharedFolder(shell.path("store"))).unwrap();
     cluster.wait_for_status("a new ledger is whole", |it| {
         let is_new = it.ledger.choice.as_ref().is_some_and(|word| word.id > first);
         is_new && it.ledger.state == LedgerState::Whole
