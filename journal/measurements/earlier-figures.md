@@ -657,3 +657,39 @@ Each is one run of an optimised build on 32 cores, at a load of 80 to 170, so th
 | `compaction --other-accounts 100`: 200,000 facts, with the whole largest account | No violation. That account opened in 34 ms, and in 120 the first time. The nodes stored 2.7 GB. |
 | `turnover --scale 0.5`: 500 members and 5,000 changes | No violation. A change took 135 ms. New devices opened the group in 1.4 and 1.7 s, and the first message after a removal took 253 ms. |
 | `turnover`, stopped after 6,000 of its 10,000 changes | No change had failed. Each took 1.2 MB on every replica, so the whole run needs 36 GB. |
+
+## 0.6.0 against 0.5.0 on one machine
+
+These figures compare 0.6.0 with 0.5.0 on an otherwise idle 32-vCPU AMD EPYC virtual machine. The two took turns, and each cell has all three runs. No run was void, and none broke a promise.
+
+| Row of `scripts/measure.py` | What | 0.5.0 (`311860d9`) | 0.6.0 (`f2abfc51`) | Goal |
+|---|---|---|---|---|
+| `death` | A node dies: worst p99, ms | 737; 523; 665 | 12.7; 12.2; 9.5 | 50: met |
+| | Worst p99.9, ms | 1,478; 1,310; 1,280 | 24; 22; 18 | 500: met |
+| | The nodes' cores in those 20 s | 2.3; 1.9; 1.9 | 2.9; 2.4; 2.4 | None, but it is **worse** |
+| `half-peak-calm` | The nodes' CPU for a send, µs | 1,675; 1,635; 1,540 | 1,278; 1,225; 1,202 | Half of 0.5.0's: **missed** |
+| | Delay: p50, ms | 14.5; 14.6; 12.2 | 9.6; 10.2; 9.4 | 6: **missed** |
+| | Delay: p99, ms | 49; 128; 46 | 19; 47; 18 | 15: **missed** |
+| | From coming online until current: p50, ms | 46; 48; 41 | 17; 17; 16 | 10: **missed** |
+| | The same: p99, ms | 193; 315; 143 | 51; 88; 49 | 50: **missed** in two runs |
+
+| Method | |
+|---|---|
+| `death` | Six nodes of one core each hold 6,400 devices each, at 500 sends a second. |
+| `half-peak-calm` | Six nodes take 5,200 sends and 1,550 returning devices a second, with 4,000 online. |
+| Devices | Both programs met the devices of the newer lab, which were mostly light. |
+| Noise | The host withheld 1 to 3% of the machine in every run of 0.5.0, and 2% in the second of 0.6.0. That probably flatters 0.6.0 at half the peak. |
+
+[The journal](crowds-measured.md#against-050-at-the-release) has the other phases.
+
+### A death behind fronts
+
+Three nodes of four cores held 126,242 devices behind 36 fronts, at 650 sends a second. That is the row `quarter-million` with the lab's `--scale 0.5 --phases 3`, on quiet hosts. All four runs were valid, and none broke a promise.
+
+| What, in ms | `7c821df9` | The later `f2abfc51`, once | Goal |
+|---|---|---|---|
+| Healthy: p99 | 8.3; 8.8; 7.0 | 11.1 | 25: met |
+| A node dies, and returns: worst p99 | 49.9; 46.4; 47.4 | 51.6 | 50: **missed** in the last run |
+| Worst p99.9 | 70; 64; 64 | 70 | 500: met |
+
+[The journal](crowds-measured.md#a-death-behind-fronts) has the other figures.
