@@ -1,6 +1,6 @@
 //! A standby takes over from a node that has failed, and its device asks what has changed only later.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use lanternpost_client::SyncState;
@@ -171,14 +171,23 @@ fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
     world.run_for(15_000);
     let nth = (1..).find(|nth| world.nodes_of(all[*nth])[0] != world.nodes_of(all[0])[0]).unwrap();
     let (reader, node) = (all[nth], world.nodes_of(all[nth])[0]);
-    let crowd = all.iter().filter(|it| world.nodes_of(**it)[0] == node).count();
+    let crowd = Vec::from_iter(all.iter().copied().filter(|it| world.nodes_of(*it)[0] == node));
     world.say(all[0], &format!("@user{nth}"), "before");
     world.run_for(5_000);
     let told = Rc::new(Cell::new(0));
     let counted = told.clone();
-    world.filter(move |_, frame| {
-        if let Frame::Down(FromNode::Notice(Notice::TakenOver { .. }), _) = frame {
-            counted.update(|count| count + 1);
+    let events = Rc::new(RefCell::new(Vec::new()));
+    let noted = events.clone();
+    world.filter(move |who, frame| {
+        match frame {
+            Frame::Down(FromNode::Notice(Notice::TakenOver { .. }), _) => {
+                counted.update(|count| count + 1);
+                noted.borrow_mut().push((who, "told"));
+            }
+            Frame::Up(call) if call.request == Request::Ping => {
+                noted.borrow_mut().push((who, "pinged"));
+            }
+            _ => {}
         }
         Verdict::Pass
     });
@@ -189,9 +198,17 @@ fn idle_standbys_take_over_in_turn_and_one_with_news_does_not_wait_for_that() {
     assert!(world.run_until(1_000, |_| told.get() > 0));
     world.start_send(all[0], &format!("@user{nth}"), "after");
     assert!(world.run_until(100, |world| world.shown(reader).len() == 2));
-    assert!(2 * told.get() < crowd, "{} of {crowd}", told.get());
+    assert!(2 * told.get() < crowd.len(), "{} of {}", told.get(), crowd.len());
     world.run_for(3_000);
-    assert_eq!(told.get(), crowd);
+    // A device whose own ping falls into the freeze may have found another node before its turn.
+    let events = events.take();
+    let (in_turn, early): (Vec<_>, Vec<_>) =
+        crowd.into_iter().partition(|who| events.contains(&(*who, "told")));
+    assert_eq!(told.get(), in_turn.len());
+    for who in early {
+        assert!(events.contains(&(who, "pinged")) && is_current(&mut world, who));
+        assert!(!world.nodes_of(who).contains(&node));
+    }
 }
 
 #[test]
