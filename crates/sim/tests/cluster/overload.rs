@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use lanternpost_client::SendStatus;
 use lanternpost_sim::{Drag, Frame, Setup, Verdict, Who, World};
+use lanternpost_store::Placed;
 use lanternpost_wire::{Failure, FromNode, Notice, Outage, Request};
 
 #[test]
@@ -184,9 +185,16 @@ fn starved_nodes_still_pass_over_the_shards_that_have_no_news() {
     let asked = |world: &World| -> u64 {
         world.node_ids().iter().map(|id| world.node(*id).unwrap().stats().shards_asked).sum()
     };
-    people[..5].iter().for_each(|who| world.sync(*who));
+    // Only an account's two home nodes have its inbox, and a device may have fled from both.
+    let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
+    let is_at_home = |who: &Who| {
+        let homes = &placement[usize::from(world.keys(*who).0.shard(SHARDS))][..2];
+        world.nodes_of(*who).iter().all(|node| homes.contains(node))
+    };
+    let at_home = Vec::from_iter(people.into_iter().filter(is_at_home));
+    at_home[..5].iter().for_each(|who| world.sync(*who));
     let before = asked(&world);
-    people[..5].iter().for_each(|who| world.sync(*who));
+    at_home[..5].iter().for_each(|who| world.sync(*who));
     assert_eq!(asked(&world), before);
 }
 
