@@ -175,6 +175,7 @@ impl<W> Router<W> {
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
             Ended::Reply(Err(denial)) if current => Err(denial.into()),
             Ended::Reply(Err(_)) => {
+                pending.unable.push(from);
                 pending.task.freshness = Freshness::Current;
                 return self.hold(ticket, shard, now_ms);
             }
@@ -277,18 +278,20 @@ impl<W> Router<W> {
             self.leaderless_since_ms.get(&shard).map_or(began_ms, |&since| since.min(began_ms));
         let hold_ms = (HOLD_MS * cluster.patience()).min(LONGEST_HOLD_MS);
         let overdue = now_ms >= waiting_since_ms + hold_ms;
+        // A replica that is behind denies this, but the one that fed the entry can allow it.
+        let holds_push = matches!(pending.task.work, Work::Query(Query::MayRead { .. }, _));
+        let takes_any = freshness == Freshness::Any || (holds_push && leader.is_none());
 
-        let (to, barrier) =
-            if freshness == Freshness::Any || (overdue && freshness == Freshness::BestEffort) {
-                let replicas = cluster.hosts_of(shard);
-                let mut able = leader.iter().chain(replicas.into_iter().flatten());
-                let to = able.find(|node| alive(node) && !pending.unable.contains(node));
-                (to.copied(), Barrier::Without)
-            } else if let Freshness::AtLeast(index, urgency) = freshness {
-                (leader.filter(|_| !overdue), Barrier::Passed(index, urgency))
-            } else {
-                (leader.filter(|_| !overdue), Barrier::With)
-            };
+        let (to, barrier) = if takes_any || (overdue && freshness == Freshness::BestEffort) {
+            let replicas = cluster.hosts_of(shard);
+            let mut able = leader.iter().chain(replicas.into_iter().flatten());
+            let to = able.find(|node| alive(node) && !pending.unable.contains(node));
+            (to.copied(), Barrier::Without)
+        } else if let Freshness::AtLeast(index, urgency) = freshness {
+            (leader.filter(|_| !overdue), Barrier::Passed(index, urgency))
+        } else {
+            (leader.filter(|_| !overdue), Barrier::With)
+        };
         match to {
             Some(to) => {
                 pending.task.set_barrier(barrier);
