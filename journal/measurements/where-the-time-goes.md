@@ -354,3 +354,96 @@ With the changes of 0.7.0, what does the death of a node with its full share cos
 Does the backup of 2 million accounts restore, and how long does that take? What do a storm and a restart by the manual cost? One machine holds an eighth of that crowd, and none of the links between machines.
 
 A rehearsal at a hundredth of the size, on eleven small machines, first checks the steps that only separate machines have: a bucket on several servers, distant fronts, and a restore.
+
+The rehearsal found that `restore` took 107 s for 1.5 GB, since it followed a chain of layers one request at a time. That was mended before the run.
+
+## The fifth run: a death costs less, and a lost zone much more
+
+The programs were a release build of `a39ed112`. 2,061,984 devices of 2 million accounts were online. **Every phase is void,** since the generators' p99 lag was 14 to 30 ms, and seconds in the storm. The machines were noisier than in the fourth run, so compare the two by their limits.
+
+| The set-up | |
+|---|---|
+| Nodes | As before, 36 of 6 vCPUs. They were the quietest of 46 in a trial of 15 s, and yet their hosts withheld 32 of the 216 vCPUs, and up to 61% of one machine. |
+| Devices | Half came through two fronts beside each two generators, as before. The other half came through 160 fronts on 40 machines of their own. |
+| Bucket | Garage on twelve machines, with one copy and no syncs. Old history had the default wait of a day, so none left the disks. |
+| The death | The node led nine shards and held 125,000 connections, which is more than its share. |
+| A slip of ours | The late link and the zone's cut began 16 s later than the workload says, though within their phases. |
+
+### Single sends and returns
+
+The limit is three bare round trips and a sync. While healthy that is **15 ms** for a typical message, and **78 ms** with one of the three at its p99. In the death's phase the latter is **92 ms**. A return's is 19 ms.
+Times are in ms. They are of the half with fronts beside it, but for the last column, which leaves out the two machines that collapsed.
+
+| Phase | Saved: p50; p99 | Shown: p50; p99 | Shown: p99 of the worst 10 s | That in the fourth run | A return: p50; p99 | Bare round trip: p50; p99 | Distant fronts: worst p99 |
+|---|---|---|---|---|---|---|---|
+| The warm-up | 37; 240 | 44; 240 | 262 | 502 | 78; 502 | 7.4; 103 | 2,190 |
+| **Healthy** | 25; 163 | **30; 178** | **251** | 274 | 53; 355 | 4.8; 68 | 312 |
+| **A node dies and returns** | 29; 240 | 34; 240 | **371** | 460 | 72; 548 | 5.1; 81 | 481 |
+| A node is 150 ms late | 25; 163 | 30; 170 | 202 | 355 | 58; 441 | 4.6; 153 | 312 |
+| 35,000 sends a second | 60; 422 | 68; 404 | 548 | 921 | 126; 962 | 10; 82 | 680 |
+| One node restarts | 34; 286 | 41; 299 | 422 | 262 | 93; 651 | 6.4; 86 | 481 |
+| **A zone is cut off** | 89; 3,683 | 115; 9,148 | **19,106** | 2,494 | 299; 22,721 | | 19,952 |
+| All return at once | 101; 22,721 | 149; 49,554 | 64,264 | 56,432 | 441; 47,453 | 11; 137 | 76,423 |
+| Two nodes restart by the manual | 29; 211 | 34; 230 | 387 | | 75; 460 | 5.2; 88 | 2,494 |
+
+| Goal | The fourth run | This one | |
+|---|---|---|---|
+| A death: twice the limit | 8.4 times | 4.0 times | Missed |
+| Healthy p50 and p99: twice | 2.6; 3.5 | 2.0; 2.3 | Nearly |
+| A return's p50: three times | 9 | 2.8 | Met, in a void run |
+| A zone: 600 ms | 2,494 | 19,106 | **Missed, and much worse** |
+| The nodes' cores: 30 | 87, or 46 without the bucket's threads | 49 | Missed |
+| One device in a thousand moves in a calm minute | A tenth | About 25 in a thousand | Missed |
+| All are back in 30 s | 64 s | 91 s | **Missed, and worse** |
+| A restart by the manual: no message over 1 s | | The slowest took 1.8 s, and 11 s behind distant fronts. | Missed |
+
+### Phases
+
+These are seconds. Setup and the drain are counted by generators' machines, and the rest by devices. The limits are counted as before.
+
+| Phase | Limit | Half | 90% | The last | Why it was last |
+|---|---|---|---|---|---|
+| Reading each account's conversations, beside the ledger's first copy | | 177 | 178 | 205 | That machine later collapsed. |
+| Connecting | 129, the lab's pace | 135 | | 152 | The same machine |
+| The death, until the 67,000 devices of its first second are current | 0.4 | 12 | | 59 at p99 | Idle devices rest on their standbys, and take their turns. |
+| The zone, for about 720,000 | 4.5 | 26 | 62 | 64 | The same. The storm came before the last had their turn. |
+| The storm, with fronts beside | 13 | 12 | 28 | 91 | We did not find out. |
+| The storm, with distant fronts | 13 | 42 | 64 | 91 | They came after the other half. We did not find out why. |
+| The drain | | 110 | 121 | 212 | It had collapsed. |
+
+### What the machines did
+
+| Cores of the nodes' 216 | Healthy | The death's phase | The storm's phase |
+|---|---|---|---|
+| Links to fronts | 8.2 | 9.0 | 14.3 |
+| Gateways' workers | 3.6 | 5.3 | 15.5 |
+| Shards, with the writes of the log that they now make | 30.8 | 30.5 | 32.9 |
+| Handshakes | 3.2 | 4.0 | 10.7 |
+| Reading, flushes and the bucket | 2.9 | 3.2 | 5.7 |
+| **The nodes' processes; the limit is 4.4** | **49** | **52** | **79** |
+| Sending: the machines' tunnel and its helpers | 48 | 49 | 51 |
+| Withheld by the hosts | 32 | 31 | 33 |
+| Waiting for the disk | 3.8 | 3.4 | 1.8 |
+| Idle | 88 | 86 | 56 |
+
+### What the checker found
+
+**Two of the 40 generators' machines with distant fronts collapsed after the burst, and never came back.** They had 51,659 devices. The one that we looked at lost two fifths of its time to its host, and timed out on 19,000 packets a second.
+We ended their parts, so their 124,419 unfinished sends, 229,316 `missing` and five `diverged` are not judged. We don't know whether the product's dialling kept them down, or only the machines. The other distant fronts held, in the storm too.
+
+The other 312 parts saved every send, and checked 63.8 million shows. **Two of them report violations, which we have not traced.** Light devices were given 167 entries of conversations that the lab did not know, and seven saved messages were `missing` on devices of the same two parts.
+The entries that we read are of a group, and date from the setup, when calls were being repeated. So the lab may have founded a group twice. That would not by itself explain the seven, so we count them as an open bug.
+
+### The backup
+
+The first backup took about five minutes, and its last three shards were again the slowest, but ended by themselves. The ledger was whole after nine. While it was being copied, the backup fell 89 s behind. In the first eight phases, each reading of the status said that a restore would lose 1.1 to 1.4 s.
+
+Afterwards all nodes were emptied. `cluster restore` read and checked the backup in three minutes, where `verify` had taken 22.
+
+### What stands in the way
+
+1. **The machines.** One bare round trip has a p99 of 68 ms, and the hosts withheld a seventh of the nodes' time. Five to eight nodes were demoted at any time, for pauses of 40 to 500 ms. One that was always among them had the noisiest host.
+2. **The CPU for a message did not fall.** The bucket's 41 cores are gone, and reading is cheaper, but shorter rounds spent that gain. [A wake-up costs about 80 µs](../decisions/the-path-of-a-message.md) on such machines, so delay and CPU lie on one curve.
+3. **A lost zone is eight times worse.** The p99 of sends rose for fifteen seconds after the cut, from 2.7 to 12 s, and returns slowed with it. That looks like a queue, and two changes added one: [a zone's crowds share one node's pace](../decisions/a-zone-at-one-nodes-pace.md), and fronts keep a whole storm in line. Neither was ever timed at this size. We have not tested that guess.
+4. **A storm is no longer bound by the nodes' CPU,** of which a quarter was idle. The generators lagged by 5 s in it, so its times are partly theirs.
+5. **A restart by the manual takes two minutes a node.** SIGTERM took 21 s, and `cluster wait` about 100 s, which was its limit once.
