@@ -88,3 +88,6 @@ A model that did not write the changes read those to existing tests in this rang
 | `check/procedures`, and the rest | They follow new options, names and arguments, and are as strict. |
 
 One test that did not change says less than its name does. `a_copy_is_pieced_together_although_an_index_of_history_is_damaged_too` runs in version 5. The author of the patching of replicas reports that its seed 1 stops the shard in version 7, with or without a patch, and did not trace that. That run should be a test that is expected to fail.
+
+A further model read the last three changes of tests. The scrub's test is as strict as before. `starved_nodes_still_pass_over_the_shards_that_have_no_news` is as strict for devices that are at home, but leaves out one that was stranded elsewhere, which needs a test of its own.
+`idle_standbys_take_over_in_turn` is [slightly looser](test-counted-a-device-that-left-by-itself.md), since any ping excuses a device that left early. It should limit their number.

@@ -438,7 +438,9 @@ The entries that we read are of a group, and date from the setup, when calls wer
 
 The first backup took about five minutes, and its last three shards were again the slowest, but ended by themselves. The ledger was whole after nine. While it was being copied, the backup fell 89 s behind. In the first eight phases, each reading of the status said that a restore would lose 1.1 to 1.4 s.
 
-Afterwards all nodes were emptied. `cluster restore` read and checked the backup in three minutes, where `verify` had taken 22.
+**Afterwards all nodes were emptied, and the backup restored: every shard served again after nine minutes.** The bucket then had 154 GB in 514,000 objects.
+`cluster restore` read and checked the backup in three minutes, where `verify` had taken 22. Half of the nodes had loaded their 4.8 GB after 158 s more, and the last shard served after 323 s. Half of the shards were then still moving, and four were three minutes later.
+One part of the lab then found its 6,250 accounts, and played 30 s with no violation. That does not show that every message came back.
 
 ### What stands in the way
 
